@@ -94,8 +94,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} credits nothing. After exit status 1, its last log line says what to do."
 
+      # A restart resets the age, so the second condition compares the heights of all processes.
       - alert: PawlDepositsStalled
-        expr: pawl_deposits_checkpoint_age_seconds > 120
+        expr: >
+          pawl_deposits_checkpoint_age_seconds > 120
+          or (pawl_deposits_checkpoint_age_seconds and up offset 2m unless changes(pawl_deposits_checkpoint_height[2m]) > 0)
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has credited no checkpoint for two minutes. Its log names the database or the nodes."

@@ -9,3 +9,5 @@ An independent tester (a model) found it. After the last rows of `pawl_credits` 
 **Cost.** `pawl_cursor.version` is 4, so 0.3.0, which would use the outdated sequence, refuses the database.
 
 **Test.** `a_repair_gives_no_id_to_another_deposit`.
+
+A rewritten row still gets a new id. Its old one would lie below rows that were committed earlier, so a reader that had passed the gap would never see it.

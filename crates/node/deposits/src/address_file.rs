@@ -45,7 +45,7 @@ pub(crate) struct AddressFile {
     addresses: HashSet<Address>,
     /// The addresses that a file has listed in the format of a Bitcoin-family chain.
     texts: HashMap<Address, Box<str>>,
-    /// The addresses that have entered the file since the last [`Self::take_new_addresses`].
+    /// The addresses that have entered the file, or gained a text, since the last [`Self::take_new_addresses`].
     new_addresses: Vec<Address>,
 }
 
@@ -111,8 +111,13 @@ impl AddressFile {
         (self.check_texts)(&Vec::from_iter(listed.iter().filter_map(|(_, text)| text.as_deref())))?;
         self.last_read = layout.map(|layout| (layout, bytes.len(), self.hasher.hash_one(bytes)));
         let addresses = listed.iter().map(|(address, _)| address);
-        self.new_addresses
-            .extend(addresses.clone().filter(|address| !self.addresses.contains(address)));
+        for (address, text) in &listed {
+            if !self.addresses.contains(address)
+                || (text.is_some() && !self.texts.contains_key(address))
+            {
+                self.new_addresses.push(*address);
+            }
+        }
         if unchanged.is_none() {
             self.addresses.clear();
         }
@@ -142,6 +147,10 @@ impl AddressFile {
     /// Returns `address` as the file has it, unless that is in hexadecimal.
     pub fn get_text(&self, address: &Address) -> Option<&str> {
         self.texts.get(address).map(AsRef::as_ref)
+    }
+
+    pub fn iter_addresses(&self) -> impl Iterator<Item = &Address> {
+        self.addresses.iter()
     }
 
     pub fn count_addresses(&self) -> usize {

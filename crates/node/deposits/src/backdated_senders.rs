@@ -57,7 +57,9 @@ impl BackdatedAdditions {
                 "transaction {transaction_hash} in checkpoint {height} is from {sender}, which the database did not \
                  watch when it became final, so it may have been a credit before a restore or failover. To record \
                  such transfers as internal, add --accept-internal-transfers {height}, or a later height. To credit \
-                 this one, run once without its sender in the file, with --prune-addresses --until-height {height}"
+                 this one, remove its sender from the file, and run with --prune-addresses --until-height {}, \
+                 then with only --until-height {height}",
+                height - 1
             );
         }
         Ok(())

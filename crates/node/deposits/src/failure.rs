@@ -2,6 +2,7 @@
 
 use std::error::Error;
 
+use postgres::error::SqlState;
 use rusqlite::ErrorCode;
 
 /// A failure that does not depend on the configuration or the stored data.
@@ -13,6 +14,10 @@ pub(crate) struct TemporaryFailure(pub String);
 /// exhausted resources, a lock timeout, a shutdown and an I/O error.
 const TEMPORARY_SQL_STATES: [&str; 8] = ["08", "25006", "25P03", "40", "53", "55P03", "57", "58"];
 
+/// pgbouncer reports all of its errors as 08P01, so only these parts of a message show a wrong setting.
+const POOLER_SETTING_ERRORS: [&str; 4] =
+    ["authentication failed", "does not exist", "no such database", "no such user"];
+
 fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     use ErrorCode::*;
     // A write of `COPY` wraps its error, and `source` skips the wrapped one.
@@ -21,6 +26,10 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     }
     if let Some(error) = cause.downcast_ref::<postgres::Error>() {
         return match error.code() {
+            Some(&SqlState::PROTOCOL_VIOLATION) => {
+                let message = error.as_db_error().map_or("", |it| it.message());
+                !POOLER_SETTING_ERRORS.iter().any(|part| message.contains(part))
+            }
             Some(state) => {
                 TEMPORARY_SQL_STATES.iter().any(|prefix| state.code().starts_with(prefix))
             }
@@ -34,7 +43,10 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     }
     let sqlite_code = cause.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
     cause.is::<TemporaryFailure>()
-        || matches!(sqlite_code, Some(DatabaseBusy | DatabaseLocked | DiskFull | SystemIoFailure))
+        || matches!(
+            sqlite_code,
+            Some(DatabaseBusy | DatabaseLocked | DiskFull | ReadOnly | SystemIoFailure)
+        )
 }
 
 /// Returns whether a restart with the same options can resolve `error`, which `run_service` returned.

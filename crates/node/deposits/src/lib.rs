@@ -12,6 +12,7 @@ mod nodes;
 mod postgres;
 mod postgres_connection;
 mod postgres_url;
+mod pruning;
 mod recovery;
 mod repair;
 mod row_audit;

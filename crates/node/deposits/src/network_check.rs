@@ -35,7 +35,10 @@ impl NetworkCheck {
         if texts.is_empty() || check_texts(self.network, texts).is_ok() {
             return Ok(());
         }
-        let networks = self.nodes.fetch_networks().context(UnconfirmedNetwork)?;
+        let mut networks = self.nodes.fetch_networks(false).context(UnconfirmedNetwork)?;
+        if networks.iter().all(|network| check_texts(*network, texts).is_err()) {
+            networks = self.nodes.fetch_networks(true).context(UnconfirmedNetwork)?;
+        }
         let accepting = networks.iter().find(|network| check_texts(**network, texts).is_ok());
         self.network = *accepting.unwrap_or(&networks[0]);
         match check_texts(self.network, texts) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pawl_api::{
+    RecoveryInfo, Status,
     methods::{GetCheckpoints, GetRecovery, GetStatus, Method},
     work_chain::{GetWorkChain, WorkChainInfo},
 };
@@ -15,12 +16,13 @@ use pawl_client::{
 use tokio::{
     runtime::Handle,
     task::JoinSet,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other nodes may take once one has answered.
 const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const METHOD_NOT_FOUND_CODE: i32 = -32601;
 
 /// Every node has failed a call, which may succeed later.
@@ -29,6 +31,13 @@ const METHOD_NOT_FOUND_CODE: i32 = -32601;
 pub(crate) struct NoAnswer {
     method: &'static str,
     reason: String,
+}
+
+fn find_predecessor(info: &RecoveryInfo, chain_id: Hash) -> Option<Hash> {
+    info.links
+        .iter()
+        .find(|link| link.compute_chain_id() == chain_id)
+        .map(|link| link.point.chain_id)
 }
 
 #[derive(Clone)]
@@ -53,6 +62,7 @@ impl Nodes {
     fn call_nodes<M: Method + Clone>(
         &self,
         parameters: M,
+        other_answers_timeout: Duration,
         is_relevant: impl Fn(&M::Output) -> bool,
     ) -> Result<Vec<Option<M::Output>>, NoAnswer> {
         self.runtime.block_on(async {
@@ -72,11 +82,13 @@ impl Nodes {
                     result => {
                         reason = result
                             .err()
-                            .map_or("it is on another chain".into(), |it| it.to_string());
+                            .map_or("it is on another chain, or not current".into(), |it| {
+                                it.to_string()
+                            });
                         continue;
                     }
                 }
-                deadline = deadline.min(Instant::now() + OTHER_ANSWERS_TIMEOUT);
+                deadline = deadline.min(Instant::now() + other_answers_timeout);
             }
             (!results.is_empty()).then_some(results).ok_or(NoAnswer { method: M::NAME, reason })
         })
@@ -84,26 +96,70 @@ impl Nodes {
 
     /// Returns the halted chain that `chain_id` continues, if a node proves that there is one.
     pub fn find_halted_chain(&self, chain_id: Hash) -> Result<Option<Hash>, NoAnswer> {
-        let mut links = self
-            .call_nodes(GetRecovery {}, |_| true)?
-            .into_iter()
-            .flatten()
-            .flat_map(|it| it.links);
-        Ok(links.find(|link| link.compute_chain_id() == chain_id).map(|link| link.point.chain_id))
+        let answers = self.call_nodes(GetRecovery {}, FIRST_ANSWER_TIMEOUT, |_| true)?;
+        Ok(answers.iter().flatten().find_map(|info| find_predecessor(info, chain_id)))
+    }
+
+    /// As [`Self::find_halted_chain`], with a task for each node that ends once that node has answered.
+    pub fn start_recovery_checks(&self, chain_id: Hash) -> JoinSet<Option<Hash>> {
+        let mut checks = JoinSet::new();
+        for client in self.clients.clone() {
+            let check = async move {
+                loop {
+                    match client.call(GetRecovery {}).await {
+                        Ok(info) => return find_predecessor(&info, chain_id),
+                        Err(ClientError::Rpc(error)) if error.code == METHOD_NOT_FOUND_CODE => {
+                            return None;
+                        }
+                        Err(_) => sleep(RETRY_INTERVAL).await,
+                    }
+                }
+            };
+            checks.spawn_on(check, &self.runtime);
+        }
+        checks
+    }
+
+    /// Warns, in the background, of each node that reports another chain than `chain_id`.
+    pub fn report_other_chains(&self, chain_id: Hash) {
+        for client in self.clients.clone() {
+            self.runtime.spawn(async move {
+                if let Ok(status) = client.call(GetStatus {}).await
+                    && status.chain_id != chain_id
+                {
+                    let url = SecretUrl::new(client.get_url());
+                    tracing::warn!(%url, actual = %status.chain_id, expected = %chain_id, "a node is on another chain than --committee");
+                }
+            });
+        }
+    }
+
+    /// Returns the greatest checkpoint height that a current node of `chain_id` reports. It is not verified.
+    pub fn fetch_checkpoint_height(&self, chain_id: Hash) -> Result<Option<u64>, NoAnswer> {
+        let is_current = |status: &Status| status.chain_id == chain_id && status.is_current();
+        let statuses = self.call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, is_current)?;
+        Ok(statuses.iter().flatten().map(|status| status.checkpoint_height).max())
     }
 
     /// Returns the greatest confirmation delay that a node of `chain_id` reports. It is not verified.
     pub fn fetch_confirmation_delay_ms(&self, chain_id: Hash) -> Result<Option<u64>, NoAnswer> {
-        let statuses = self.call_nodes(GetStatus {}, |status| status.chain_id == chain_id)?;
+        let statuses = self
+            .call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, |status| status.chain_id == chain_id)?;
         Ok(statuses.iter().flatten().map(|status| status.confirmation_delay_ms).max())
     }
 
     /// Returns the network that each answering node reports, or `None` for the built-in chain.
-    pub fn fetch_networks(&self) -> Result<Vec<Option<Network>>, NoAnswer> {
+    pub fn fetch_networks(
+        &self,
+        should_await_slow_nodes: bool,
+    ) -> Result<Vec<Option<Network>>, NoAnswer> {
         let find_network = |info: &WorkChainInfo| {
             Network::ALL.into_iter().find(|it| it.to_string() == info.network)
         };
-        let results = self.call_nodes(GetWorkChain {}, |info| find_network(info).is_some())?;
+        let timeout =
+            if should_await_slow_nodes { FIRST_ANSWER_TIMEOUT } else { OTHER_ANSWERS_TIMEOUT };
+        let results =
+            self.call_nodes(GetWorkChain {}, timeout, |info| find_network(info).is_some())?;
         Ok(results.iter().map(|info| find_network(info.as_ref()?)).collect())
     }
 

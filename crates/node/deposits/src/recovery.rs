@@ -88,6 +88,7 @@ pub(crate) fn apply_recovery(
     missing_rows.rewritten_count = 0;
     (state.all_addresses_end_height, state.previous_chain_last_change_id) =
         (0, state.address_log.last_id);
+    state.address_list_ranges.clear();
     credit_history(
         history,
         (chain_id, first_height.max(state.first_height)),

@@ -16,7 +16,7 @@ use tokio::{
 
 use crate::{
     RecoveryConfig, metrics::Metrics, metrics_server::serve_metrics, watchdog::Watchdog,
-    worker::Worker,
+    worker::run_worker,
 };
 
 /// How long a transaction in progress may delay the exit after a signal.
@@ -112,9 +112,15 @@ pub fn run_service(
         let (result_sender, result_receiver) = oneshot::channel();
         let (worker_runtime, worker_watchdog) = (runtime.clone(), watchdog.clone());
         thread::Builder::new().name("crediting".into()).spawn(move || {
-            let result =
-                Worker::start(config, worker_runtime.handle().clone(), worker_watchdog, metrics)
-                    .and_then(|worker| worker.credit_deposits(shutdown_receiver, report_credits));
+            let handle = worker_runtime.handle().clone();
+            let result = run_worker(
+                config,
+                handle,
+                worker_watchdog,
+                metrics,
+                shutdown_receiver,
+                report_credits,
+            );
             result_sender.send(result).ok();
         })?;
         let mut result = Box::pin(async { result_receiver.await.context("the worker panicked")? });

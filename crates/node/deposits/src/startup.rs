@@ -1,5 +1,7 @@
 //! The first transaction: creates or migrates the tables, and stores what the options request.
 
+use std::mem;
+
 use anyhow::{Context, Result, bail, ensure};
 use pawl_client::{RecoveryHistory, StreamCursor};
 
@@ -100,13 +102,14 @@ impl Startup<'_> {
                     first_height,
                     "the database has no cursor, and starts at this checkpoint"
                 );
-                State::new(cursor, first_height)
+                State { should_cover_history: true, ..State::new(cursor, first_height) }
             }
         };
         let (stored, trusted) = (state.cursor.chain_id, config.initial_cursor.chain_id);
         let mut recovered_cursor = None;
         if stored == trusted {
             store.require_no_conflict()?;
+            self.apply_start_height(&mut state)?;
             ensure!(
                 !(config.is_repair() && state.has_history() && self.history.is_none()),
                 "the database has deposits from before a recovery; add --recovery-history to rescan them too, \
@@ -124,6 +127,31 @@ impl Startup<'_> {
             recovered_cursor = Some(self.get_cursor_before(1)?);
         }
         Ok(Plan { state, is_version_1, recovered_cursor })
+    }
+
+    /// The option applies until the database has scanned a checkpoint, also after a start that failed.
+    fn apply_start_height(&self, state: &mut State) -> Result<()> {
+        let Some(height) = self.config.start_height.map(|it| it.max(1)) else {
+            // Earlier releases did not store it.
+            state.should_cover_history |=
+                state.is_unused() && !state.is_history_start_known && state.first_height == 1;
+            return Ok(());
+        };
+        if mem::take(&mut state.should_cover_history) && state.is_unused() {
+            state.first_height = height;
+        }
+        // A newer record avoids the checkpoints below `first_height`, which the nodes may have pruned.
+        let cursor_height = state.cursor.checkpoint_height;
+        if cursor_height + 1 < state.first_height
+            && cursor_height < self.config.initial_cursor.checkpoint_height
+        {
+            self.check_record_age()?;
+            let cursor = self.get_cursor_before(state.first_height)?;
+            let min_confirmation_delay_ms =
+                cursor.min_confirmation_delay_ms.max(state.cursor.min_confirmation_delay_ms);
+            state.cursor = StreamCursor { min_confirmation_delay_ms, ..cursor };
+        }
+        Ok(())
     }
 
     fn schedule_rescan(&self, request: RescanRequest, state: &mut State) -> Result<()> {
@@ -168,7 +196,13 @@ impl Startup<'_> {
         );
         store.update_indexes()?;
         if is_version_1 || config.is_repair() {
+            let internal_count = state.internal_transfers.row_count;
             recount_rows(store, &mut state)?;
+            ensure!(
+                watch_list.is_some() || state.internal_transfers.row_count >= internal_count,
+                "pawl_internal_transfers lacks rows, and --all-addresses would write them as credits; \
+                 restore a complete backup, or run --rescan with --addresses"
+            );
         }
         if recovered_cursor.is_some() && !config.is_repair() {
             // The list of lost credits is complete only if no row is missing.
@@ -182,7 +216,15 @@ impl Startup<'_> {
         }
         store.check_last_rows(&state)?;
         match &mut watch_list {
-            None => state.watches_all_addresses = true,
+            None if state.watches_all_addresses => {}
+            None => {
+                state.watches_all_addresses = true;
+                // A database without a log has had no list.
+                let heights = state.all_addresses_end_height..state.cursor.checkpoint_height + 1;
+                state
+                    .address_list_ranges
+                    .extend((state.address_log.last_id > 0).then_some(heights));
+            }
             Some(list) => update_watch_list(config, store, list, &mut state, is_version_1)?,
         }
         if let Some((recovery, history)) = config.recovery.as_ref().zip(self.history.as_ref()) {
@@ -191,12 +233,18 @@ impl Startup<'_> {
             if let Some(cursor) = recovered_cursor {
                 check_backdated_senders(config, history, watch_list, &mut state)?;
                 apply_recovery(recovery, history, cursor, store, watch_list, &mut state)?;
-            } else if state.is_unused() {
+            } else if state.first_height == 1 && state.is_unused() {
                 history.check_first_chain(recovery.first_chain_id).context("--recovery-history")?;
                 state.is_history_start_known = true;
                 let first_chain_id = history.list_links()[0].point.chain_id;
                 state.history_start = Some((first_chain_id, 1));
                 credit_history(history, (first_chain_id, 1), store, watch_list, &mut state)?;
+            }
+            // The nodes have hidden a recovery from the database.
+            let full_start = Some((history.list_links()[0].point.chain_id, 1));
+            if mem::take(&mut state.should_cover_history) && state.history_start != full_start {
+                history.check_first_chain(recovery.first_chain_id).context("--recovery-history")?;
+                (state.history_start, state.has_unscanned_history) = (full_start, true);
             }
             if config.is_repair() || state.has_unscanned_history {
                 rescan_history(recovery, history, store, watch_list, &mut state)?;
@@ -229,7 +277,7 @@ fn update_watch_list(
     is_version_1: bool,
 ) -> Result<()> {
     if config.is_repair() {
-        list.accept_log(store, state)?;
+        list.repair_log(store, state, config.accepted_missing_row_count)?;
     }
     if config.should_prune_addresses && state.watches_all_addresses {
         state.watches_all_addresses = false;

@@ -1,5 +1,7 @@
 //! The JSON value in `pawl_cursor.cursor`: the position, and the rows that it presupposes.
 
+use std::ops::Range;
+
 use pawl_certificate::{Address, Hash, hash_value};
 use pawl_client::StreamCursor;
 use serde::{Deserialize, Serialize};
@@ -40,9 +42,19 @@ pub(crate) struct State {
     /// The rows of both tables of transfers that are known to be missing.
     #[serde(default)]
     pub missing_rows: MissingRows,
-    /// Every transfer of this chain below this height was credited, whatever its recipient.
+    /// Every transfer of this chain below this height was credited, whatever its recipient, except in
+    /// `address_list_ranges`.
     #[serde(default)]
     pub all_addresses_end_height: u64,
+    /// The heights of this chain that were scanned with an address list before a change to all addresses.
+    #[serde(default)]
+    pub address_list_ranges: Vec<Range<u64>>,
+    /// The XOR of the hashes of the watched addresses.
+    #[serde(default)]
+    pub address_set_digest: Option<Hash>,
+    /// Whether the database skips no deposit, so that it lacks those of any halted chain that a node proves.
+    #[serde(default)]
+    pub should_cover_history: bool,
     /// The heights of the address changes up to this row refer to halted chains.
     #[serde(default)]
     pub previous_chain_last_change_id: i64,
@@ -79,6 +91,9 @@ impl State {
             history_start: None,
             missing_rows: MissingRows::default(),
             all_addresses_end_height: 0,
+            address_list_ranges: Vec::new(),
+            address_set_digest: None,
+            should_cover_history: false,
             previous_chain_last_change_id: 0,
             reported_confirmation_delay_ms: 0,
             first_unscanned_change_id: None,
@@ -97,6 +112,12 @@ impl State {
     /// Returns whether a halted chain was scanned into the database.
     pub fn has_history(&self) -> bool {
         self.history_start.is_some() || self.previous_chain_last_credit_id > 0
+    }
+
+    /// Returns whether the checkpoint at `height` was scanned with an address list, if one applies now.
+    pub fn had_address_list_at(&self, height: u64) -> bool {
+        height >= self.all_addresses_end_height
+            || self.address_list_ranges.iter().any(|range| range.contains(&height))
     }
 
     /// Returns the pending rescan, unless it is automatic.

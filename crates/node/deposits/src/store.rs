@@ -38,6 +38,7 @@ pub(crate) struct Store {
     watchdog: Watchdog,
     /// Without them only the cursor prevents a second row, so nothing may be read twice.
     has_indexes: bool,
+    has_transaction: bool,
 }
 
 impl Store {
@@ -46,7 +47,17 @@ impl Store {
         let database = watchdog.run_operation("the database to open", Duration::MAX, || {
             open_database(&config.database, config.schema.as_deref())
         })?;
-        Ok(Self { database, watchdog, has_indexes: !config.should_defer_indexes })
+        Ok(Self {
+            database,
+            watchdog,
+            has_indexes: !config.should_defer_indexes,
+            has_transaction: false,
+        })
+    }
+
+    /// Keeps the timeout of an operation from ending the service.
+    pub fn detach_watchdog(&mut self) {
+        self.watchdog = Watchdog::default();
     }
 
     fn call_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
@@ -68,15 +79,22 @@ impl Store {
         Ok(self.query_rows(query, &[])?.concat().pop())
     }
 
+    pub fn has_transaction(&self) -> bool {
+        self.has_transaction
+    }
+
     pub fn begin_transaction(&mut self) -> Result<()> {
+        self.has_transaction = true;
         self.call_database(|database| database.begin_transaction(true))
     }
 
     pub fn commit_transaction(&mut self) -> Result<()> {
+        self.has_transaction = false;
         self.call_database(|database| database.commit_transaction())
     }
 
     pub fn roll_back_transaction(&mut self) -> Result<()> {
+        self.has_transaction = false;
         self.query_rows("ROLLBACK", &[]).map(drop)
     }
 
@@ -189,8 +207,7 @@ impl Store {
         let is_repair = state.missing_rows.current_chain > 0;
         let is_listed = |address: &Address, transfer: &Deposit| {
             let height = transfer.checkpoint_height;
-            let list =
-                watch_list.filter(|_| !is_repair || height >= state.all_addresses_end_height)?;
+            let list = watch_list.filter(|_| !is_repair || state.had_address_list_at(height))?;
             Some(
                 list.contains(address)
                     || (is_repair && list.is_removed_after(address, height, state)),
@@ -198,7 +215,7 @@ impl Store {
         };
         let is_internal = |transfer: &Deposit| {
             let (recipient, height) = (&transfer.receipt.recipient, transfer.checkpoint_height);
-            match watch_list.filter(|_| is_repair && height >= state.all_addresses_end_height) {
+            match watch_list.filter(|_| is_repair && state.had_address_list_at(height)) {
                 // A missing row returns to the table that it was in.
                 Some(list) if list.was_watched_at(recipient, height, state) => {
                     has_sender(transfer, |sender| list.was_watched_at(sender, height, state))
@@ -231,6 +248,20 @@ impl Store {
             ensure!(
                 self.query_value(&query)?.as_ref() == Some(expected),
                 "{table} lacks row {last_id} with transaction {expected}, which precedes the cursor: {RESTORE_ADVICE}"
+            );
+        }
+        if !self.has_indexes {
+            let (max_id, last_id) = (self.find_max_id(CREDITS_TABLE)?, state.credits.last_id);
+            let query = format!(
+                "SELECT CAST(checkpoint_height AS text) FROM pawl_credits WHERE id = {max_id}"
+            );
+            let height: u64 = self.query_value(&query)?.map_or(Ok(0), |text| text.parse())?;
+            // A row of a halted chain may have any height.
+            ensure!(
+                max_id <= last_id
+                    && (state.has_history() || height <= state.cursor.checkpoint_height),
+                "pawl_credits has row {max_id}, which follows the cursor and would be written twice; \
+                 start without --defer-indexes until the service has caught up"
             );
         }
         Ok(())
@@ -359,6 +390,12 @@ impl Store {
             })
         };
         self.query_rows(&query, &[])?.iter().map(parse_row).collect()
+    }
+
+    pub fn load_address_text(&mut self, recipient: &Address) -> Result<Option<String>> {
+        self.query_value(&format!(
+            "SELECT address FROM pawl_addresses WHERE recipient = '{recipient}'"
+        ))
     }
 
     /// Stores the text of each recipient that has none.

@@ -4,7 +4,7 @@ use std::{collections::HashMap, mem, time::UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::Address;
+use pawl_certificate::{Address, Hash, hash_value};
 
 use crate::{
     address_file::AddressFile,
@@ -17,6 +17,12 @@ use crate::{
 /// Returns whether any entry that stands for the sender of `transfer` satisfies `predicate`.
 pub(crate) fn has_sender(transfer: &Deposit, predicate: impl Fn(&Address) -> bool) -> bool {
     pawl_bitcoin::list_senders(&transfer.receipt).iter().any(predicate)
+}
+
+/// Adds `address` to the set with `digest`, or removes it.
+fn toggle_address(digest: Hash, address: &Address) -> Hash {
+    let hash = hash_value("pawl/address-set", address);
+    Hash(std::array::from_fn(|index| digest.0[index] ^ hash.0[index]))
 }
 
 fn get_unix_time_ms() -> u64 {
@@ -45,6 +51,8 @@ pub(crate) struct WatchList {
     /// The last addition and removal of each removed address.
     removals: HashMap<Address, [LogEntry; 2]>,
     position: AddressLogPosition,
+    /// The digest of the keys of `addresses`.
+    set_digest: Hash,
     /// The number of watched addresses that the file lacked at the last report.
     unlisted_count: usize,
     /// The latest Unix time at which the database can have been restored.
@@ -59,6 +67,7 @@ impl WatchList {
             addresses: HashMap::new(),
             removals: HashMap::new(),
             position,
+            set_digest: Hash::ZERO,
             unlisted_count: 0,
             restore_time_ms: get_unix_time_ms(),
         }
@@ -101,6 +110,9 @@ impl WatchList {
             for change in changes {
                 self.position.append_change(&change);
                 let entry = LogEntry { id: change.id, first_height: change.first_height };
+                if change.is_added != self.contains(&change.address) {
+                    self.set_digest = toggle_address(self.set_digest, &change.address);
+                }
                 if change.is_added {
                     self.addresses.insert(change.address, entry);
                 } else {
@@ -112,8 +124,40 @@ impl WatchList {
         }
     }
 
+    /// Binds `state` to a log that may have lost rows, if the file restores the watched addresses or
+    /// `accepted_count` is the number of absent ids.
+    pub fn repair_log(
+        &mut self,
+        store: &mut Store,
+        state: &mut State,
+        accepted_count: Option<u64>,
+    ) -> Result<()> {
+        let (expected, mut position) = (state.address_log, AddressLogPosition::START);
+        while position.last_id < expected.last_id
+            && let changes @ [_, ..] = &store.load_address_changes(position.last_id)?[..]
+        {
+            for change in changes {
+                if position.last_id < expected.last_id {
+                    position.append_change(change);
+                }
+            }
+        }
+        self.accept_log(store, state)?;
+        let unlogged = self.file.iter_addresses().filter(|address| !self.contains(address));
+        let is_restored =
+            state.address_set_digest == Some(unlogged.fold(self.set_digest, toggle_address));
+        let count =
+            expected.last_id as u64 - store.count_rows("pawl_address_changes", expected.last_id)?;
+        ensure!(
+            position == expected || is_restored || accepted_count == Some(count),
+            "pawl_address_changes has lost or changed rows, and the address file does not restore exactly the watched addresses; \
+             restore a complete backup, or list every address and add --accept-missing-rows {count}"
+        );
+        Ok(())
+    }
+
     /// Binds `state` to the log as it is stored.
-    pub fn accept_log(&mut self, store: &mut Store, state: &mut State) -> Result<()> {
+    fn accept_log(&mut self, store: &mut Store, state: &mut State) -> Result<()> {
         self.read_log(store)?;
         state.address_log = self.position;
         Ok(())
@@ -133,9 +177,6 @@ impl WatchList {
         addresses.dedup();
         let (address_count, first_height) = (addresses.len(), state.cursor.checkpoint_height + 1);
         store.insert_address_changes(&addresses, is_added, first_height)?;
-        let texts =
-            addresses.iter().filter_map(|address| Some((*address, self.file.get_text(address)?)));
-        store.insert_address_texts(&Vec::from_iter(texts))?;
         tracing::info!(address_count, is_added, first_height, "the watched addresses change");
         self.accept_log(store, state)
     }
@@ -157,6 +198,7 @@ impl WatchList {
             self.restore_time_ms = get_unix_time_ms();
             last_time_ms = self.restore_time_ms;
             self.position = AddressLogPosition::START;
+            self.set_digest = Hash::ZERO;
             self.removals.clear();
             self.read_log(store)?;
             ensure!(
@@ -164,6 +206,9 @@ impl WatchList {
                 "pawl_address_changes does not match the cursor: {RESTORE_ADVICE}"
             );
         }
+        let texts =
+            added.iter().filter_map(|address| Some((*address, self.file.get_text(address)?)));
+        store.insert_address_texts(&Vec::from_iter(texts))?;
         added.retain(|address| !self.contains(address));
         // The first list of a new database applies to all that it scans.
         let is_first_list = self.position.last_id == 0
@@ -184,7 +229,9 @@ impl WatchList {
                 );
             }
         }
-        self.append_changes(store, state, added, true)
+        self.append_changes(store, state, added, true)?;
+        state.address_set_digest = Some(self.set_digest);
+        Ok(())
     }
 
     /// Warns if the file lacks more watched addresses than before. Call it after an update.

@@ -6,9 +6,9 @@
 
 use std::{cmp::max_by_key, future::pending, path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::{Address, Certificate};
+use pawl_certificate::{Address, Certificate, Hash};
 use pawl_client::{DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint};
 use tokio::{
     runtime::Handle,
@@ -21,9 +21,11 @@ use crate::{
     Credit, ServiceConfig,
     address_file::AddressFile,
     automatic_rescan::apply_rescan_start,
+    failure::is_temporary_failure,
     metrics::Metrics,
     network_check::{NetworkCheck, UnconfirmedNetwork},
     nodes::{NoAnswer, Nodes},
+    pruning::create_catch_up_config,
     repair::require_no_missing_rows,
     row_audit::RowAudit,
     startup::{initialize_database, require_indexes_for_rescan},
@@ -46,7 +48,7 @@ struct Batch {
     rescan_start: Option<StreamCursor>,
 }
 
-pub(crate) struct Worker {
+struct Worker {
     config: ServiceConfig,
     runtime: Handle,
     watchdog: Watchdog,
@@ -64,6 +66,8 @@ pub(crate) struct Worker {
     rescan_start_task: JoinSet<StreamCursor>,
     /// The greatest height that a node had reported when `stream` delivered its first checkpoint.
     initial_node_height: Option<u64>,
+    /// A node can deny a recovery without proof, so each one is asked until it answers.
+    recovery_checks: JoinSet<Option<Hash>>,
     /// As of the last transaction.
     rescan_request_count: u64,
     /// The state at the start, until the first checkpoint shows that a node answers.
@@ -124,19 +128,61 @@ fn open_address_file(path: &Path, nodes: &Nodes) -> Result<AddressFile> {
     AddressFile::open(path, Box::new(check_texts))
 }
 
+/// Runs until `until_height` and the end of any rescan, or until the sender of `shutdown` drops.
+pub(crate) fn run_worker(
+    mut config: ServiceConfig,
+    runtime: Handle,
+    watchdog: Watchdog,
+    metrics: Arc<Metrics>,
+    mut shutdown: watch::Receiver<()>,
+    mut report_credits: impl FnMut(&[Credit]) -> Result<()>,
+) -> Result<()> {
+    // Refuses a bad file or URL before the database is changed.
+    let nodes = Nodes::new(&config.rpc_urls, runtime.clone())?;
+    nodes.report_other_chains(config.initial_cursor.chain_id);
+    let open_file =
+        || config.address_file.as_deref().map(|it| open_address_file(it, &nodes)).transpose();
+    let mut watch_list =
+        watchdog.run_operation(ADDRESS_FILE, Duration::MAX, open_file)?.map(WatchList::new);
+    let start_worker = |config, list| {
+        Worker::start(
+            config,
+            nodes.clone(),
+            list,
+            runtime.clone(),
+            watchdog.clone(),
+            metrics.clone(),
+        )
+    };
+    if let Some(catch_up) = create_catch_up_config(&config, &nodes, &watchdog)? {
+        let list = watch_list.take_if(|_| catch_up.address_file.is_some());
+        let mut worker = start_worker(catch_up, list)?;
+        worker.credit_deposits(&mut shutdown, &mut report_credits)?;
+        if shutdown.has_changed().is_err() {
+            tracing::warn!("no address was removed; start with --prune-addresses again");
+            return Ok(());
+        }
+        (watch_list, config.rescan) = (watch_list.or(worker.watch_list), None);
+    }
+    start_worker(config, watch_list)?.credit_deposits(&mut shutdown, report_credits)
+}
+
+fn create_halted_chain_error(halted_chain_id: Hash) -> anyhow::Error {
+    anyhow!(
+        "this chain continues the halted chain {halted_chain_id}, which the database has not read; \
+         add --recovery-history to credit its deposits too, or --start-height 1 to skip them"
+    )
+}
+
 impl Worker {
-    pub fn start(
+    fn start(
         config: ServiceConfig,
+        nodes: Nodes,
+        mut watch_list: Option<WatchList>,
         runtime: Handle,
         watchdog: Watchdog,
         metrics: Arc<Metrics>,
     ) -> Result<Self> {
-        // Refuses a bad file or URL before the database is changed.
-        let nodes = Nodes::new(&config.rpc_urls, runtime.clone())?;
-        let open_file =
-            || config.address_file.as_deref().map(|it| open_address_file(it, &nodes)).transpose();
-        let mut watch_list =
-            watchdog.run_operation(ADDRESS_FILE, Duration::MAX, open_file)?.map(WatchList::new);
         let mut store = Store::open(&config, watchdog.clone())?;
         let fetch_cursor = |height| {
             let fetch = || nodes.fetch_earlier_cursor(config.initial_cursor, height);
@@ -168,6 +214,7 @@ impl Worker {
             automatic_rescan_bounds: None,
             rescan_start_task: JoinSet::new(),
             initial_node_height: None,
+            recovery_checks: JoinSet::new(),
             rescan_request_count: 0,
             initial_state: Some(state.clone()),
         };
@@ -175,10 +222,9 @@ impl Worker {
         Ok(worker)
     }
 
-    /// Runs until `until_height` and the end of any rescan, or until the sender of `shutdown` drops.
-    pub fn credit_deposits(
-        mut self,
-        mut shutdown: watch::Receiver<()>,
+    fn credit_deposits(
+        &mut self,
+        shutdown: &mut watch::Receiver<()>,
         mut report_credits: impl FnMut(&[Credit]) -> Result<()>,
     ) -> Result<()> {
         if let Err(error) = self.check_for_conflict() {
@@ -206,6 +252,11 @@ impl Worker {
                 Err(error) => return Err(error.into()),
             };
             self.row_audit.check_results()?;
+            while let Some(result) = self.recovery_checks.try_join_next() {
+                if let Some(halted_chain_id) = result? {
+                    return Err(create_halted_chain_error(halted_chain_id));
+                }
+            }
             self.metrics.record_health(self.stream.get_health());
             // The file is read after the checkpoints arrive, so that it is at least as new.
             match self.reload_address_file() {
@@ -224,9 +275,7 @@ impl Worker {
                         }
                         result => result?,
                     };
-                    let deposits = self.store_batch(&batch, reported_delay_ms)?;
-                    let credits =
-                        Vec::from_iter(deposits.into_iter().map(|it| self.create_credit(it)));
+                    let credits = self.store_batch(&batch, reported_delay_ms)?;
                     let report = || report_credits(&credits);
                     self.watchdog.run_operation(
                         "the reader of the output",
@@ -259,12 +308,15 @@ impl Worker {
             .run_operation("a count of the rows", Duration::MAX, || self.row_audit.wait_for_count())
     }
 
-    fn create_credit(&self, deposit: Deposit) -> Credit {
-        let text = self
-            .watch_list
-            .as_ref()
-            .and_then(|list| list.file.get_text(&deposit.receipt.recipient));
-        Credit { address: text.map(Into::into), deposit }
+    fn create_credit(&mut self, deposit: Deposit) -> Result<Credit> {
+        let recipient = &deposit.receipt.recipient;
+        let address = match self.watch_list.as_ref().map(|list| list.file.get_text(recipient)) {
+            Some(None) if deposit.receipt.output_index.is_some() => {
+                self.store.load_address_text(recipient)?
+            }
+            text => text.flatten().map(Into::into),
+        };
+        Ok(Credit { address, deposit })
     }
 
     fn has_reached_end(&self) -> bool {
@@ -331,23 +383,37 @@ impl Worker {
         self.runtime.block_on(self.stream.check_for_conflict())
     }
 
-    /// Stops every instance for good. Always fails.
-    fn record_conflict(&mut self, error: StreamError) -> Result<()> {
+    /// Stops every instance for good. Always fails, and never with a temporary failure, because a
+    /// restart may not receive the proof again.
+    fn record_conflict<T>(&mut self, error: StreamError) -> Result<T> {
         // The database may be unavailable.
         tracing::error!("stopping because of a conflict: {error}");
-        self.store.begin_transaction()?;
+        self.store.detach_watchdog();
+        let mut result = self.commit_conflict(&error);
+        while let Err(cause) = &result
+            && is_temporary_failure(cause)
+        {
+            tracing::warn!("the exit waits until pawl_conflicts has the conflict: {cause:#}");
+            std::thread::sleep(RELOAD_INTERVAL);
+            result = Store::open(&self.config, Watchdog::default()).and_then(|store| {
+                self.store = store;
+                self.commit_conflict(&error)
+            });
+        }
+        result.and(Err(create_conflict_error(&error.to_string())))
+    }
+
+    fn commit_conflict(&mut self, error: &StreamError) -> Result<()> {
+        if !self.store.has_transaction() {
+            self.store.begin_transaction()?;
+        }
         if let StoredState::Current(stored) = self.store.load_state()? {
             self.require_own_chain(&stored)?;
         }
-        self.commit_conflict(error)
-    }
-
-    fn commit_conflict<T>(&mut self, error: StreamError) -> Result<T> {
-        if let StreamError::Conflict(certificate) = &error {
+        if let StreamError::Conflict(certificate) = error {
             self.store.insert_conflict(&error.to_string(), certificate)?;
-            self.store.commit_transaction()?;
         }
-        Err(create_conflict_error(&error.to_string()))
+        self.store.commit_transaction()
     }
 
     fn load_state(&mut self) -> Result<Box<State>> {
@@ -376,14 +442,13 @@ impl Worker {
         };
         let Some(state) = &self.initial_state else { return Ok(None) };
         let chain_id = state.cursor.chain_id;
-        if state.is_unused()
-            && self.config.start_height.is_none()
-            && let Some(halted_chain_id) = self.nodes.find_halted_chain(chain_id)?
-        {
-            bail!(
-                "the database is new, and this chain continues the halted chain {halted_chain_id}; \
-                 add --recovery-history to credit its deposits too, or --start-height 1 to skip them"
-            );
+        if state.should_cover_history && self.recovery_checks.is_empty() {
+            if state.is_unused()
+                && let Some(halted_chain_id) = self.nodes.find_halted_chain(chain_id)?
+            {
+                return Err(create_halted_chain_error(halted_chain_id));
+            }
+            self.recovery_checks = self.nodes.start_recovery_checks(chain_id);
         }
         let is_unknown = first.cursor.min_confirmation_delay_ms.is_none()
             && state.reported_confirmation_delay_ms == 0;
@@ -398,13 +463,13 @@ impl Worker {
         &mut self,
         batch: &Batch,
         reported_delay_ms: Option<u64>,
-    ) -> Result<Vec<Deposit>> {
+    ) -> Result<Vec<Credit>> {
         self.store.begin_transaction()?;
         self.store.require_no_conflict()?;
         let stored = self.load_state()?;
         // Proof may have arrived during the wait for the lock.
         if let Err(error) = self.check_for_conflict().and_then(|()| check_cursors(&stored, batch)) {
-            return self.commit_conflict(error);
+            return self.record_conflict(error);
         }
         self.store.check_last_rows(&stored)?;
         require_indexes_for_rescan(&self.config, &stored)?;
@@ -443,8 +508,10 @@ impl Worker {
         };
         let transfers =
             new_checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits).filter(is_covered);
-        let credits =
+        let deposits =
             self.store.insert_watched_transfers(transfers, self.watch_list.as_ref(), &mut state)?;
+        let credits =
+            deposits.into_iter().map(|it| self.create_credit(it)).collect::<Result<_>>()?;
         if batch.is_rescan {
             let new_count = state.count_rows() - stored.count_rows();
             state.missing_rows.add_rewritten_rows(new_count, state.rescan.is_none());

@@ -81,9 +81,11 @@ fn a_transfer_that_precedes_the_listing_of_its_sender_needs_a_decision(database:
         assert_error(setup.run_until(&database, 3), &credit.transaction_hash.to_string());
     }
     setup.watch_recipients(&[0, 1, 2, 3]);
+    setup.node.enable_status();
     let config =
-        ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 2) };
+        ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 1) };
     run_with(config, |_| {}).unwrap();
+    setup.run_until(&database, 2).unwrap();
     setup.watch_recipients(&[0, 1, 2, 3, 9]);
     let accept_transfers = |height| {
         let config = setup.create_config(&database, 3);

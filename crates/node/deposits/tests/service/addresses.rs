@@ -13,6 +13,10 @@ test_on_each_database!(
     instances_with_different_files_share_their_addresses,
     a_restore_while_running_loses_no_address_and_no_rescan,
     leaving_all_addresses_needs_pruning,
+    pruning_skips_no_deposit_that_is_already_final,
+    a_repair_applies_the_list_that_preceded_all_addresses,
+    a_rescan_forgets_no_address_whose_row_is_lost,
+    a_credit_has_the_text_of_any_file_that_listed_its_address,
     an_interrupted_rescan_resumes,
     a_later_record_skips_only_the_deposits_below_the_start_height,
     a_rescan_restores_the_rows_of_pruned_addresses,
@@ -209,9 +213,10 @@ fn an_address_of_the_nodes_network_is_stored_and_reported_as_it_is_listed(databa
     assert_error(setup.run_until(&database, 1), "the nodes run the built-in chain");
     setup.node.set_network("litecoin");
     assert_error(setup.run_until(&database, 1), "it is not an address of litecoin");
-    // One node that reports the network suffices.
+    // One node that reports the network suffices, also if it is slow.
     let honest_node = setup._runtime.block_on(pawl_fixtures::MockNode::start_honest(&setup.chain));
     honest_node.set_network("bitcoin");
+    honest_node.set_network_delay(std::time::Duration::from_secs(1));
     let mut config = setup.create_config(&database, 1);
     config.rpc_urls.push(pawl_client::SecretUrl::new(&honest_node.url));
     let check_credits = move |credits: &[Credit]| {
@@ -251,4 +256,86 @@ fn a_missing_credit_returns_as_a_credit_after_its_sender_is_listed(database: Tes
     setup.watch_recipients(&[0, 1, 2, 3, 9]);
     setup.run_rescan(&database, 3).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(3));
+}
+
+fn pruning_skips_no_deposit_that_is_already_final(database: TestDatabase) {
+    for (database, has_list) in [(database, true), (TestDatabase::create_sqlite(), false)] {
+        let setup = Setup::new(TestChain::create_sample(9));
+        let mut config = setup.create_config(&database, 1);
+        config.address_file.take_if(|_| !has_list);
+        run_with(config, |_| {}).unwrap();
+        setup.node.enable_status();
+        setup.node.set_final_height(6);
+        setup.watch_recipients(&[2]);
+        let config =
+            ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 9) };
+        run_with(config, |_| setup.node.set_final_height(9)).unwrap();
+        let expected = [setup.list_receipts(6), [70, 90].map(create_receipt).into()];
+        assert_eq!(database.read_credits(), expected.concat());
+    }
+}
+
+fn a_repair_applies_the_list_that_preceded_all_addresses(database: TestDatabase) {
+    let [internal, withdrawal] =
+        [2, 3].map(|id| Receipt { sender: Address([1; 32]), ..create_receipt(id) });
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(vec![internal.clone(), withdrawal]);
+    chain.extend_sample(2);
+    let setup = Setup::new(chain);
+    setup.watch_recipients(&[1, 2]);
+    setup.run_until(&database, 1).unwrap();
+    let config = ServiceConfig { address_file: None, ..setup.create_config(&database, 2) };
+    let credits = run_with(config.clone(), |_| {}).unwrap();
+    run_pruning(&setup, &database, 2);
+    database.execute_sql("DELETE FROM pawl_internal_transfers");
+    let config = ServiceConfig { rescan: Some(RescanRequest::Complete), ..config };
+    assert_error(run_with(config, |_| {}), "--all-addresses would write them as credits");
+    setup.run_rescan(&database, 2).unwrap();
+    assert_eq!(database.read_credits(), credits);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), [internal]);
+}
+
+fn a_rescan_forgets_no_address_whose_row_is_lost(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(7));
+    setup.run_until(&database, 2).unwrap();
+    database.execute_sql("DELETE FROM pawl_address_changes WHERE id = 4");
+    // A new address does not replace the lost one.
+    setup.watch_recipients(&[0, 9]);
+    assert_error(setup.run_rescan(&database, 7), "--accept-missing-rows 1");
+    assert_error(setup.run_until(&database, 7), "pawl_address_changes does not match");
+    setup.watch_recipients(&[3, 9]);
+    let (rescan, accepted_missing_row_count) = (Some(RescanRequest::Complete), Some(1));
+    run_with(
+        ServiceConfig { rescan, accepted_missing_row_count, ..setup.create_config(&database, 7) },
+        |_| {},
+    )
+    .unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(7));
+}
+
+fn a_credit_has_the_text_of_any_file_that_listed_its_address(database: TestDatabase) {
+    let text = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4";
+    let recipient = pawl_bitcoin::parse_recipient(text).unwrap();
+    let mut chain = TestChain::create_sample(2);
+    chain.append_checkpoint(vec![Receipt {
+        recipient,
+        output_index: Some(0),
+        ..create_receipt(30)
+    }]);
+    let setup = Setup::new(chain);
+    setup.node.set_network("bitcoin");
+    for (height, line) in [(1, recipient.to_string()), (2, text.into())] {
+        std::fs::write(&setup.address_file, line).unwrap();
+        setup.run_until(&database, height).unwrap();
+    }
+    setup.watch_recipients(&[9]);
+    let (sender, credits) = std::sync::mpsc::channel();
+    run_service(setup.create_config(&database, 3), move |credits| {
+        Ok(sender.send(credits.to_vec())?)
+    })
+    .unwrap();
+    assert_eq!(
+        Vec::from_iter(credits.iter().flatten().map(|credit| credit.address)),
+        [Some(text.into())]
+    );
 }

@@ -19,6 +19,7 @@ test_on_each_database!(
     a_repair_gives_no_id_to_another_deposit,
     each_output_of_a_transaction_is_credited_once,
     a_credit_has_its_certified_time,
+    an_older_cursor_causes_no_second_row_without_indexes,
     instances_without_indexes_credit_once_and_a_later_start_builds_them,
     a_missing_row_of_a_large_database_is_found_beside_crediting,
 );
@@ -283,4 +284,65 @@ fn postgres_settings_do_not_name_a_sqlite_file() {
             "postgres://",
         );
     }
+}
+
+fn an_older_cursor_causes_no_second_row_without_indexes(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    let run_until = |height, should_defer_indexes| {
+        let config = setup.create_config(&database, height);
+        run_with(ServiceConfig { address_file: None, should_defer_indexes, ..config }, |_| {})
+    };
+    run_until(1, true).unwrap();
+    database.execute_sql("CREATE TABLE backup AS SELECT * FROM pawl_cursor");
+    run_until(7, true).unwrap();
+    database.execute_sql("DELETE FROM pawl_cursor; INSERT INTO pawl_cursor SELECT * FROM backup");
+    for height in [3, 7] {
+        assert_error(run_until(9, true), "would be written twice");
+        assert_eq!(run_until(height, false).unwrap(), []);
+    }
+    run_until(9, true).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(9));
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn a_conflict_is_stored_although_the_connection_was_closed() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_postgres());
+    let result = run_with(setup.create_config(&database, 9), |_| {
+        database.execute_sql(
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity
+             WHERE datname = current_database() AND pid <> pg_backend_pid()",
+        );
+        setup.node.set_conflict(Some(setup.chain.create_conflict(2)));
+    });
+    assert!(!pawl_deposits::is_temporary_failure(&result.unwrap_err()));
+    setup.node.set_conflict(None);
+    assert_error(setup.run_until(&database, 3), "pawl_conflicts");
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_PGBOUNCER_URL"]
+fn an_unknown_database_behind_pgbouncer_is_no_temporary_failure() {
+    let url = std::env::var("PAWL_TEST_PGBOUNCER_URL").unwrap() + "&dbname=absent";
+    let error = Setup::new(TestChain::create_sample(1))
+        .run_until(&TestDatabase::open_postgres(url), 1)
+        .unwrap_err();
+    assert!(
+        format!("{error:#}").contains("absent") && !pawl_deposits::is_temporary_failure(&error),
+        "{error:#}"
+    );
+}
+
+#[test]
+fn a_read_only_sqlite_file_is_a_temporary_failure() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(2)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    // Root ignores file modes. SQLite only reads a file whose write version, in byte 18, is above 2.
+    let mut bytes = fs::read(&database.location).unwrap();
+    bytes[18] = 3;
+    fs::write(&database.location, bytes).unwrap();
+    let error = setup.run_until(&database, 2).unwrap_err();
+    assert!(pawl_deposits::is_temporary_failure(&error), "{error:#}");
 }

@@ -2,9 +2,11 @@
 
 mod added_addresses;
 mod addresses;
+mod alerts;
 mod credits;
 mod migration;
 mod min_delay;
+mod open_defects;
 mod postgres_sessions;
 mod recovery;
 

@@ -18,6 +18,8 @@ test_on_each_database!(
     a_cursor_above_the_recovery_point_needs_the_count_of_lost_credits,
     an_instance_on_the_previous_chain_stops_without_a_write,
     a_lost_internal_transfer_is_counted,
+    a_start_height_skips_the_halted_chain,
+    a_recovery_that_a_node_has_denied_is_credited_later,
     a_database_with_a_missing_row_does_not_move,
     rows_from_before_a_recovery_are_missing_until_the_history_restores_them,
     a_database_moves_across_two_recoveries,
@@ -393,4 +395,32 @@ fn a_rescan_asks_for_an_unknown_start_of_the_history(database: TestDatabase) {
         [&setup.previous.list_receipts(RECOVERY_HEIGHT)[6..], &setup.next.list_receipts(1)]
             .concat();
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
+fn a_start_height_skips_the_halted_chain(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    run_with(
+        ServiceConfig { start_height: Some(2), ..setup.create_config(&database, None) },
+        |_| {},
+    )
+    .unwrap();
+    assert_eq!(database.read_credits(), []);
+}
+
+fn a_recovery_that_a_node_has_denied_is_credited_later(database: TestDatabase) {
+    let setup = RecoverySetup::new();
+    setup.next.run_until(&database, 1).unwrap();
+    let chain_id = setup.next.chain.committees[0].get_record().chain_id;
+    let links = RecoveryHistory::open(setup.file.path(), chain_id).unwrap().list_links();
+    let mut chain = setup.next.chain.clone();
+    chain.append_checkpoint(Vec::new());
+    let honest = Setup::new(chain);
+    honest
+        .node
+        .set_recovery_answers([None, Some(RecoveryInfo { links, ..RecoveryInfo::default() })]);
+    // The service never reaches checkpoint 3, so that error comes from the background.
+    assert_error(honest.run_until(&database, 3), "continues the halted chain");
+    setup.run_recovery(&database, None).unwrap();
+    let expected = [setup.next.list_receipts(1), setup.previous.list_receipts(RECOVERY_HEIGHT)];
+    assert_eq!(database.read_credits(), expected.concat());
 }

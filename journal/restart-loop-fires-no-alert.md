@@ -1,0 +1,11 @@
+# A locked database fired no alert
+
+An independent tester (a model) found it. The service restarted every 62 s and credited nothing, without an alert.
+
+**Cause.** Each restart reset the age that the rule reads.
+
+**Fix.** The rule also fires if the credited height has not changed for two minutes.
+
+**Cost.** None.
+
+**Test.** `a_stall_fires_its_alert_although_restarts_reset_the_age`.
