@@ -17,6 +17,9 @@ use crate::{
 
 /// A signer with a guard waits this long for a quorum of answers.
 const START_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a signer that is a quorum by itself, from the start of its process and from each
+/// height that it catches up with. No other member's vote limits what its restored guard certifies.
+const SOLE_QUORUM_START_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// For this long after a start, each new link is queried: its answer may show a stale guard.
 const LATE_QUERY_DURATION: Duration = Duration::from_secs(10);
@@ -61,6 +64,10 @@ pub(crate) struct Startup {
     guard: GuardState,
     stage: Stage,
     started_at: Duration,
+    /// The end of `SOLE_QUORUM_START_TIMEOUT`. A new guard lease does not move it.
+    sole_quorum_deadline: Duration,
+    /// The newest height at which an answer has shown this node to be behind.
+    catch_up_height: Option<u64>,
     /// Answers by members of the current committee, to queries since `started_at`.
     answers: BTreeMap<PublicKey, AnswerSummary>,
     next_query_time: Duration,
@@ -68,6 +75,8 @@ pub(crate) struct Startup {
     progress: (Seats, Seats),
     /// The seats whose answers show another process with this key.
     other_process_seats: Seats,
+    /// The seats whose answers show a guard that is missing, stale or Sign-only.
+    lost_guard_seats: Seats,
     /// The newest certificate that was compared with the guard.
     checked_height: Option<u64>,
 }
@@ -78,16 +87,20 @@ impl Startup {
             guard,
             stage: Stage::Querying,
             started_at: now,
+            sole_quorum_deadline: now + SOLE_QUORUM_START_TIMEOUT,
+            catch_up_height: None,
             answers: BTreeMap::new(),
             next_query_time: now,
             progress: (0, 0),
             other_process_seats: 0,
+            lost_guard_seats: 0,
             checked_height: None,
         }
     }
 
     pub fn restart_at(&mut self, now: Duration) {
-        *self = Self::new(self.guard.clone(), now);
+        let sole_quorum_deadline = self.sole_quorum_deadline;
+        *self = Self { sole_quorum_deadline, ..Self::new(self.guard.clone(), now) };
     }
 
     /// No answer outlives its link, so the nonce need only differ within one process.
@@ -132,6 +145,12 @@ impl Startup {
                 "members with {} seats have heard another process with this key within \
                  {OTHER_PROCESS_TIMEOUT:?}, so recovery waits; stop one of the two processes",
                 self.other_process_seats
+            )),
+            VoterState::Recovering if self.lost_guard_seats > 0 => Some(format!(
+                "the guard is missing or stale, and recovery has answers from {seats} of the {quorum} \
+                 seats that it needs; members with {} seats do not count, because they have lost \
+                 their guards too; start more members, or bring back a current guard",
+                self.lost_guard_seats
             )),
             VoterState::Recovering => Some(format!(
                 "the guard is missing or stale, and recovery has answers from {seats} of the {quorum} \
@@ -234,7 +253,17 @@ impl Startup {
             BTreeSet::from_iter(answers.map(|(key, _)| *key).chain([self.get_public_key()]));
         let seats = count_seats(view.committee, members.iter());
         let deadline = self.started_at + START_TIMEOUT;
-        if seats < view.committee.get_quorum() && view.now < deadline {
+        let is_behind = self.answers.values().any(|answer| answer.certified_height >= view.height);
+        if is_behind && self.catch_up_height.replace(view.height) != Some(view.height) {
+            self.sole_quorum_deadline = view.now + SOLE_QUORUM_START_TIMEOUT;
+        }
+        let own_seats = view.own_index.map_or(0, |index| view.get_seats(index));
+        let is_unconfirmed = (view.committee.get_quorum()..view.committee.get_total_seats())
+            .contains(&own_seats)
+            && (is_behind || seats == own_seats);
+        if is_unconfirmed && view.now < self.sole_quorum_deadline {
+            outbox.schedule_wakeup(self.sole_quorum_deadline);
+        } else if seats < view.committee.get_quorum() && view.now < deadline {
             outbox.schedule_wakeup(deadline);
         } else if !is_staleness_check_pending(view, outbox) {
             debug!(height = view.height, answered_seats = seats, "resumed voting");
@@ -259,6 +288,8 @@ impl Startup {
         });
         let seats = count_seats(view.committee, answers.map(|(key, _)| key));
         self.progress = (seats, view.committee.get_quorum());
+        let answers = self.answers.iter().filter(|(_, answer)| !answer.has_guard);
+        self.lost_guard_seats = count_seats(view.committee, answers.map(|(key, _)| key));
         if seats >= view.committee.get_quorum()
             && view.certificates.get_newest().height < view.height
         {
@@ -293,9 +324,10 @@ impl Startup {
         // A recovered guard cannot tell which of its Sign-only heights the key has signed before.
         let last_signed_height =
             record.map_or(0, |record| record.get_last_signed_height().max(record.sign_only_height));
+        let certified_height = certificate.as_ref().map_or(0, |value| value.checkpoint.height);
         Ok(Answer {
             nonce,
-            has_guard: record.is_some(),
+            has_guard: record.is_some_and(|record| record.sign_only_height <= certified_height),
             last_signed_height,
             certificate,
             vote: vote_log.get_vote(recipient),

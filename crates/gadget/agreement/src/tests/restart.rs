@@ -120,6 +120,24 @@ fn members_without_a_guard_do_not_count_for_each_other() {
     assert_eq!(network.get_state(2), VoterState::Active);
 }
 
+#[test]
+fn second_lost_guard_is_not_recovered_from_a_member_that_casts_only_sign() {
+    let signers = Signers::new(&[1; 4], 100);
+    let mut nodes = [0, 1].map(|index| create_recovering_node(&signers, index));
+    for (index, sender) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3)] {
+        nodes[index].deliver_message(signers.get_key(sender), create_answer(|_| {}));
+    }
+    assert_eq!(nodes[0].voter.get_status().state, VoterState::SignOnly);
+    for output in nodes[0].deliver_message(signers.get_key(1), VoterMessage::Query { nonce: 0 }) {
+        if let VoterOutput::Send { message: message @ VoterMessage::Answer(_), .. } = output {
+            nodes[1].deliver_message(signers.get_key(0), message);
+        }
+    }
+    let status = nodes[1].voter.get_status();
+    assert_eq!(status.state, VoterState::Recovering);
+    assert!(status.reason.unwrap().contains("members with 1 seats do not count"));
+}
+
 /// Incident 5: a standby with a copy of the guard.
 #[test]
 fn signer_that_sees_its_own_unrecorded_vote_stops_even_after_a_restart() {

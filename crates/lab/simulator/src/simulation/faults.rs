@@ -100,6 +100,12 @@ impl Simulation {
         None
     }
 
+    /// Gives the stopped `node` the guard of its backup, which must be current: it counts as no fault.
+    pub fn restore_backup_guard(&mut self, node: usize) {
+        let mut disk = self.nodes[node].disk.lock_state();
+        disk.guard = disk.backup_guard.clone();
+    }
+
     fn set_conditions(&mut self, conditions: Conditions) {
         let faults = [
             ("loss", conditions.loss_probability > 0.0),
