@@ -52,7 +52,8 @@ impl fmt::Display for ExpiredHistory {
             formatter,
             "this node's newest checkpoint, {}, is older than the trusting period of {} s; set \
              trusted_checkpoint to a recent one from `pawl status` of a node that you trust, or, only if \
-             finality has paused since, to this one with confirmed_at set to the current time",
+             finality has paused since, to this one with confirmed_at set to the current time. A wrong \
+             wall clock, on this machine or on a quorum of the signers, has the same effect",
             self.newest,
             self.trusting_period.as_secs()
         )

@@ -269,6 +269,30 @@ fn isolated_node_expires_and_resumes_from_a_confirmed_checkpoint() {
 }
 
 #[test]
+fn expiry_names_the_clocks_and_a_node_resumes_once_the_signers_have_corrected_theirs() {
+    let mut network = create_timed_history(0, 1.0);
+    open_timed_node(&mut network, MemoryStore::default(), None, Duration::ZERO).unwrap();
+    network.run_for(10.0);
+    // The true time is 60 s ahead of the signer's clock, which exceeds the trusting period.
+    let true_origin = GENESIS_TIME + Duration::from_secs(60);
+    let open_follower = |network: &mut Network| {
+        let height = network.get_status(0).checkpoint_height;
+        let (store, trusted) = (copy_store(network, 1), get_checkpoint_id(network, height));
+        network.open_node(store, |config| {
+            (config.unix_time_origin, config.trusted_checkpoint) = (true_origin, Some(trusted));
+        })
+    };
+    let error = open_follower(&mut network).unwrap_err().to_string();
+    assert!(error.contains("wall clock, on this machine or on a quorum"), "{error}");
+
+    network.engines[0].set_unix_time_origin(true_origin);
+    network.run_for(5.0);
+    open_follower(&mut network).unwrap();
+    network.run_for(30.0);
+    assert_eq!(network.get_status(2).certified_height, network.get_status(0).certified_height);
+}
+
+#[test]
 #[should_panic(expected = "UnknownVersion { version: 5, height: 4 }")]
 fn node_stops_before_the_handoff_to_an_unknown_version() {
     let mut network = Network::new(0);
