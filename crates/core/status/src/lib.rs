@@ -97,11 +97,11 @@ pub struct SignerStatus {
     pub seats: Seats,
     /// The seats of this signer and of the members that it has a link to.
     pub reachable_seats: Seats,
-    /// Whether the members that have signed recently, on links that are still open, are a quorum without it.
+    /// Whether the members that can vote now are a quorum without it, in this term and the next if it has seats there.
     #[serde(default)]
     pub can_stop: bool,
-    /// How many of the members that have signed recently can fail, largest first, before the rest are no quorum.
-    /// Null if they are none now, in a pause, or if this signer has no seat and so no links to them.
+    /// How many of the members that can vote now can fail, largest first, before the rest are no quorum.
+    /// Null if they are none now, if finality is neither advancing nor waiting, or if this signer has no seat and so no links to them.
     pub tolerated_failure_count: Option<usize>,
     pub round: u32,
     pub last_signed_height: u64,

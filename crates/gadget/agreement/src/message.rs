@@ -8,6 +8,9 @@ use pawl_signer::{Evidence, Phase, Quorum, Statement, Vote};
 
 use crate::{PivotTimeAnswer, PivotTimeQuery};
 
+/// The least `sent_at_ns` of a `Ping` that is a heartbeat. A monotonic clock needs 292 years to reach it.
+const HEARTBEAT_OFFSET: u64 = 1 << 63;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoterMessage {
     /// To a proposer of `height`: the sender's newest pivot block that is eligible, or soon will be.
@@ -43,7 +46,8 @@ pub enum VoterMessage {
         nonce: u64,
     },
     Answer(Box<Answer>),
-    /// Asks for a `Pong` with the same reading of the sender's monotonic clock.
+    /// Asks for a `Pong` with the same reading of the sender's monotonic clock, unless it is a
+    /// heartbeat.
     Ping {
         sent_at_ns: u64,
     },
@@ -83,7 +87,7 @@ pub struct SignVote {
 pub struct Answer {
     /// The nonce of the query.
     pub nonce: u64,
-    /// Whether the sender has a usable guard.
+    /// Whether the sender has a usable guard, and no Sign-only height after `certificate`.
     pub has_guard: bool,
     /// The greatest height at which the sender has made a Sign signature.
     pub last_signed_height: u64,
@@ -99,6 +103,26 @@ pub struct Answer {
 }
 
 impl VoterMessage {
+    /// Returns the statement that the sender can vote at `height`, or at none if that is 0 (rule A20).
+    /// It is a `Ping`, so that every node of this wire version decodes it.
+    pub fn create_heartbeat(height: u64) -> Self {
+        Self::Ping { sent_at_ns: HEARTBEAT_OFFSET + height }
+    }
+
+    /// Returns the argument of [`Self::create_heartbeat`], if this is a heartbeat.
+    pub fn get_heartbeat_height(&self) -> Option<u64> {
+        match self {
+            Self::Ping { sent_at_ns } => sent_at_ns.checked_sub(HEARTBEAT_OFFSET),
+            _ => None,
+        }
+    }
+
+    /// Returns whether this message shows that its sender is no standby (rule G11).
+    pub fn implies_guard_lease(&self) -> bool {
+        matches!(self, Self::Query { .. } | Self::Report { .. } | Self::Vote { .. })
+            || self.get_heartbeat_height() > Some(0)
+    }
+
     /// Returns the sender's Prepare, Commit or Timeout vote in this message, if any.
     pub(crate) fn get_vote(&self) -> Option<Vote> {
         match self {

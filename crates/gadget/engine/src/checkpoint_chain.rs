@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pawl_certificate::{Certificate, Checkpoint, Committee, Hash, PROTOCOL_VERSION, PublicKey};
 use pawl_finality::{certificate_chain::CertificateChain, election::Election};
-use pawl_store::{Batch, Store, StoreResult};
+use pawl_store::{Batch, Store, StoreResult, Table};
 use tracing::{error, warn};
 
 use crate::{
@@ -26,6 +26,9 @@ pub enum Divergence {
     StateRoot,
 }
 
+/// The Unix time, in milliseconds, at which this node last executed a checkpoint without a certified time.
+const EXECUTION_TIME_KEY: &[u8] = b"engine/execution-time";
+
 pub struct CheckpointChain {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) certificates: CertificateChain,
@@ -33,6 +36,10 @@ pub struct CheckpointChain {
     state_root: StateRootTracker,
     /// Set if the next certificate cannot be reproduced. The node then finalizes nothing more.
     divergence: Option<Divergence>,
+    /// The row of `EXECUTION_TIME_KEY`.
+    execution_time_ms: Option<u64>,
+    /// The Unix time on the wall clock. Unlike the time of `certificates`, it follows each step.
+    pub(crate) wall_time: Duration,
 }
 
 /// One executed checkpoint.
@@ -71,7 +78,16 @@ impl CheckpointChain {
         certificates.set_unix_time(config.unix_time_origin + now);
         let state_root =
             StateRootTracker::open::<B>(store.clone(), election.get_context().parent.height)?;
-        let mut chain = Self { store, certificates, election, state_root, divergence: None };
+        let execution_time_ms = store.load(Table::Metadata, EXECUTION_TIME_KEY)?;
+        let mut chain = Self {
+            store,
+            certificates,
+            election,
+            state_root,
+            divergence: None,
+            execution_time_ms,
+            wall_time: config.unix_time_origin + now,
+        };
         chain.update_expected_root();
         chain.check_trusted_history()?;
         chain.check_next_version()?;
@@ -217,6 +233,31 @@ impl CheckpointChain {
         self.state_root.is_blocking_execution(self.election.get_context())
     }
 
+    /// Returns the time since the certified time of `checkpoint`, or without one since the newest
+    /// execution. Both survive a restart.
+    pub(crate) fn compute_checkpoint_age(&self, checkpoint: &Checkpoint) -> Option<Duration> {
+        let time_ms = match checkpoint.time_ms {
+            0 => self.execution_time_ms?,
+            time_ms => time_ms,
+        };
+        Some(self.wall_time.saturating_sub(Duration::from_millis(time_ms)))
+    }
+
+    /// Dates the executed checkpoint now, if it has no time. Writes without a sync.
+    pub(crate) fn initialize_checkpoint_time(&mut self) -> StoreResult<()> {
+        if self.compute_checkpoint_age(self.get_executed()).is_some() {
+            return Ok(());
+        }
+        let mut batch = Batch::default();
+        self.put_execution_time(&mut batch);
+        self.store.write(batch)
+    }
+
+    fn put_execution_time(&mut self, batch: &mut Batch) {
+        let time_ms = self.execution_time_ms.insert(self.wall_time.as_millis() as u64);
+        batch.put(Table::Metadata, EXECUTION_TIME_KEY, time_ms);
+    }
+
     /// Executes the next certificate if its blocks are present (rule R1). Writes without a sync.
     pub(crate) fn execute_next(
         &mut self,
@@ -252,6 +293,9 @@ impl CheckpointChain {
         }
         if is_handoff {
             self.state_root.freeze_state(&self.election, self.get_certified_height(), &mut batch);
+        }
+        if checkpoint.time_ms == 0 {
+            self.put_execution_time(&mut batch);
         }
         self.store.write(batch)?;
         self.update_expected_root();

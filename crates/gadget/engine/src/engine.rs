@@ -30,7 +30,7 @@ use crate::{
     snapshot::complete_installation,
     stake_actions::EvidenceVerdict,
     state_root::StateHasher,
-    status::{StatusSource, find_attested_height},
+    status::{StatusSource, find_attested_height, find_lag_reason},
     store_identity::check_identity,
     tip_queue::TipQueue,
 };
@@ -61,6 +61,8 @@ pub struct Gadget<B: ChainBackend> {
     signing: Option<Signing>,
     /// `unix_time_origin` at start-up. A later step of the wall clock must not make trust expire.
     initial_time_origin: Duration,
+    /// `unix_time_origin` after the newest step of the wall clock.
+    wall_time_origin: Duration,
     tick_at: Duration,
     is_slice_deferred: bool,
     /// [`CheckpointChain::get_revision`] and [`ChainBackend::get_revision`], as the components last saw them.
@@ -82,7 +84,8 @@ impl<B: ChainBackend> Gadget<B> {
         check_identity(&**store, genesis.chain_id)?;
         complete_installation::<B>(&config)?;
         let mut backend = open_backend(&mut rng)?;
-        let checkpoints = CheckpointChain::open::<B>(genesis, &config, now)?;
+        let mut checkpoints = CheckpointChain::open::<B>(genesis, &config, now)?;
+        checkpoints.initialize_checkpoint_time()?;
         let height_context = checkpoints.election.get_context();
         backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
         let history = History::open(&config, genesis, &checkpoints, B::HAS_SNAPSHOTS)?;
@@ -128,6 +131,7 @@ impl<B: ChainBackend> Gadget<B> {
             tip_queue: TipQueue::default(),
             history,
             initial_time_origin: config.unix_time_origin,
+            wall_time_origin: config.unix_time_origin,
             tick_at: now,
             is_slice_deferred: false,
             checkpoint_revision: None,
@@ -170,6 +174,9 @@ impl<B: ChainBackend> Gadget<B> {
                 result?;
                 self.context.persistence.complete_sync();
                 self.finalizer.report_checkpoints(&mut self.context);
+                if let Some(signing) = &mut self.signing {
+                    signing.sync_monitor.complete_sync(self.context.now);
+                }
             }
             Input::Completed(Completion::Verified(verdict)) => self.handle_verdict(verdict)?,
             Input::Completed(Completion::Signed(response)) => self.handle_signature(response)?,
@@ -201,7 +208,7 @@ impl<B: ChainBackend> Gadget<B> {
     }
 
     pub fn poll_output(&mut self) -> Option<Output<B::Message>> {
-        let Context { outputs, peers, persistence, checkpoints, .. } = &mut self.context;
+        let Context { now, outputs, peers, persistence, checkpoints, .. } = &mut self.context;
         outputs.pop_front().or_else(|| match peers.poll_output() {
             Some(LinkOutput::Send { connection, messages }) => {
                 Some(Output::Send { connection, messages })
@@ -210,9 +217,14 @@ impl<B: ChainBackend> Gadget<B> {
             Some(LinkOutput::Disconnect { connection, reason }) => {
                 Some(Output::Disconnect { connection, reason })
             }
-            None => persistence
-                .start_sync(get_write_position(checkpoints, &self.backend))
-                .then_some(Output::Job(Job::Persist)),
+            None => {
+                persistence.start_sync(get_write_position(checkpoints, &self.backend)).then(|| {
+                    if let Some(signing) = &mut self.signing {
+                        signing.sync_monitor.start_sync(*now);
+                    }
+                    Output::Job(Job::Persist)
+                })
+            }
         })
     }
 
@@ -287,6 +299,7 @@ impl<B: ChainBackend> Gadget<B> {
     /// Follows a step of the wall clock, which certified time reads, unless the signer could then certify
     /// a time that its own node treats as expired (rule U1).
     pub fn set_voter_time_origin(&mut self, origin: Duration) {
+        self.wall_time_origin = origin;
         let stake = &self.context.checkpoints.election.get_context().parameters.stake;
         let period = Duration::from_millis(stake.trusting_period_ms);
         let step = self.initial_time_origin.saturating_sub(origin);
@@ -309,7 +322,10 @@ impl<B: ChainBackend> Gadget<B> {
 
     /// Rule G10. A key with a third of the seats has a lease without any other member.
     pub fn is_ready_to_vote(&self, now: Duration) -> bool {
-        self.has_lease(now) && self.signing.as_ref().is_some_and(|it| !it.voter.is_isolated())
+        self.has_lease(now)
+            && self.signing.as_ref().is_some_and(|it| {
+                !it.voter.is_isolated() && it.is_ready_to_vote(&self.context, now)
+            })
     }
 
     pub fn has_lease(&self, now: Duration) -> bool {
@@ -350,6 +366,7 @@ impl<B: ChainBackend> Gadget<B> {
             (self.context.now, self.context.lease_time) = (now, self.links.get_lease_time(now));
             let unix_time = self.initial_time_origin + self.context.lease_time;
             self.context.checkpoints.certificates.set_unix_time(unix_time);
+            self.context.checkpoints.wall_time = self.wall_time_origin + now;
             self.backend.advance_clock(now)?;
         }
         Ok(())
@@ -385,6 +402,9 @@ impl<B: ChainBackend> Gadget<B> {
         let (now, mut sender) = (context.now, None);
         if let Some(peer) = context.peers.get_mut(connection) {
             (peer.last_received_at, sender) = (now, peer.signer);
+            if matches!(&message, Message::Voter(message) if message.implies_guard_lease()) {
+                peer.voted_at = Some(now);
+            }
             // Rule S9. The handlers charge the other messages, except requested certificates.
             if matches!(message, Message::Link(_) | Message::Certificate(_))
                 && !context.peers.charge_quota(now, connection, Quota::Control, MESSAGE_COST)
@@ -429,7 +449,12 @@ impl<B: ChainBackend> Gadget<B> {
                 if let (Some(signing), Some(sender)) = (signing, sender)
                     && signing.charge_message(context, connection, &sender, &message)
                 {
-                    self.run_voter(VoterInput::Message(sender, message))?;
+                    match message.get_heartbeat_height() {
+                        Some(height) => signing
+                            .voting_members
+                            .receive_heartbeat(context, connection, &sender, height),
+                        None => self.run_voter(VoterInput::Message(sender, message))?,
+                    }
                 }
             }
             Message::Snapshot(message) => history.handle_message(context, connection, message)?,
@@ -566,6 +591,10 @@ impl<B: ChainBackend> Gadget<B> {
             }
             stake_actions.handle_tick(context, backend, voter, guard_queue)?;
         }
+        if let Some(signing) = signing {
+            let is_behind = find_lag_reason(context, &self.finalizer, Some(signing)).is_some();
+            signing.send_heartbeat(context, is_behind);
+        }
         self.tick_at = context.now
             + if links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };
         Ok(())
@@ -608,7 +637,10 @@ impl<B: ChainBackend> Gadget<B> {
                 (LinkChange::RelayStarted(connection), _) => {
                     backend.handle_input(context, ChainInput::RelayStarted(connection))?;
                 }
-                (LinkChange::Closed(connection), _) => {
+                (LinkChange::Closed(connection), signing) => {
+                    if let Some(signing) = signing {
+                        signing.voting_members.remove_link(connection);
+                    }
                     sync.remove_peer(connection);
                     self.tip_queue.remove_peer(connection);
                     self.history.remove_peer(connection);

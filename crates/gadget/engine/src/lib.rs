@@ -27,6 +27,7 @@ mod stake_actions;
 mod state_root;
 mod status;
 mod store_identity;
+mod sync_monitor;
 mod tip_queue;
 mod vote_quota;
 mod voting_members;

@@ -49,6 +49,10 @@ impl Persistence {
         SyncTicket(self.completed_count)
     }
 
+    pub fn has_outstanding_sync(&self) -> bool {
+        self.outstanding_position.is_some()
+    }
+
     pub fn get_durable_position(&self) -> WritePosition {
         self.durable_position
     }

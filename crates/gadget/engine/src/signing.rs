@@ -12,7 +12,7 @@ use pawl_agreement::{
     Answer, Environment, RequestId, VerifyResponse, Voter, VoterCompletion, VoterMessage,
     VoterOutput, VoterState,
 };
-use pawl_certificate::{Checkpoint, PublicKey, SignatureScheme};
+use pawl_certificate::{Checkpoint, PublicKey, Seats, SignatureScheme};
 use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 
@@ -22,6 +22,7 @@ use crate::{
     certificate_sync::CertificateSync,
     guard_queue::{GuardQueue, SignPurpose},
     stake_actions::StakeActions,
+    sync_monitor::SyncMonitor,
     vote_quota::{MemberQuota, estimate_cost},
     voting_members::VotingMembers,
 };
@@ -43,6 +44,7 @@ pub(crate) struct Signing {
     pub guard_queue: GuardQueue,
     pub stake_actions: StakeActions,
     pub voting_members: VotingMembers,
+    pub sync_monitor: SyncMonitor,
     scheme: Arc<dyn SignatureScheme>,
     member_quota: MemberQuota,
     /// The voter's `Persist` requests, each with the position that completes it.
@@ -59,6 +61,7 @@ impl Signing {
             guard_queue: GuardQueue::default(),
             stake_actions: StakeActions::new(scheme.clone()),
             voting_members: VotingMembers::default(),
+            sync_monitor: SyncMonitor::default(),
             scheme,
             member_quota: MemberQuota::default(),
             persist_requests: VecDeque::new(),
@@ -90,6 +93,38 @@ impl Signing {
         let mut committees = context.checkpoints.iter_committees();
         committees.any(|committee| self.member_quota.charge_member(now, committee, sender, cost))
             || context.peers.charge_peer(now, connection, cost)
+    }
+
+    /// Rule A20. `is_behind` is whether the node has a proof that it lacks checkpoints (rule R4).
+    pub fn send_heartbeat<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &mut Context<M>,
+        is_behind: bool,
+    ) {
+        let can_vote = self.voter.get_status().state == VoterState::Active
+            && !is_behind
+            && !context.checkpoints.is_halted()
+            && !self.guard_queue.is_overdue(context.now)
+            && self.is_ready_to_vote(context, context.now);
+        self.voting_members.send_heartbeat(context, &self.voter.get_public_key(), can_vote);
+    }
+
+    /// Returns whether this node's disk and its links to the members allow it to vote. Rule G10.
+    pub fn is_ready_to_vote<M: BorshSerialize + Clone>(
+        &self,
+        context: &Context<M>,
+        now: Duration,
+    ) -> bool {
+        let (own_key, committee) =
+            (self.voter.get_public_key(), context.checkpoints.get_committee());
+        let members = committee.get_record().members.iter().filter(|member| {
+            member.public_key == own_key
+                || self.voting_members.has_contact(context, now, &member.public_key)
+        });
+        let has_quorum = members.map(|it| it.seats).sum::<Seats>() >= committee.get_quorum();
+        // A key without a seat keeps no links to the members.
+        (has_quorum || !context.checkpoints.is_member(&own_key))
+            && !self.sync_monitor.is_disk_slow(now)
     }
 
     /// A signer that has seen conflicting certificates signs nothing more (rule R3).

@@ -43,19 +43,18 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let mut is_partitioned = false;
         let (finality, mut reason) = if let Some(reason) = checkpoints.get_halt_reason() {
             (FinalityState::Conflict, reason)
-        } else if let Some(reason) = self.find_lag_reason() {
+        } else if let Some(reason) = find_lag_reason(self.context, self.finalizer, self.signing) {
             (FinalityState::Syncing, reason)
         } else {
             let progress = self.describe_progress(checkpoint_age, signer.as_ref());
             is_partitioned = !peers.get_leases().is_valid(self.lease_time);
             if is_partitioned { self.describe_missing_lease(progress) } else { progress }
         };
-        if let Some(signer) = &mut signer {
-            // In a pause, no certificate shows who still votes.
-            if finality == FinalityState::Paused {
-                (signer.can_stop, signer.tolerated_failure_count) = (false, None);
-            }
-            signer.can_stop |= signer.seats == 0 || signer.state == SignerState::Standby;
+        // In any other state the committee may be outdated, or is shown not to work.
+        if let Some(signer) = &mut signer
+            && !matches!(finality, FinalityState::Advancing | FinalityState::Waiting)
+        {
+            (signer.can_stop, signer.tolerated_failure_count) = (false, None);
         }
         if let Some(history_reason) = &self.history_reason
             && (is_partitioned || finality == FinalityState::Syncing)
@@ -75,10 +74,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
         let finality_lag = oldest_pivot_time.saturating_sub(self.confirmation_delay);
         // A restart or a late download must not make an old checkpoint look new.
-        let certified_age = match reported.time_ms {
-            0 => Duration::ZERO,
-            time_ms => self.context.get_unix_time().saturating_sub(Duration::from_millis(time_ms)),
-        };
+        let certified_age = checkpoints.compute_checkpoint_age(reported).unwrap_or_default();
         let mut status = Status {
             finality,
             reason,
@@ -120,42 +116,6 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             status.certified_height = 0;
         }
         status
-    }
-
-    /// Returns the proof that the node is behind the network, if it has one.
-    fn find_lag_reason(&self) -> Option<String> {
-        let height = self.context.checkpoints.get_executed().height;
-        if let Some(history) = self.context.checkpoints.certificates.get_trusted_history() {
-            let trusted = history.get_trusted_checkpoint();
-            if let Some((first, last)) = history.get_missing_heights() {
-                return Some(format!(
-                    "nothing is final until a peer's checkpoints {first} to {last} are shown to lead to trusted_checkpoint {trusted}"
-                ));
-            }
-            if height < trusted.height {
-                return Some(format!("at checkpoint {height}, below trusted_checkpoint {trusted}"));
-            }
-        }
-        if let Some(expiry) = self.context.checkpoints.certificates.get_expiry() {
-            return Some(expiry.to_string());
-        }
-        if self.context.checkpoints.is_at_snapshot() {
-            return Some(format!(
-                "fetching the checkpoints after the snapshot of checkpoint {height}"
-            ));
-        }
-        if let Some(target_height) = self.finalizer.lag.find_target_height(self.context) {
-            return Some(format!(
-                "at checkpoint {height}; fetching the blocks up to checkpoint {target_height}"
-            ));
-        }
-        // A vote at one height follows the certificate of the height before.
-        let voted_height = self.signing?.voter.get_guard_record()?.height;
-        (voted_height > height + 1).then(|| {
-            format!(
-                "at checkpoint {height}; this signer has already voted at height {voted_height}"
-            )
-        })
     }
 
     /// Returns the state of a node without a lease, given the one that it would report with a lease.
@@ -225,6 +185,42 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
     }
 }
 
+/// Returns the proof that the node is behind the network, if it has one.
+pub(crate) fn find_lag_reason<M: BorshSerialize + Clone>(
+    context: &Context<M>,
+    finalizer: &Finalizer,
+    signing: Option<&Signing>,
+) -> Option<String> {
+    let height = context.checkpoints.get_executed().height;
+    if let Some(history) = context.checkpoints.certificates.get_trusted_history() {
+        let trusted = history.get_trusted_checkpoint();
+        if let Some((first, last)) = history.get_missing_heights() {
+            return Some(format!(
+                "nothing is final until a peer's checkpoints {first} to {last} are shown to lead to trusted_checkpoint {trusted}"
+            ));
+        }
+        if height < trusted.height {
+            return Some(format!("at checkpoint {height}, below trusted_checkpoint {trusted}"));
+        }
+    }
+    if let Some(expiry) = context.checkpoints.certificates.get_expiry() {
+        return Some(expiry.to_string());
+    }
+    if context.checkpoints.is_at_snapshot() {
+        return Some(format!("fetching the checkpoints after the snapshot of checkpoint {height}"));
+    }
+    if let Some(target_height) = finalizer.lag.find_target_height(context) {
+        return Some(format!(
+            "at checkpoint {height}; fetching the blocks up to checkpoint {target_height}"
+        ));
+    }
+    // A vote at one height follows the certificate of the height before.
+    let voted_height = signing?.voter.get_guard_record()?.height;
+    (voted_height > height + 1).then(|| {
+        format!("at checkpoint {height}; this signer has already voted at height {voted_height}")
+    })
+}
+
 /// Returns an upper bound on the heights that the key of `voter` has signed, if its guard knows one.
 pub(crate) fn find_attested_height(voter: &Voter, checkpoints: &CheckpointChain) -> Option<u64> {
     // In any other state the guard may lack signatures of its key.
@@ -255,8 +251,11 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         true => matches!(status.state, VoterState::Active | VoterState::Standby),
         false => voting_members.is_voting(context, &member.public_key),
     };
-    let voting_others = members.iter().filter(|it| it.public_key != public_key && is_voting(it));
-    let other_seats: Seats = voting_others.map(|it| it.seats).sum();
+    let can_stop = checkpoints.iter_committees().all(|committee| {
+        let others = committee.get_record().members.iter().filter(|it| it.public_key != public_key);
+        let other_seats: Seats = others.filter(|it| is_voting(it)).map(|it| it.seats).sum();
+        other_seats >= committee.get_quorum() || committee.find_member(&public_key).is_none()
+    });
     let tolerated_failure_count = committee.count_tolerated_failures(is_voting);
     SignerStatus {
         public_key,
@@ -271,7 +270,7 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         reason: status.reason,
         seats,
         reachable_seats,
-        can_stop: other_seats >= committee.get_quorum(),
+        can_stop,
         stake_end_time_ms: None,
         tolerated_failure_count: tolerated_failure_count.filter(|_| seats > 0),
         round: status.round,

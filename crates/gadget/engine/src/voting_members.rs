@@ -1,30 +1,80 @@
-//! Which linked members are known to vote. A link alone may lead to a signer that is syncing or hangs.
+//! Which linked members can vote now (rule A20). A link alone may lead to a signer that is syncing or hangs.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
+use pawl_agreement::VoterMessage;
 use pawl_certificate::PublicKey;
 use pawl_peers::ConnectionId;
 
-use crate::Context;
+use crate::{CheckpointChain, Context, Message, lag::TOLERATED_LAG_HEIGHTS};
 
-/// A signer with a recovered guard casts no Prepare for this many heights (rule G7).
-const SIGN_ONLY_HEIGHT_COUNT: u64 = 2;
-/// A certificate omits the slowest members, but rarely the same one so often in a row.
-const MAX_ABSENT_HEIGHT_COUNT: u64 = 8;
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The heartbeats per second that a node gets from one committee, which divides them by seats.
+const MAX_HEARTBEAT_RATE: u32 = 32;
+/// Evidence is valid for its member's heartbeat interval plus this, which covers one lost heartbeat.
+const HEARTBEAT_MARGIN: Duration = Duration::from_secs(2);
+/// A link's first signature may be from an earlier process, and its second from a guard that still
+/// has a Sign-only height (rule G7).
+const IGNORED_SIGNATURE_COUNT: u64 = 2;
+
+#[derive(Default)]
+struct LinkEvidence {
+    /// The member counts as voting before this time.
+    voting_until: Duration,
+    /// When the newest heartbeat expires, even one that names no height.
+    contact_until: Option<Duration>,
+    /// The member's signatures in certificates that arrived after a lease younger than the link.
+    signature_count: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct VotingMembers {
-    /// A link to each member, and the first and last heights that it signed while that was open.
-    signatures: BTreeMap<PublicKey, (ConnectionId, Range<u64>)>,
+    links: BTreeMap<ConnectionId, LinkEvidence>,
     observed_height: u64,
+    heartbeat_at: Duration,
 }
 
 impl VotingMembers {
-    /// Records the signers of the newest certificate.
+    /// Tells the members whether `own_key` can vote, if it is a member and its interval has passed.
+    pub fn send_heartbeat<M: BorshSerialize + Clone>(
+        &mut self,
+        Context { now, checkpoints, peers, .. }: &mut Context<M>,
+        own_key: &PublicKey,
+        can_vote: bool,
+    ) {
+        if *now >= self.heartbeat_at
+            && let Some(interval) = compute_heartbeat_interval(checkpoints, own_key)
+        {
+            self.heartbeat_at = *now + interval;
+            let height = if can_vote { checkpoints.get_executed().height + 1 } else { 0 };
+            let message = Message::Voter(Arc::new(VoterMessage::create_heartbeat(height)));
+            peers.broadcast(&message, |_, peer| {
+                peer.signer.is_some_and(|key| key != *own_key && checkpoints.is_member(&key))
+            });
+        }
+    }
+
+    pub fn receive_heartbeat<M>(
+        &mut self,
+        Context { now, checkpoints, .. }: &Context<M>,
+        connection: ConnectionId,
+        sender: &PublicKey,
+        height: u64,
+    ) {
+        let Some(interval) = compute_heartbeat_interval(checkpoints, sender) else { return };
+        let expires_at = *now + interval + HEARTBEAT_MARGIN;
+        let min_height =
+            checkpoints.get_certified_height().saturating_sub(TOLERATED_LAG_HEIGHTS) + 1;
+        let evidence = self.links.entry(connection).or_default();
+        evidence.contact_until = Some(expires_at);
+        evidence.voting_until = if height >= min_height { expires_at } else { Duration::ZERO };
+    }
+
+    /// Records the signers of the newest certificate, for the links that carry no heartbeats.
     pub fn observe_certificate<M: BorshSerialize + Clone>(
         &mut self,
-        Context { checkpoints, peers, .. }: &Context<M>,
+        Context { now, lease_time, checkpoints, peers, .. }: &Context<M>,
     ) {
         let committee = checkpoints.get_committee();
         let Some(certificate) = checkpoints.get_certificates().get_newest_certificate() else {
@@ -37,15 +87,27 @@ impl VotingMembers {
             return;
         }
         self.observed_height = checkpoint.height;
-        self.signatures.retain(|_, (connection, _)| peers.get(*connection).is_some());
+        // The certificate is younger than the lease.
+        let Some(max_age) = peers.get_leases().get_age(*lease_time) else { return };
         for index in certificate.signers.iter() {
             let key = committee.get_record().members[usize::from(index)].public_key;
-            if let Some((_, heights)) = self.signatures.get_mut(&key) {
-                heights.end = checkpoint.height;
-            } else if let Some(connection) = peers.get_signer_links(&key).first() {
-                self.signatures.insert(key, (*connection, checkpoint.height..checkpoint.height));
+            let interval = compute_heartbeat_interval(checkpoints, &key).expect("it is a member");
+            for &connection in peers.get_signer_links(&key) {
+                let evidence = self.links.entry(connection).or_default();
+                if evidence.contact_until.is_none()
+                    && peers.get(connection).is_some_and(|peer| peer.opened_at + max_age <= *now)
+                {
+                    evidence.signature_count += 1;
+                    if evidence.signature_count > IGNORED_SIGNATURE_COUNT {
+                        evidence.voting_until = *now + interval + HEARTBEAT_MARGIN;
+                    }
+                }
             }
         }
+    }
+
+    pub fn remove_link(&mut self, connection: ConnectionId) {
+        self.links.remove(&connection);
     }
 
     pub fn is_voting<M: BorshSerialize + Clone>(
@@ -53,11 +115,32 @@ impl VotingMembers {
         context: &Context<M>,
         member: &PublicKey,
     ) -> bool {
-        let height = context.checkpoints.get_certified_height();
-        self.signatures.get(member).is_some_and(|(connection, heights)| {
-            context.peers.get(*connection).is_some()
-                && heights.start + SIGN_ONLY_HEIGHT_COUNT <= height
-                && height <= heights.end + MAX_ABSENT_HEIGHT_COUNT
+        let mut links = context.peers.get_signer_links(member).iter();
+        links.any(|link| self.links.get(link).is_some_and(|it| context.now < it.voting_until))
+    }
+
+    /// Returns whether `member` has a link on which the heartbeats have not stopped.
+    pub fn has_contact<M: BorshSerialize + Clone>(
+        &self,
+        context: &Context<M>,
+        now: Duration,
+        member: &PublicKey,
+    ) -> bool {
+        context.peers.get_signer_links(member).iter().any(|link| {
+            self.links.get(link).and_then(|it| it.contact_until).is_none_or(|end| now < end)
         })
     }
+}
+
+/// Returns `None` if `key` has no seat in the current or the next committee. The interval is in whole
+/// seconds, as are the ticks that send heartbeats.
+fn compute_heartbeat_interval(checkpoints: &CheckpointChain, key: &PublicKey) -> Option<Duration> {
+    let intervals = checkpoints.iter_committees().filter_map(|committee| {
+        let seats = committee.get_member(committee.find_member(key)?).ok()?.seats;
+        Some(
+            MIN_HEARTBEAT_INTERVAL
+                * committee.get_total_seats().div_ceil(MAX_HEARTBEAT_RATE * seats),
+        )
+    });
+    intervals.min()
 }

@@ -4,8 +4,8 @@ use pawl_certificate::Hash;
 
 use crate::{ConnectionId, Hello, NodeId, Peer, Peers, WIRE_VERSION, WireMessage};
 
-/// Upper bound on the links to one signing key. More than one is needed only across a move.
-const MAX_LINKS_PER_SIGNER: usize = 2;
+/// Upper bound on the links to one signing key: its active node, and standbys or its previous address.
+const MAX_LINKS_PER_SIGNER: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum HelloError {
@@ -58,11 +58,18 @@ pub(crate) fn close_duplicate_link<M: WireMessage>(
 }
 
 /// Closes the oldest link to the key of `connection`, an indirect one first, if that key has too many.
+/// Of the direct links, it keeps the one to the node that votes.
 pub(crate) fn limit_signer_links<M: WireMessage>(connection: ConnectionId, peers: &mut Peers<M>) {
     let signer = peers.get(connection).and_then(|peer| peer.signer);
     let links = signer.map_or(&[][..], |signer| peers.get_signer_links(&signer));
     if links.len() > MAX_LINKS_PER_SIGNER {
-        let indirect = links.iter().find(|link| !peers.is_direct(**link));
-        peers.disconnect(*indirect.unwrap_or(&links[0]), "too many links to one signing key");
+        let get_vote_time = |link: &ConnectionId| peers.get(*link).and_then(|peer| peer.voted_at);
+        let newest_time = links.iter().filter_map(get_vote_time).max();
+        let is_active = |link| newest_time.is_some() && get_vote_time(link) == newest_time;
+        let evicted = links.iter().min_by_key(|link| (peers.is_direct(**link), is_active(link)));
+        peers.disconnect(
+            *evicted.expect("there are several links"),
+            "too many links to one signing key",
+        );
     }
 }

@@ -52,6 +52,8 @@ pub struct Peer {
     /// The same for its newest subscription to `relay`.
     pub(crate) relay_rank: Duration,
     pub last_received_at: Duration,
+    /// When the peer last sent a message that no standby sends (rule G11).
+    pub voted_at: Option<Duration>,
     pub(crate) status_sent_at: Duration,
     pub(crate) is_status_scheduled: bool,
     /// The times of the first and the last of consecutive pings.
@@ -102,6 +104,7 @@ impl Peer {
             eviction_rank: draw_eviction_rank(now, rng),
             relay_rank: Duration::ZERO,
             last_received_at: now,
+            voted_at: None,
             status_sent_at: now,
             is_status_scheduled: false,
             ping_times: None,

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pawl_sim::{Action, Config, NodeConfig, Partition, Role, Simulation};
+use pawl_engine::Message;
+use pawl_sim::{Action, Config, Hardware, NodeConfig, Partition, Role, Simulation};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -12,12 +13,17 @@ const NETWORK_SIZE: usize = 5;
 const NODES: [usize; 2] = [0, 4];
 
 fn start_network(seed: u64) -> Simulation {
+    start_network_with_standbys(seed, 1)
+}
+
+fn start_network_with_standbys(seed: u64, standby_count: usize) -> Simulation {
     let mut config = Config::with_equal_signers(4, Duration::from_secs(5));
     (config.seed, config.parameters.term_length) = (seed, 20);
     (config.nodes[0].stake, config.nodes[0].block_rate) = (300, 0.0);
     config.nodes[1..].iter_mut().for_each(|node| node.block_rate = 4.0);
     let role = Role::Standby { original: 0 };
-    config.nodes.push(NodeConfig { role, has_key: true, ..NodeConfig::create_observer() });
+    let standby = NodeConfig { role, has_key: true, ..NodeConfig::create_observer() };
+    config.nodes.extend(vec![standby; standby_count]);
     config.traffic.consumer_nodes = vec![1];
     let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_millis(20_000 + 97 * seed));
@@ -36,9 +42,79 @@ fn isolate_nodes(simulation: &mut Simulation, nodes: &[usize]) {
     simulation.apply_action(Action::SetPartition(Some(partition)));
 }
 
+/// Takes the active node.
+type Fault = fn(&mut Simulation, usize);
+
+fn check_failover(seed: u64, inject_fault: Fault, timeout_s: u64) {
+    let mut simulation = start_network(seed);
+    let node = find_active_node(&mut simulation).unwrap();
+    inject_fault(&mut simulation, node);
+    let is_replaced = |it: &mut _| find_active_node(it).is_some_and(|other| other != node);
+    assert!(simulation.wait_until(Duration::from_secs(timeout_s), is_replaced), "seed {seed}");
+    let height = simulation.get_final_height() + 3;
+    let has_advanced = |it: &mut Simulation| it.get_final_height() >= height;
+    assert!(simulation.wait_until(Duration::from_secs(5), has_advanced), "seed {seed}");
+    simulation.set_guard_link_cut(node, false);
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new(), "seed {seed}");
+}
+
+fn delay_syncs(simulation: &mut Simulation, node: usize, delay_s: u64) {
+    let hardware = Hardware { sync_latency: Duration::from_secs(delay_s), ..Hardware::UNLIMITED };
+    simulation.apply_action(Action::SetHardware { node, hardware });
+}
+
+#[test]
+fn standby_replaces_an_active_node_whose_disk_hangs() {
+    let block_syncs: Fault = |simulation, node| {
+        delay_syncs(simulation, node, 30);
+        let is_blocked = |it: &mut Simulation| {
+            it.get_engine(node).unwrap().get_persistence().has_outstanding_sync()
+        };
+        assert!(simulation.wait_until(Duration::from_secs(2), is_blocked));
+    };
+    (0..4).into_par_iter().for_each(|seed| check_failover(seed, block_syncs, 3));
+}
+
+#[test]
+fn standby_replaces_an_active_node_that_reaches_members_but_no_quorum() {
+    let cut_two_members: Fault = |simulation, node| {
+        simulation.set_frame_filter(Some(Box::new(move |_, sender, receiver, _: &Message| {
+            let ends = [sender, receiver];
+            let is_cut = ends.contains(&node) && (ends.contains(&2) || ends.contains(&3));
+            (!is_cut).then_some(Duration::ZERO)
+        })));
+    };
+    (0..4).into_par_iter().for_each(|seed| check_failover(seed, cut_two_members, 8));
+}
+
+#[test]
+fn two_nodes_with_slow_disks_do_not_alternate() {
+    let mut simulation = start_network(0);
+    NODES.into_iter().for_each(|node| delay_syncs(&mut simulation, node, 3));
+    simulation.run_for(Duration::from_secs(15));
+    let (node, height) = (find_active_node(&mut simulation), simulation.get_final_height());
+    assert!(!simulation.wait_until(Duration::from_secs(40), |it| find_active_node(it) != node));
+    assert!(simulation.get_final_height() >= height + 4);
+}
+
+#[test]
+fn standbys_close_no_link_of_the_active_node() {
+    for standby_count in [2, 5] {
+        let mut simulation = start_network_with_standbys(0, standby_count);
+        for _ in 0..200 {
+            simulation.run_for(Duration::from_millis(100));
+            let signers = [0].into_iter().chain(4..4 + standby_count).map(|node| {
+                simulation.get_engine(node).unwrap().create_status().unwrap().signer.unwrap()
+            });
+            let active_signers = signers.filter(|it| it.state == pawl_api::SignerState::Active);
+            let reachable_seats = Vec::from_iter(active_signers.map(|it| it.reachable_seats));
+            assert_eq!(reachable_seats, [300], "standby_count {standby_count}");
+        }
+    }
+}
+
 #[test]
 fn standby_replaces_the_active_node_within_the_documented_time() {
-    type Fault = fn(&mut Simulation, usize);
     let faults: [(Fault, u64); 4] = [
         (|simulation, node| simulation.apply_action(Action::Kill { node }), 1),
         (|simulation, node| simulation.apply_action(Action::CutPower { node }), 3),
@@ -46,17 +122,8 @@ fn standby_replaces_the_active_node_within_the_documented_time() {
         (|simulation, node| isolate_nodes(simulation, &[node]), 8),
     ];
     (0..20).into_par_iter().for_each(|seed| {
-        let mut simulation = start_network(seed);
-        let (node, (inject_fault, timeout_s)) =
-            (find_active_node(&mut simulation).unwrap(), faults[seed as usize % 4]);
-        inject_fault(&mut simulation, node);
-        let is_replaced = |it: &mut _| find_active_node(it).is_some_and(|other| other != node);
-        assert!(simulation.wait_until(Duration::from_secs(timeout_s), is_replaced), "seed {seed}");
-        let height = simulation.get_final_height() + 3;
-        let has_advanced = |it: &mut Simulation| it.get_final_height() >= height;
-        assert!(simulation.wait_until(Duration::from_secs(5), has_advanced), "seed {seed}");
-        simulation.set_guard_link_cut(node, false);
-        assert_eq!(simulation.finish().list_failures(), Vec::<String>::new(), "seed {seed}");
+        let (inject_fault, timeout_s) = faults[seed as usize % 4];
+        check_failover(seed, inject_fault, timeout_s);
     });
 }
 

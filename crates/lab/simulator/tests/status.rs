@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use pawl_api::{ChangeState, FinalityState, Status};
+use pawl_api::{ChangeState, FinalityState, SignerState, Status};
 use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
 use pawl_engine::Message;
-use pawl_sim::{Action, Config, Simulation};
+use pawl_sim::{Action, Config, Hardware, Medium, NodeConfig, Partition, Simulation};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -76,6 +76,161 @@ fn linked_member_that_does_not_vote_lets_no_other_stop() {
         simulation.set_frame_filter(None);
         assert!(simulation.wait_until(TIMEOUT, can_stop));
     }
+}
+
+fn get_can_stop(simulation: &mut Simulation, node: usize) -> bool {
+    get_status(simulation, node).signer.unwrap().can_stop
+}
+
+/// Runs `config` until node 0 can stop.
+fn start_simulation(config: Config) -> Simulation {
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(10));
+    assert!(simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
+    simulation
+}
+
+fn create_sync_delay(node: usize, sync_latency: Duration) -> Action {
+    Action::SetHardware { node, hardware: Hardware { sync_latency, ..Hardware::UNLIMITED } }
+}
+
+#[test]
+fn member_with_a_slower_disk_counts_and_signs() {
+    let config = Config { site_delays: vec![vec![Duration::from_millis(1)]], ..create_config() };
+    let mut simulation = start_simulation(config);
+    simulation.apply_action(create_sync_delay(3, Duration::from_millis(30)));
+    for _ in 0..60 {
+        simulation.run_for(Duration::from_millis(500));
+        let signer = get_status(&mut simulation, 0).signer.unwrap();
+        assert_eq!((signer.can_stop, signer.tolerated_failure_count), (true, Some(1)));
+        let status = get_status(&mut simulation, 3);
+        assert!(status.signer.unwrap().last_signed_height + 1 >= status.checkpoint_height);
+    }
+}
+
+#[test]
+fn member_whose_process_or_disk_hangs_stops_counting() {
+    let pause = Action::Pause { node: 1, duration: TIMEOUT };
+    for action in [pause, create_sync_delay(1, TIMEOUT)] {
+        let mut simulation = start_simulation(create_config());
+        simulation.apply_action(action.clone());
+        simulation.run_for(Duration::from_millis(3500));
+        let has_counted = simulation.wait_until(TIMEOUT / 3, |it| get_can_stop(it, 0));
+        assert!(!has_counted, "{action:?}");
+    }
+}
+
+#[test]
+fn certificates_from_before_the_restart_of_a_member_do_not_count() {
+    let mut simulation = start_simulation(create_config());
+    simulation.apply_action(Action::Kill { node: 0 });
+    simulation.run_for(Duration::from_secs(5));
+    simulation.apply_action(Action::Kill { node: 1 });
+    simulation.set_frame_filter(Some(Box::new(|_, sender, _, message| {
+        (sender != 1 || !matches!(message, Message::Voter(_))).then_some(Duration::ZERO)
+    })));
+    simulation.apply_action(Action::start_intact(1));
+    simulation.run_for(Duration::from_secs(20));
+    simulation.apply_action(Action::start_intact(0));
+    assert!(!simulation.wait_until(TIMEOUT / 3, |it| get_can_stop(it, 0)));
+}
+
+/// Release 0.3.0 sends none.
+#[test]
+fn member_without_heartbeats_counts_while_it_signs() {
+    let mut simulation = Simulation::new(create_config());
+    simulation.set_frame_filter(Some(Box::new(|_, _, _, message| match message {
+        Message::Voter(message) if message.get_heartbeat_height().is_some() => None,
+        _ => Some(Duration::ZERO),
+    })));
+    simulation.apply_action(Action::SetNodeLag { node: 0, lag: Duration::from_millis(20) });
+    simulation.run_for(Duration::from_secs(1));
+    assert!(simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
+    simulation.apply_action(Action::Pause { node: 1, duration: TIMEOUT });
+    simulation.run_for(Duration::from_millis(3500));
+    assert!(!get_can_stop(&mut simulation, 0));
+}
+
+#[test]
+fn signer_cannot_stop_for_lack_of_a_seat_in_an_outdated_or_ending_term() {
+    let mut config = create_config();
+    config.nodes.push(NodeConfig { has_key: true, ..NodeConfig::create_observer() });
+    let mut simulation = start_simulation(config);
+    assert!(get_can_stop(&mut simulation, 4));
+    simulation.apply_action(Action::TakeBackup { node: 4 });
+    simulation.apply_action(Action::LockStake { node: 4, stake: 400, private_miner: None });
+    let key = simulation.get_public_key(4).unwrap();
+    let is_drawn =
+        |it: &mut Simulation| it.get_engine(4).unwrap().get_checkpoints().is_member(&key);
+    assert!(simulation.wait_until(TIMEOUT, is_drawn));
+    let signer = get_status(&mut simulation, 4).signer.unwrap();
+    assert_eq!((signer.seats, signer.can_stop), (0, false), "the next term needs it");
+
+    simulation.run_for(Duration::from_secs(20));
+    simulation.apply_action(Action::Kill { node: 4 });
+    simulation.apply_action(Action::SetPartition(Some(Partition::isolate_group(5, &[4]))));
+    simulation.apply_action(Action::Start { node: 4, disk: Medium::Backup, guard: Medium::Intact });
+    simulation.run_for(Duration::from_secs(2));
+    let signer = get_status(&mut simulation, 4).signer.unwrap();
+    assert_eq!((signer.seats, signer.can_stop), (0, false), "its committee is outdated");
+}
+
+#[test]
+fn members_count_between_checkpoints_unless_they_cast_only_sign() {
+    let mut simulation = start_simulation(create_config());
+    stop_miners(&mut simulation);
+    for (guard, state) in
+        [(Medium::Intact, SignerState::Active), (Medium::Empty, SignerState::SignOnly)]
+    {
+        simulation.apply_action(Action::Kill { node: 1 });
+        simulation.apply_action(Action::Start { node: 1, disk: Medium::Intact, guard });
+        simulation.run_for(Duration::from_secs(10));
+        assert_eq!(get_status(&mut simulation, 1).signer.unwrap().state, state);
+        assert_eq!(get_can_stop(&mut simulation, 0), state == SignerState::Active);
+    }
+}
+
+/// Returns once the mined blocks are final.
+fn stop_miners(simulation: &mut Simulation) {
+    for node in 0..4 {
+        simulation.apply_action(Action::SetBlockRate { node, block_rate: 0.0 });
+    }
+    simulation.run_for(Duration::from_secs(10));
+}
+
+#[test]
+fn restart_keeps_the_checkpoint_age_without_a_certified_time() {
+    for has_checkpoint in [true, false] {
+        let mut config = Config { genesis_version: 1, ..create_config() };
+        config.parameters = config.parameters.to_version(1);
+        config.nodes.iter_mut().filter(|_| !has_checkpoint).for_each(|it| it.block_rate = 0.0);
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(TIMEOUT);
+        stop_miners(&mut simulation);
+        simulation.run_for(TIMEOUT);
+        let status = get_status(&mut simulation, 0);
+        assert_eq!(status.checkpoint_height > 0, has_checkpoint);
+        simulation.apply_action(Action::Kill { node: 0 });
+        simulation.apply_action(Action::start_intact(0));
+        let age_ms = get_status(&mut simulation, 0).checkpoint_age_ms;
+        assert!(age_ms.abs_diff(status.checkpoint_age_ms) <= 1000, "{age_ms}, {status:?}");
+    }
+}
+
+#[test]
+fn checkpoint_age_follows_a_correction_of_the_wall_clock() {
+    let mut simulation = Simulation::new(create_config());
+    simulation.run_for(Duration::from_millis(500));
+    // Each node has started with a clock that was over a day ahead.
+    for node in 0..4 {
+        simulation
+            .apply_action(Action::SetWallClock { node, origin: Duration::from_secs(400_000) });
+    }
+    simulation.run_for(TIMEOUT);
+    assert_ne!(simulation.get_engine(0).unwrap().get_checkpoints().get_executed().time_ms, 0);
+    // The simulated monotonic clocks differ by up to 1,000 s.
+    let age_ms = get_status(&mut simulation, 0).checkpoint_age_ms;
+    assert!(age_ms < 1_100_000, "{age_ms}");
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn list_rows(status: &Status) -> Vec<(&'static str, String)> {
             ("Signer", format!("{}{reason}", format_state(signer.state))),
             ("Public key", signer.public_key.to_string()),
             ("Seats", format!("{} held, {} reachable", signer.seats, signer.reachable_seats)),
-            ("Can stop", if signer.can_stop { "yes" } else { "no: finality would pause" }.into()),
+            ("Can stop", if signer.can_stop { "yes" } else { "no: finality could pause" }.into()),
             ("Last signed", format!("checkpoint {}", signer.last_signed_height)),
         ]);
         rows.extend(signer.stake_end_time_ms.map(|time_ms| {

@@ -20,6 +20,8 @@ pub struct GuardServer {
     /// The connection that has the lease until `lease_end`.
     holder: Option<u64>,
     lease_end: Duration,
+    /// Whether the newest reply to `holder` has made it a standby.
+    is_holder_refused: bool,
     /// Until when each connection's node counts as ready.
     ready_until: BTreeMap<u64, Duration>,
 }
@@ -28,14 +30,15 @@ impl GuardServer {
     /// `now` is a time at which no other process had the guard. A lease from an earlier one expires first.
     pub fn new(signer: Signer, scheme: Arc<dyn SignatureScheme>, now: Duration) -> Self {
         let lease_end = now + LEASE_DURATION;
-        Self { signer, scheme, holder: None, lease_end, ready_until: BTreeMap::new() }
+        let ready_until = BTreeMap::new();
+        Self { signer, scheme, holder: None, lease_end, is_holder_refused: false, ready_until }
     }
 
     pub fn get_signer(&self) -> &Signer {
         &self.signer
     }
 
-    /// Returns the connection that had the newest lease, unless it is closed.
+    /// Returns the connection that had the newest lease, unless it has given that up.
     pub fn get_holder(&self) -> Option<u64> {
         self.holder
     }
@@ -45,7 +48,7 @@ impl GuardServer {
         encode(&self.create_reply(now, connection, frame))
     }
 
-    /// Called only if the node has closed `connection`, and so has given up its lease or has ended.
+    /// The host calls it only if the node has closed `connection`, and so has given up its lease or has ended.
     pub fn release_connection(&mut self, connection: u64) {
         self.ready_until.remove(&connection);
         if self.holder.take_if(|holder| *holder == connection).is_some() {
@@ -98,16 +101,23 @@ impl GuardServer {
         connection: u64,
         is_ready: bool,
     ) -> Result<(), &'static str> {
+        // A node sends one call at a time, so it has read that reply and given up its lease.
+        if self.holder == Some(connection) && self.is_holder_refused {
+            self.release_connection(connection);
+        }
         self.ready_until.retain(|&other, end| other != connection && now < *end);
         if is_ready {
             self.ready_until.insert(connection, now + READY_DURATION);
         } else if !self.ready_until.is_empty() {
-            return Err("another node of this signer is in contact with the committee");
+            self.is_holder_refused |= self.holder == Some(connection);
+            return Err("this node lacks contact with a quorum or its disk is too slow, and \
+                        another node of this signer is in contact with the committee");
         }
         if self.holder != Some(connection) && now < self.lease_end {
             return Err("another node has the signer, or had it less than 2 s ago");
         }
         (self.holder, self.lease_end) = (Some(connection), now + LEASE_DURATION);
+        self.is_holder_refused = false;
         Ok(())
     }
 }

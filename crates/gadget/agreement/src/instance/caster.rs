@@ -46,6 +46,7 @@ pub(crate) struct VoteCaster {
     /// This voter's newest Prepare or Commit vote in the current round.
     own_vote: Option<Vote>,
     own_sign: Option<Signature>,
+    is_late_sign_requested: bool,
     /// When the vote that awaits its quorum was first sent.
     vote_sent_at: Option<Duration>,
     /// Members that have asked for this voter's Sign signature and have not been sent it.
@@ -126,6 +127,33 @@ impl VoteCaster {
             outbox.request_signature(view, purpose, || {
                 create_request(view, rounds, vote, checkpoint)
             });
+        }
+    }
+
+    /// Has the guard sign the decided checkpoint, if its certificate arrived while the guard was busy.
+    /// The last signed height of a member with a slower disk would otherwise never advance. Rule A18.
+    pub fn request_late_sign(&mut self, view: &View, rounds: &RoundState, outbox: &mut Outbox) {
+        let is_sign = |purpose: &Purpose| {
+            matches!(
+                purpose,
+                Purpose::Instance { request: InstanceRequest::Vote(VoteId::Sign { .. }), .. }
+            )
+        };
+        if !self.is_late_sign_requested
+            && self.is_parent_durable
+            && let Some((vote @ VoteId::Sign { .. }, checkpoint)) = self.select_vote(view, rounds)
+            && checkpoint == view.certificates.get_newest()
+            && view.certificates.get_conflict().is_none()
+        {
+            self.is_late_sign_requested = true;
+            if !outbox.requests.has_pending(view.now, is_sign)
+                && !is_staleness_check_pending(view, outbox)
+            {
+                let purpose = InstanceRequest::Vote(vote).at_height(view.height);
+                outbox.request_signature(view, purpose, || {
+                    create_request(view, rounds, vote, checkpoint)
+                });
+            }
         }
     }
 

@@ -167,6 +167,7 @@ impl Instance {
         outbox: &mut Outbox,
     ) -> StoreResult<bool> {
         if !self.is_deciding(view) {
+            self.caster.request_late_sign(view, &self.rounds, outbox);
             return Ok(false);
         }
         if let Some(restoration) = &self.restoration {

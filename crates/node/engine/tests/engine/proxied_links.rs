@@ -165,7 +165,9 @@ fn indirect_link_beyond_the_limit_of_a_key_is_closed() {
     network.add_node(|_| {});
     let mut peers = RawPeers::new(&mut network);
     let mut closed_links = Vec::new();
-    for (index, dialed_address) in (0_u16..).zip([None, None, Some(get_proxy_address(0))]) {
+    for (index, dialed_address) in
+        (0_u16..).zip([None, None, None, None, Some(get_proxy_address(0))])
+    {
         (peers.hello.instance_id, peers.hello.dialed_address) = (index.into(), dialed_address);
         peers.hello.advertised_address.set_port(1 + index);
         let link = peers.open_link(&mut network, 0, Some(1));
@@ -176,5 +178,5 @@ fn indirect_link_beyond_the_limit_of_a_key_is_closed() {
             _ => None,
         }));
     }
-    assert_eq!(closed_links, [(2, true)]);
+    assert_eq!(closed_links, [(4, true)]);
 }
