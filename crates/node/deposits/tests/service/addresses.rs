@@ -339,3 +339,28 @@ fn a_credit_has_the_text_of_any_file_that_listed_its_address(database: TestDatab
         [Some(text.into())]
     );
 }
+
+#[test]
+fn payment_from_a_listed_output_or_key_is_internal() {
+    let (hash, key_hash) = ("07".repeat(32), "751e76e8199196d454941c45d1b3a323f1433bd6");
+    let memos = [
+        format!("{hash}:1"),
+        format!("{hash}:2 {key_hash}"),
+        format!("{hash}:3 {}", "08".repeat(20)),
+    ];
+    let receipts = Vec::from_iter((0..).zip(memos).map(|(id, memo)| Receipt {
+        sender: Address([9; 32]),
+        recipient: Address([1; 32]),
+        memo,
+        output_index: Some(0),
+        ..create_receipt(id)
+    }));
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(receipts.clone());
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    let key_address = pawl_bitcoin::parse_recipient("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4");
+    let lines = format!("{}\n{hash}:1\n{}\n", Address([1; 32]), key_address.unwrap());
+    std::fs::write(&setup.address_file, lines).unwrap();
+    assert_eq!(setup.run_until(&database, 1).unwrap(), receipts[2..]);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), receipts[..2]);
+}
