@@ -9,7 +9,7 @@
 **Fix.** From protocol version 4, a handoff creates an empty table if the total is below one seat's share of its peak, so the seats keep their holders until enough is locked again.
 While draws continue, the peak is remembered for `stake.lock_time`, because locks from one launch end over many terms. Comparing only with the previous table would follow them down step by step, and an all-time peak would stop the draws after a slow, real decline.
 The first threshold was a tenth. An independent tester (a model) showed that a key which locked ten times the rest for a short time then kept 272 seats without stake, and halted finality when it stopped. With one seat's share, any key that had earned a seat can take over, as before.
-The same tester showed that the peak started at zero if the locks had ended before the upgrade. It then starts at the genesis stake.
+The same tester showed that the peak started at zero if the locks had ended before the upgrade. It starts at no less than the genesis stake.
 
 In every version, the status and the metrics give the time at which most of a signer's stake ends, and `PawlStakeEnding` fires 30 days before it.
 

@@ -158,13 +158,13 @@ impl BitcoinGenesis {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use pawl_certificate::{PublicKey, Signature};
 
     use super::*;
     use crate::OwnerKey;
 
-    fn create_genesis() -> BitcoinGenesis {
+    pub(crate) fn create_genesis() -> BitcoinGenesis {
         let create_stake = |output_index| GenesisStake {
             transaction_hash: Hash::ZERO,
             output_index,

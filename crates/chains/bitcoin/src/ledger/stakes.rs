@@ -305,7 +305,8 @@ impl Stakes {
             return stake_table;
         }
         let total = stake_table.sum_amounts();
-        let previous_total = if previous_total == 0 { self.genesis_total } else { previous_total };
+        // The locks may have ended before version 4.
+        let previous_total = self.genesis_total.max(previous_total);
         let (peak_total, peak_time_ms) =
             self.peak_total.get_or_insert((previous_total, handoff.time_ms));
         let is_drawn = total * u128::from(handoff.parameters.seat_count) >= *peak_total;
@@ -318,5 +319,33 @@ impl Stakes {
         batch.put(Table::Metadata, PEAK_TOTAL_KEY, &(*peak_total, *peak_time_ms));
         // With an empty table, the seats keep their holders (rule C5).
         if is_drawn { stake_table } else { StakeTable { entries: Vec::new() } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::Bls;
+    use pawl_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn trivial_stake_that_outlasted_the_others_in_version_3_is_not_drawn() {
+        let mut genesis = BitcoinGenesis { version: 3, ..crate::genesis::tests::create_genesis() };
+        genesis.stakes[0].amount.0 *= 1000;
+        genesis.stakes[0].lock.lock_time = (genesis.time_ms / 1000) as u32;
+        let (store, scheme) = (MemoryStore::default(), Arc::new(Bls::default()));
+        let mut stakes = Stakes::open(&store, scheme, &genesis, std::iter::empty()).unwrap();
+        let (seated_keys, absent_keys, drawn_total) = Default::default();
+        let BitcoinGenesis { parameters, time_ms, .. } = genesis;
+        let handoff =
+            Handoff { seated_keys, absent_keys, version: 4, parameters, time_ms, drawn_total };
+        for expected_count in [1, 0] {
+            assert_eq!(
+                stakes.start_term(&handoff, &mut Batch::default()).entries.len(),
+                expected_count
+            );
+            stakes.version = 4;
+        }
     }
 }
