@@ -218,22 +218,6 @@ fn restart_keeps_the_checkpoint_age_without_a_certified_time() {
 }
 
 #[test]
-fn checkpoint_age_follows_a_correction_of_the_wall_clock() {
-    let mut simulation = Simulation::new(create_config());
-    simulation.run_for(Duration::from_millis(500));
-    // Each node has started with a clock that was over a day ahead.
-    for node in 0..4 {
-        simulation
-            .apply_action(Action::SetWallClock { node, origin: Duration::from_secs(400_000) });
-    }
-    simulation.run_for(TIMEOUT);
-    assert_ne!(simulation.get_engine(0).unwrap().get_checkpoints().get_executed().time_ms, 0);
-    // The simulated monotonic clocks differ by up to 1,000 s.
-    let age_ms = get_status(&mut simulation, 0).checkpoint_age_ms;
-    assert!(age_ms < 1_100_000, "{age_ms}");
-}
-
-#[test]
 fn pause_names_the_wall_clock() {
     let mut simulation = Simulation::new(create_config());
     simulation.run_for(Duration::from_secs(1));

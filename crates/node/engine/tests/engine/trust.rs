@@ -269,6 +269,17 @@ fn isolated_node_expires_and_resumes_from_a_confirmed_checkpoint() {
 }
 
 #[test]
+fn checkpoint_age_follows_a_correction_of_the_wall_clock() {
+    let mut network = create_timed_history(0, 1.0);
+    network.add_node(|config| config.unix_time_origin = GENESIS_TIME + Duration::from_secs(10));
+    network.engines[1].set_unix_time_origin(GENESIS_TIME);
+    network.run_for(20.0);
+    let [expected, actual] = [0, 1].map(|index| network.get_status(index));
+    assert_eq!(actual.checkpoint_height, expected.checkpoint_height);
+    assert_eq!(actual.checkpoint_age_ms, expected.checkpoint_age_ms);
+}
+
+#[test]
 fn expiry_names_the_clocks_and_a_node_resumes_once_the_signers_have_corrected_theirs() {
     let mut network = create_timed_history(0, 1.0);
     open_timed_node(&mut network, MemoryStore::default(), None, Duration::ZERO).unwrap();
