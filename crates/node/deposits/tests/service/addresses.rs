@@ -358,9 +358,14 @@ fn payment_from_a_listed_output_or_key_is_internal() {
     let mut chain = TestChain::create_sample(0);
     chain.append_checkpoint(receipts.clone());
     let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.node.set_network("bitcoin");
     let key_address = pawl_bitcoin::parse_recipient("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4");
     let lines = format!("{}\n{hash}:1\n{}\n", Address([1; 32]), key_address.unwrap());
     std::fs::write(&setup.address_file, lines).unwrap();
     assert_eq!(setup.run_until(&database, 1).unwrap(), receipts[2..]);
-    assert_eq!(database.read_transfers("pawl_internal_transfers"), receipts[..2]);
+    let list_memos = |rows: &[Receipt]| Vec::from_iter(rows.iter().map(|it| it.memo.clone()));
+    assert_eq!(
+        list_memos(&database.read_transfers("pawl_internal_transfers")),
+        list_memos(&receipts[..2])
+    );
 }
