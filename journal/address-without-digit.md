@@ -9,3 +9,5 @@ Found by an independent tester (a model). About 1 in 300 Base58 addresses has on
 **Cost.** A title with a word of 26 characters, or two adjacent words of 32, is an error that names its line. A header that names the column `address` may have any other names.
 
 **Tests.** `address_of_any_type_is_read_at_any_index_unless_it_is_commented_out` and `mistyped_first_address_is_an_error_and_no_title` in `crates/node/deposits/tests/lists.rs`.
+
+That cost stopped ordinary lists, and was [removed](list-rules-refused-valid-rows.md).

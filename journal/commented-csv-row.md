@@ -9,3 +9,5 @@ Found by an independent tester (a model). Below the header `name,address`, the l
 **Cost.** A list with such values in its first column must be edited once.
 
 **Tests.** All of `crates/node/deposits/tests/lists.rs` except that of mistyped addresses.
+
+This fix dropped data rows, and was [revised](list-rules-refused-valid-rows.md).

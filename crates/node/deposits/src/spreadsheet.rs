@@ -12,10 +12,8 @@ use pawl_text_file::open_text_file;
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
 const MIN_ADDRESS_LENGTH: usize = 20;
-/// A word of this length is no title, even without a digit.
-const MIN_BASE58_LENGTH: usize = 26;
-/// The first characters of the Base58 addresses that can lack a digit.
-const BASE58_INITIAL_LETTERS: &[u8] = b"LMQmn";
+/// The first characters of Base58 addresses.
+const BASE58_INITIALS: &[u8] = b"123LMQmn";
 /// The total length of the two words into which a wrong character splits an address.
 const MIN_SPLIT_ADDRESS_LENGTH: usize = 32;
 /// A longer header or first row is not examined.
@@ -42,28 +40,52 @@ fn trim_field(field: &[u8]) -> &str {
 /// Returns whether `text` may hold a mistyped address, so that skipping it is an error.
 /// Only [`parse_address`] decides what is read.
 fn resembles_address(text: &[u8]) -> bool {
-    let words = text.split(|byte| !byte.is_ascii_alphanumeric());
-    let mut previous_length = 0;
-    words.filter(|word| !word.is_empty()).any(|word| {
-        let may_be_truncated = word.len() >= MIN_ADDRESS_LENGTH
-            && (word.iter().any(u8::is_ascii_digit) || BASE58_INITIAL_LETTERS.contains(&word[0]));
-        may_be_truncated
-            || word.starts_with(b"0x")
-            || word.len() >= MIN_BASE58_LENGTH
-            || (word.len() >= MIN_ADDRESS_LENGTH && word.iter().all(u8::is_ascii_hexdigit))
-            || mem::replace(&mut previous_length, word.len()) + word.len()
-                >= MIN_SPLIT_ADDRESS_LENGTH
+    text.split(|byte| DELIMITERS.contains(byte)).any(|field| {
+        let words = field.split(|byte| !byte.is_ascii_alphanumeric());
+        let mut previous_word: &[u8] = &[];
+        words.filter(|word| !word.is_empty()).any(|word| {
+            let prefix = mem::replace(&mut previous_word, word);
+            word.starts_with(b"0x")
+                || (word.len() >= MIN_ADDRESS_LENGTH
+                    && (word.iter().any(u8::is_ascii_digit) || is_encoded_data(word)))
+                || (prefix.len() + word.len() >= MIN_SPLIT_ADDRESS_LENGTH
+                    && is_encoded_data(&[prefix, word].concat()))
+        })
     })
 }
 
+/// Returns whether `word` has the form of hexadecimal, Bech32 or Base58 data, unlike a column name.
+fn is_encoded_data(word: &[u8]) -> bool {
+    // In Base58 data, capitals and digits are over half of the characters, at random indexes.
+    let runs = word.split(u8::is_ascii_lowercase).filter(|run| !run.is_empty());
+    let (run_count, total_length) = (runs.clone().count(), runs.map(<[u8]>::len).sum::<usize>());
+    let has_base58_alphabet =
+        BASE58_INITIALS.contains(&word[0]) && !word.iter().any(|byte| b"0IOl".contains(byte));
+    (has_base58_alphabet && total_length * 5 >= word.len() && run_count >= 4)
+        || (total_length * 3 >= word.len() && run_count >= 7)
+        || word.iter().all(u8::is_ascii_hexdigit)
+        || (word[2..5].contains(&b'1')
+            && word[0].is_ascii_lowercase()
+            && !word.iter().any(u8::is_ascii_uppercase))
+        || pawl_bitcoin::parse_recipient(trim_field(word)).is_ok()
+}
+
 fn is_comment(text: &[u8]) -> bool {
-    String::from_utf8_lossy(text).trim_start_matches(is_padding).starts_with('#')
+    text.trim_ascii_start().starts_with(b"#")
+}
+
+/// Returns whether `text` starts with `# `. Such a line is a comment even if it has the form of a row,
+/// whereas `#1001` and `#N/A` are values.
+fn has_comment_prefix(text: &[u8]) -> bool {
+    let mut bytes = text.iter().skip_while(|byte| **byte == b' ');
+    bytes.next() == Some(&b'#') && bytes.find(|byte| **byte != b'#') == Some(&b' ')
 }
 
 /// Returns whether `field`, although it starts as a comment does, may be a value such as `#1001` or `#N/A`.
 fn is_hash_value(field: &[u8]) -> bool {
     trim_field(field).strip_prefix('#').is_some_and(|text| {
-        text.starts_with(|c: char| c.is_ascii_alphanumeric()) && !text.contains(char::is_lowercase)
+        text.starts_with(char::is_numeric)
+            || (text.starts_with(char::is_alphabetic) && !text.contains(char::is_lowercase))
     })
 }
 
@@ -114,9 +136,6 @@ pub(crate) struct Layout {
     delimiter: Option<u8>,
     column_count: usize,
     address_index: usize,
-    /// Whether each row starts with a value such as `#1`. `None` until the first row below a
-    /// header whose first column is `#`.
-    has_hash_values: Option<bool>,
     /// The next row to read.
     offset: usize,
     line_number: u64,
@@ -132,14 +151,8 @@ fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
 fn iter_lines(bytes: &[u8]) -> impl Iterator<Item = (Layout, &[u8], [(u8, ByteRecord); 4])> {
     let (mut offset, mut line_number) = (0, 1);
     bytes.split_inclusive(|byte| b"\r\n".contains(byte)).map(move |line| {
-        let layout = Layout {
-            delimiter: None,
-            column_count: 1,
-            address_index: 0,
-            has_hash_values: Some(false),
-            offset,
-            line_number,
-        };
+        let layout =
+            Layout { delimiter: None, column_count: 1, address_index: 0, offset, line_number };
         (offset, line_number) =
             (offset + line.len(), line_number + u64::from(line.ends_with(b"\n")));
         let line = &line[..line.len().min(MAX_LINE_BYTES)];
@@ -202,9 +215,11 @@ impl Layout {
         for (delimiter, record) in records.iter().filter(|(_, record)| record.len() > 1) {
             // In `#,address`, the first column holds the row numbers.
             let is_numbered_header = !has_address && trim_field(&record[0]) == "#";
-            let may_be_row =
-                has_address && is_hash_value(&record[0]) && !resembles_address(&record[0]);
-            if is_comment(line) && !is_numbered_header && !may_be_row {
+            if is_comment(line) && !is_numbered_header {
+                ensure!(
+                    !has_address || !is_hash_value(&record[0]) || resembles_address(&record[0]),
+                    "a leading `#` may mark a comment or be part of a value; start a comment with `# `, or add a header that names the column `address`"
+                );
                 continue;
             }
             let index = match has_address {
@@ -216,7 +231,6 @@ impl Layout {
                     delimiter: Some(*delimiter),
                     column_count: record.len(),
                     address_index,
-                    has_hash_values: (!is_numbered_header).then_some(false),
                     ..self
                 }));
             }
@@ -252,37 +266,31 @@ impl Layout {
                 !record.iter().any(hides_rows),
                 "line {line_number}: a quote is not closed before the next address"
             );
-            visit_row(&record).map_err(|error| anyhow!("line {line_number}{error:#}"))?;
+            if !has_comment_prefix(&bytes[offset..]) {
+                visit_row(&record).map_err(|error| anyhow!("line {line_number}{error:#}"))?;
+            }
         }
         Ok(())
     }
 
     /// Returns `None` for a row without data: an empty one, a comment, a header or a total.
-    fn read_address(&mut self, record: &ByteRecord) -> Result<Option<ListedAddress>> {
+    fn read_address(&self, record: &ByteRecord) -> Result<Option<ListedAddress>> {
         let text = trim_field(remove_comment(record.get(self.address_index).unwrap_or_default()));
-        let has_hash_value = is_hash_value(&record[0]) && resembles_address(text.as_bytes());
-        if is_comment(&record[0]) && !has_hash_value {
-            return Ok(None);
-        }
         let result = parse_address(text);
         let is_blank =
             text.is_empty() && (self.delimiter.is_none() || !record.iter().any(resembles_address));
         let is_header = text.eq_ignore_ascii_case("address") && !has_valid_address(record);
-        if result.is_err() && (is_blank || is_header || is_total(record)) {
+        let is_note = is_comment(&record[0]) && !resembles_address(text.as_bytes());
+        if result.is_err() && (is_blank || is_header || is_note || is_total(record)) {
             return Ok(None);
         }
-        ensure!(
-            *self.has_hash_values.get_or_insert(has_hash_value) == has_hash_value,
-            ": a leading `#` may mark a comment or be part of a value; start each comment with `# `, and no value with `#`"
-        );
         result.map(Some).map_err(|error| anyhow!(": {error:#}"))
     }
 
     /// Returns the addresses from `offset`.
     pub fn read_addresses(&mut self, bytes: &[u8]) -> Result<Vec<ListedAddress>> {
-        let (mut layout, mut addresses) = (*self, Vec::new());
+        let (layout, mut addresses) = (*self, Vec::new());
         self.read_rows(bytes, |record| layout.read_address(record).map(|it| addresses.extend(it)))?;
-        self.has_hash_values = layout.has_hash_values;
         Ok(addresses)
     }
 }
@@ -331,7 +339,7 @@ pub fn read_balance_list(path: &Path) -> Result<Vec<(Address, Amount)>> {
         .map(|(.., record)| find_named_column(record, "balance"))
         .transpose()?
         .flatten();
-    let Some(((mut layout, delimiter, _), balance_index)) = header.zip(balance_index) else {
+    let Some(((layout, delimiter, _), balance_index)) = header.zip(balance_index) else {
         bail!(
             "expected a header that names the columns `address` and `balance`, before the first address"
         );

@@ -70,7 +70,9 @@ fn address_of_any_type_is_read_at_any_index_unless_it_is_commented_out() {
         for (layout, index) in LAYOUTS.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
             let row = layout.1.replace('$', &text);
             let mut expected = vec![Address([1; 32]), Address([2; 32])];
-            for marker in ["#", " # ", "##"] {
+            // Before another value than the address, a `#` without a space is part of that value.
+            let markers = ["# ", " # ", "## ", "#", "##"].into_iter();
+            for marker in markers.filter(|it| it.ends_with(' ') || layout.1.starts_with('$')) {
                 let (list, _) = format_list(layout, index, format!("{marker}{row}"));
                 assert_eq!(read_addresses(&list).as_ref(), Ok(&expected), "{list}");
             }
@@ -99,10 +101,8 @@ fn mistyped_first_address_is_an_error_and_no_title() {
 #[test]
 fn row_that_may_be_data_or_a_comment_is_an_error() {
     for (template, expected) in [
-        ("order,address\n1001,$\n#1002,$\n", "line 3"),
         ("#N/A,$\nname,$\n", "line 1"),
-        ("#,address\n1,$\n#2,$\n", "line 3"),
-        ("#,address\n#1,$\n2,$\n", "line 3"),
+        ("#1 Crypto Ltd,$\nname,$\n", "line 1"),
         ("address,name\n$,a\naddress,$\n", "line 3"),
     ] {
         let list = template.replace('$', &Address([1; 32]).to_string());
@@ -114,6 +114,56 @@ fn row_that_may_be_data_or_a_comment_is_an_error() {
 #[test]
 fn balance_that_is_commented_out_is_skipped() {
     let [first, second] = [1, 2].map(|byte| Address([byte; 32]));
-    let text = format!("name,address,balance\na,{first},1\n# b,{second},2\n\"#c, d\",{second},3\n");
+    let text =
+        format!("name,address,balance\na,{first},1\n# b,{second},2\n# \"c, d\",{second},3\n");
     assert_eq!(read_balance_list(write_list(&text).path()).unwrap(), [(first, Amount(1))]);
+}
+
+/// Asserts that `template` yields its addresses `$1` and `$2`.
+fn assert_both_addresses(template: &str) {
+    let expected = [1, 2].map(|byte| Address([byte; 32]));
+    let list =
+        template.replace("$1", &expected[0].to_string()).replace("$2", &expected[1].to_string());
+    assert_eq!(read_addresses(&list), Ok(expected.into()), "{template}");
+}
+
+#[test]
+fn first_value_may_start_with_a_hash_sign() {
+    for value in [
+        "#1 Crypto Ltd",
+        "\"# 1\"",
+        "#1001",
+        "#3fa9",
+        "#N/A",
+        "#\u{41d}/\u{414}",
+        "########",
+        "'#tag",
+    ] {
+        assert_both_addresses(&format!("name,address\n{value},$1\nname,$2\n"));
+        assert_both_addresses(&format!("name\t$1\n{value}\t$2\n"));
+    }
+    assert_both_addresses("\"#1 Crypto Ltd\",\"$1\"\n\"name\",\"$2\"\n");
+}
+
+#[test]
+fn long_words_are_no_mistyped_addresses() {
+    for header in [
+        "CustomerIdentifier,DepositAddress",
+        "Id,LitecoinDepositAddress",
+        "Id,MainLitecoinDepositAddress",
+        "Id,LTCDepositAddressList",
+        "ID,LITECOINDEPOSITADDRESS",
+        "customerRegistrationTimestamp,wallet",
+        "Kundenidentifikationsnummer Einzahlungsadresse",
+    ] {
+        assert_both_addresses(&format!("{header}\n1,$1\n2,$2\n"));
+    }
+    assert_both_addresses("address,email\n$1,a\n,alexandrakonstantinopoulou@example.com\n$2,b\n");
+    assert_both_addresses("address,note\n$1,\"call\nKundenidentifikationsnummer fehlt\"\n$2,b\n");
+}
+
+#[test]
+#[ignore = "the row equals one whose first value starts with `#`, which must be read"]
+fn open_defect_row_that_is_commented_out_without_a_space_is_skipped() {
+    assert_both_addresses("name,address\na,$1\n#former wallet,$1\nb,$2\n");
 }
