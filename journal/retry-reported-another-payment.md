@@ -11,3 +11,5 @@ Found by an independent tester (a model). Two equal withdrawals with one nonce b
 **Limit.** On another machine, a retry can still take the salt of an equal command that has not reported finality. Only one of the two exits 0 as final, but `track` shows that hash as final to both callers.
 
 **Tests.** `retry_on_another_machine_does_not_report_that_machines_payment` and `concurrent_retries_without_salts_have_one_success`.
+
+This fix made withdrawals pay twice, and was [revised](repeated-retry-paid-twice.md).

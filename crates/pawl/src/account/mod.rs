@@ -1,5 +1,6 @@
 //! What the `wallet`, `stake` and `genesis` commands share: account keys and transaction submission.
 
+mod attempt;
 mod balances;
 mod key_file;
 mod node_pool;

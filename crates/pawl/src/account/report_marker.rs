@@ -1,10 +1,13 @@
-//! One empty file for each transaction that a command has reported as final. Equal commands with one
-//! nonce can sign the same transaction from the salt log, and only one of them may report it.
+//! One marker for each transaction that a command has reported as final. Equal commands with one
+//! nonce can sign the same transaction, and must not both report it.
+//!
+//! A marker is a symbolic link to the name of its [`Reporter`], so one call creates and fills it.
 
 use std::{
-    fs::{self, File},
+    fs,
     io::ErrorKind,
-    path::PathBuf,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
@@ -12,24 +15,42 @@ use pawl_certificate::Hash;
 
 use super::salt_log::get_salt_directory;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reporter {
+    /// No other payment command may report the transaction.
+    Exclusive,
+    /// A retry of this machine's only equal command without `--nonce`. It may be repeated.
+    Retry,
+}
+
+impl Reporter {
+    fn get_name(self) -> &'static Path {
+        Path::new(match self {
+            Self::Exclusive => "exclusive",
+            Self::Retry => "retry",
+        })
+    }
+}
+
 fn get_marker_directory() -> Result<PathBuf> {
     Ok(get_salt_directory()?.join("reported"))
 }
 
-pub fn is_reported(hash: &Hash) -> bool {
-    get_marker_directory().is_ok_and(|directory| directory.join(hash.to_string()).exists())
+/// Returns false if the marker of `hash` excludes `reporter`.
+pub fn may_report(hash: &Hash, reporter: Reporter) -> bool {
+    let Ok(directory) = get_marker_directory() else { return true };
+    let name = fs::read_link(directory.join(hash.to_string())).ok();
+    name.is_none_or(|name| reporter == Reporter::Retry && name == reporter.get_name())
 }
 
-/// Returns false if another command has created the marker of `hash`.
-pub fn create_report_marker(hash: &Hash) -> Result<bool> {
+/// Returns false if `hash` already has a marker that excludes `reporter`.
+pub fn create_report_marker(hash: &Hash, reporter: Reporter) -> Result<bool> {
     let directory = get_marker_directory()?;
     let describe_error = || format!("cannot write to {}", directory.display());
     fs::create_dir_all(&directory).with_context(describe_error)?;
-    match File::create_new(directory.join(hash.to_string())) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-        result => {
-            result.and_then(|_| File::open(&directory)?.sync_all()).with_context(describe_error)?;
-            Ok(true)
-        }
+    // The marker is not synced: a command that is killed during the sync would leave it behind.
+    match symlink(reporter.get_name(), directory.join(hash.to_string())) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(may_report(hash, reporter)),
+        result => result.map(|()| true).with_context(describe_error),
     }
 }

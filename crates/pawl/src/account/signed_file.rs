@@ -24,7 +24,7 @@ impl SignedFile {
     pub fn sign_action(key: &AccountKey, chain_id: Hash, nonce: u64, action: Action) -> Self {
         let body =
             TransactionBody { version: FORMAT_VERSION, sender: key.get_address(), nonce, action };
-        let transaction = sign_body(key, &chain_id, body, Hash(rand::random()));
+        let transaction = sign_body(key, &chain_id, body, Some(Hash(rand::random())));
         Self {
             chain_id,
             transaction_hash: transaction.get_hash(),

@@ -1,22 +1,19 @@
 //! Signs a transaction, sends it, and says what its outcome is.
 
-use std::{collections::BTreeSet, fmt::Display};
-
 use anyhow::{Context, Result, anyhow, ensure};
 use pawl_api::{
-    RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus,
-    methods::{GetRecovery, GetTransaction},
+    RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus, methods::GetRecovery,
 };
 use pawl_certificate::{Address, FORMAT_VERSION, Hash, PublicKey};
 use pawl_chain::{AccountKey, Action, Transaction, TransactionBody};
-use pawl_node::STANDARD_ERROR;
+use pawl_node::{EXIT_FLUSH_TIMEOUT, STANDARD_ERROR, format_state};
 use serde_json::json;
 
 use super::{
+    attempt::{Attempt, AttemptSigner, Origin, find_live_transaction, report_salt_error},
     node_pool::{NodeOptions, NodePool},
-    report_marker::{create_report_marker, is_reported},
+    report_marker::{Reporter, create_report_marker, may_report},
     salt_log::SaltLog,
-    signing::sign_body,
     tracking::{Deadline, TimeoutOptions, TransactionTracker, WaitError, WaitLevel},
 };
 
@@ -34,6 +31,10 @@ pub struct WaitOptions {
 }
 
 impl WaitOptions {
+    pub fn start_timer(&self) -> Deadline {
+        self.timeout.start_timer()
+    }
+
     pub fn requires_finality(&self) -> bool {
         self.wait == WaitLevel::Final
     }
@@ -48,19 +49,9 @@ pub struct SendOptions {
     pub wait: WaitOptions,
 }
 
-/// Where a command's transaction comes from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Origin {
-    NewSalt,
-    /// The salt may be that of another, equal command.
-    LoggedSalt,
-    SignedFile,
-}
-
 /// A signed transaction, and how its command is repeated safely.
 struct Payment {
-    transaction: Transaction,
-    origin: Origin,
+    attempt: Attempt,
     /// Whether an earlier command may have sent it, or another transaction with its nonce.
     is_retry: bool,
     retry_advice: String,
@@ -70,16 +61,15 @@ struct Payment {
 
 /// Signs and sends `action`, and prints the transaction's hash.
 ///
-/// A command signs one transaction, so it takes effect at most once. Only a retry on this machine can
-/// sign it again, and only one of those commands reports it as final.
+/// A command signs one transaction, so it takes effect at most once.
 pub async fn send_action(
     node: &NodeOptions,
     key: &AccountKey,
     action: Action,
     options: &SendOptions,
+    mut deadline: Deadline,
 ) -> Result<()> {
-    let (pool, sender, mut deadline) =
-        (node.create_pool()?, key.get_address(), options.wait.timeout.start_timer());
+    let (pool, sender) = (node.create_pool()?, key.get_address());
     let sign_transaction = async {
         let status = pool.get_status().await?;
         let salt_log =
@@ -95,27 +85,13 @@ pub async fn send_action(
             TransactionBody { version: FORMAT_VERSION, sender, nonce, action },
             options.nonce.is_some(),
         );
-        let earlier_attempt = match &salt_log {
-            Some(log) if is_retry => {
-                find_earlier_attempt(&pool, log, &status.chain_id, key, &body).await?
-            }
-            _ => None,
-        };
-        let (transaction, origin) = match earlier_attempt {
-            Some(transaction) => (transaction, Origin::LoggedSalt),
-            None => {
-                let salt =
-                    create_salt(salt_log.as_ref(), &body.compute_signing_hash(&status.chain_id));
-                (sign_body(key, &status.chain_id, body, salt), Origin::NewSalt)
-            }
-        };
+        let signer = AttemptSigner { key, chain_id: status.chain_id, body, log: salt_log.as_ref() };
+        let attempt =
+            if is_retry { signer.sign_retry(&pool).await? } else { signer.sign_first_attempt() };
         let retry_advice = format!(
             "repeat the command with `--nonce {nonce}`, so that it takes effect at most once"
         );
-        Ok((
-            Payment { transaction, origin, is_retry, retry_advice, salt_log },
-            status.confirmation_delay_ms,
-        ))
+        Ok((Payment { attempt, is_retry, retry_advice, salt_log }, status.confirmation_delay_ms))
     };
     let (payment, delay_ms) =
         deadline.run_step(sign_transaction).await.context("nothing was sent")?;
@@ -162,57 +138,19 @@ pub async fn send_signed_transaction(
         "submit this file again, or sign with `--nonce {}`, so that it takes effect at most once",
         transaction.get_body().nonce
     );
-    let payment = Payment {
-        transaction,
-        origin: Origin::SignedFile,
-        is_retry: true,
-        retry_advice,
-        salt_log: None,
-    };
+    let attempt = Attempt { transaction, origin: Origin::SignedFile, earlier_retries: Vec::new() };
+    let payment = Payment { attempt, is_retry: true, retry_advice, salt_log: None };
     send_payment(node, &pool, payment, options.wait, deadline).await
 }
 
-/// Signs `body` with the salt of this machine's earlier attempt, on `chain_id` or on a halted chain
-/// that it continues. Returns `None` unless there is exactly one attempt, which no command has
-/// reported: a retry must not report the payment of an equal command.
-async fn find_earlier_attempt(
-    pool: &NodePool,
-    log: &SaltLog,
-    chain_id: &Hash,
-    key: &AccountKey,
-    body: &TransactionBody,
-) -> Result<Option<Transaction>> {
-    let mut salts = BTreeSet::from_iter(log.list_salts(&body.compute_signing_hash(chain_id))?);
-    let mut signing_chain_id = *chain_id;
-    // A failed call leaves an attempt unnoticed. That is safe, because a recovery keeps the nonces.
-    for link in pool.call(GetRecovery {}).await.unwrap_or_default().links {
-        let chain_id = link.point.chain_id;
-        let log = SaltLog::open(&chain_id, &body.sender).await?;
-        let halted_salts = log.list_salts(&body.compute_signing_hash(&chain_id))?;
-        if let [salt] = halted_salts[..] {
-            let transaction_hash = sign_body(key, &chain_id, body.clone(), salt).get_hash();
-            let info = pool.call(GetTransaction { transaction_hash }).await;
-            if info.is_ok_and(|info| info.status == TransactionStatus::Final) {
-                signing_chain_id = chain_id;
-            }
-        }
-        salts.extend(halted_salts);
-    }
-    let salt = salts.first().filter(|_| salts.len() == 1);
-    let transaction = salt.map(|salt| sign_body(key, &signing_chain_id, body.clone(), *salt));
-    Ok(transaction.filter(|transaction| !is_reported(&transaction.get_hash())))
-}
-
-/// Fails unless this command is the only one to report the transaction with `hash` as final.
-fn claim_final_transaction(hash: &Hash, origin: Origin) -> Result<()> {
-    if origin == Origin::SignedFile {
-        return Ok(());
-    }
-    match create_report_marker(hash) {
-        Err(error) if origin == Origin::NewSalt => report_salt_error(&error),
-        result => ensure!(result?, "another command has reported it"),
-    }
-    Ok(())
+/// The error for a transaction that pays either this command or an equal one. It has no phrase that
+/// permits another nonce, because the caller may know only the hash of an attempt that has failed.
+fn describe_ambiguity(hash: Hash, nonce: u64, status: TransactionStatus) -> anyhow::Error {
+    anyhow!(
+        "cannot tell whether transaction {hash}, which is {}, is this payment or an equal one with nonce {nonce}; \
+         use another nonce only if your records assign that hash to another payment",
+        format_state(status)
+    )
 }
 
 async fn send_payment(
@@ -222,10 +160,11 @@ async fn send_payment(
     level: WaitLevel,
     deadline: Deadline,
 ) -> Result<()> {
-    let Payment { transaction, origin, is_retry, retry_advice, salt_log } = payment;
+    let Payment { attempt, is_retry, retry_advice, mut salt_log } = payment;
+    let Attempt { transaction, origin, earlier_retries } = attempt;
     let (hash, nonce) = (transaction.get_hash(), transaction.get_body().nonce);
     let earlier_attempt = format!(
-        "an earlier attempt with nonce {nonce} may take effect; run `pawl wallet track` with its hash before you use another nonce"
+        "an earlier attempt with nonce {nonce} may take effect; run `pawl wallet track` with the hash of every attempt before you use another nonce"
     );
     let describe_error = |error| match error {
         WaitError::Refused(error) if is_retry => {
@@ -240,6 +179,29 @@ async fn send_payment(
             anyhow!("transaction {hash} may still take effect; {retry_advice}: {reason}")
         }
     };
+    let explain_error = async |error| {
+        if !matches!(error, WaitError::Unknown(_)) {
+            let search = async { Ok(find_live_transaction(pool, &earlier_retries).await) };
+            match deadline.run_step(search).await {
+                Ok(Some((retry, status))) => {
+                    return describe_ambiguity(retry.get_hash(), nonce, status);
+                }
+                Ok(None) => {}
+                Err(reason) => return describe_error(WaitError::Unknown(reason.to_string())),
+            }
+        }
+        describe_error(error)
+    };
+    let describe_earlier_report = || {
+        let error = describe_ambiguity(hash, nonce, TransactionStatus::Final);
+        // The hash is that of a first attempt, so its caller has it.
+        if origin == Origin::LoggedSalt { anyhow!("{error}: {earlier_attempt}") } else { error }
+    };
+    let check_ownership = || match (origin, origin.get_reporter()) {
+        (Origin::UnknownCommand(status), _) => Err(describe_ambiguity(hash, nonce, status)),
+        (_, Some(reporter)) if !may_report(&hash, reporter) => Err(describe_earlier_report()),
+        _ => Ok(()),
+    };
     // A caller that finds no nonce after a kill repeats the command with a new one.
     let line = format!("Sending transaction {hash} with nonce {nonce}.");
     ensure!(
@@ -247,9 +209,17 @@ async fn send_payment(
         "nothing was sent: cannot write the nonce to standard error"
     );
     let mut tracker = TransactionTracker::new(pool, hash, Some(&transaction));
-    let record_progress = || salt_log.iter().for_each(SaltLog::record_progress);
-    tracker.wait_for_acceptance(deadline, record_progress).await.map_err(describe_error)?;
+    let update_lock = |is_refused| {
+        // A refused transaction does not occupy its nonce, so the next command may take it.
+        salt_log.take_if(|_| is_refused);
+        salt_log.iter().for_each(SaltLog::record_progress);
+    };
+    let acceptance = tracker.wait_for_acceptance(deadline, update_lock).await;
     drop(salt_log);
+    check_ownership()?;
+    if let Err(error) = acceptance {
+        return Err(explain_error(error).await);
+    }
     // The transaction is sent, so a failure to print must not change the exit status.
     let print_result = |result: &serde_json::Value| {
         if let Err(error) = node.print_result(result, &hash.to_string()) {
@@ -261,15 +231,14 @@ async fn send_payment(
     if !node.json {
         print_result(&result);
     }
+    let mut reporter = None;
     if level != WaitLevel::Accepted {
-        let info = tracker.wait_for_level(level, deadline).await.map_err(describe_error)?;
-        if info.status == TransactionStatus::Final {
-            claim_final_transaction(&hash, origin).with_context(|| {
-                format!(
-                    "transaction {hash} may be the payment of an equal command; {earlier_attempt}"
-                )
-            })?;
-        }
+        let info = match tracker.wait_for_level(level, deadline).await {
+            Ok(info) => info,
+            Err(error) => return Err(explain_error(error).await),
+        };
+        check_ownership()?;
+        reporter = origin.get_reporter().filter(|_| info.status == TransactionStatus::Final);
         result["status"] = json!(info.status);
         result["checkpoint_height"] = json!(info.checkpoint_height);
         if let Some(chain_id) = info.halted_chain_id {
@@ -278,6 +247,13 @@ async fn send_payment(
     }
     if node.json {
         print_result(&result);
+    }
+    // The marker comes last, so that a command that is killed before its result leaves none.
+    STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);
+    match reporter.map(|reporter| create_report_marker(&hash, reporter)) {
+        Some(Ok(false)) => return Err(describe_earlier_report()),
+        Some(Err(error)) => report_salt_error(&error),
+        _ => {}
     }
     Ok(())
 }
@@ -292,11 +268,17 @@ pub async fn track_transaction(
     let status = deadline.run_step(async { Ok(pool.get_status().await?) }).await?;
     deadline.add_confirmation_delay(status.confirmation_delay_ms);
     let mut tracker = TransactionTracker::new(&pool, hash, None);
-    tracker.wait_for_level(WaitLevel::Final, deadline).await.map_err(|error| match error {
-        WaitError::Refused(error) => error.into(),
-        WaitError::Failed => anyhow!("transaction {hash} {FAILURE_REASON}"),
-        WaitError::Unknown(reason) => anyhow!("transaction {hash} may still take effect: {reason}"),
-    })
+    let info =
+        tracker.wait_for_level(WaitLevel::Final, deadline).await.map_err(|error| match error {
+            WaitError::Refused(error) => error.into(),
+            WaitError::Failed => anyhow!("transaction {hash} {FAILURE_REASON}"),
+            WaitError::Unknown(reason) => {
+                anyhow!("transaction {hash} may still take effect: {reason}")
+            }
+        })?;
+    // Where the directory is not writable, no payment command has logged a salt.
+    drop(create_report_marker(&hash, Reporter::Exclusive));
+    Ok(info)
 }
 
 /// Waits for a transaction that another node has accepted, and that may yet have to reach these.
@@ -327,19 +309,4 @@ pub async fn wait_for_relayed_transaction(
         }
     };
     deadline.run_step(wait_for_level).await.with_context(describe_state)
-}
-
-/// Returns a random salt, and adds it to `log` for a retry.
-fn create_salt(log: Option<&SaltLog>, signing_hash: &Hash) -> Hash {
-    let salt = Hash(rand::random());
-    if let Some(Err(error)) = log.map(|log| log.append_salt(signing_hash, &salt)) {
-        report_salt_error(&error);
-    }
-    salt
-}
-
-fn report_salt_error(error: &impl Display) {
-    STANDARD_ERROR.write_line(format_args!(
-        "warning: the salt log is unavailable, so a retry with `--nonce` has another hash: {error:#}"
-    ));
 }

@@ -93,6 +93,8 @@ pub struct TransactionTracker<'a> {
     transaction: Option<&'a Transaction>,
     /// Whether a node may have stored it during this command.
     may_be_stored: bool,
+    /// Whether the last failed send was refused, and not only deferred.
+    is_refused: bool,
     last_progress: String,
     /// When a node last had the transaction, or said why it cannot tell.
     contact_time: Instant,
@@ -108,22 +110,24 @@ impl<'a> TransactionTracker<'a> {
             hash,
             transaction,
             may_be_stored: false,
+            is_refused: false,
             last_progress,
             contact_time,
             mined_position: None,
         }
     }
 
-    /// Returns once a node has stored the transaction. Calls `on_answer` whenever a node defers it.
+    /// Returns once a node has stored the transaction. Passes each other answer to `on_answer`:
+    /// true for a refusal, false for a deferral.
     pub async fn wait_for_acceptance(
         &mut self,
         deadline: Deadline,
-        on_answer: impl Fn(),
+        mut on_answer: impl FnMut(bool),
     ) -> Result<(), WaitError> {
         let mut contact_time = self.contact_time;
         while !self.run_step(deadline, Self::send_transaction).await? {
             if std::mem::replace(&mut contact_time, self.contact_time) != self.contact_time {
-                on_answer();
+                on_answer(self.is_refused);
             }
         }
         Ok(())
@@ -186,7 +190,8 @@ impl<'a> TransactionTracker<'a> {
             ErrorCode::InvalidTransaction,
             ErrorCode::DeclinedTransaction,
         ];
-        if !self.may_be_stored && refusals.into_iter().any(|code| error.has_code(code)) {
+        self.is_refused = refusals.into_iter().any(|code| error.has_code(code));
+        if !self.may_be_stored && self.is_refused {
             return Err(WaitError::Refused(error));
         }
         if error.has_code(ErrorCode::InvalidTransaction) {

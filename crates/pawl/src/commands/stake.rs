@@ -116,7 +116,7 @@ pub async fn run(
             ensure!(owner == address, "owner in {path} is {owner}, but the account is {address}");
             let public_key = registration.public_key;
             let action = Action::LockStake { amount, registration: Box::new(registration) };
-            send_action(&node, &key, action, &options).await?;
+            send_action(&node, &key, action, &options, options.wait.start_timer()).await?;
             // The lock has succeeded, so a failure of this query must not change the exit status.
             let account = node.create_pool()?.get_account(address, StateSelector::Latest).await;
             let stakes = account.iter().flat_map(|account| &account.stakes);
@@ -129,13 +129,16 @@ pub async fn run(
         }
         Command::Unlock { public_key, options } => {
             let key = key_source.load_key()?;
+            let deadline = options.wait.start_timer();
             let public_key = match public_key {
                 Some(public_key) => public_key,
-                None => find_locked_key(&node, key.get_address(), options.nonce)
+                None => deadline
+                    .run_step(find_locked_key(&node, key.get_address(), options.nonce))
                     .await
                     .context("nothing was sent")?,
             };
-            send_action(&node, &key, Action::UnlockStake { public_key }, &options).await?;
+            send_action(&node, &key, Action::UnlockStake { public_key }, &options, deadline)
+                .await?;
         }
         Command::Show { address, .. } => {
             show_stakes(&node, key_source.resolve_address(address)?).await?

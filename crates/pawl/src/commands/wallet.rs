@@ -149,7 +149,14 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
         Command::Balances { addresses } => print_balances(&node, &addresses).await?,
         Command::Send { transfer, options } => {
             let action = transfer.create_action()?;
-            send_action(&node, &key_source.load_key()?, action, &options).await?;
+            send_action(
+                &node,
+                &key_source.load_key()?,
+                action,
+                &options,
+                options.wait.start_timer(),
+            )
+            .await?;
         }
         Command::Sign { transfer, chain_id, nonce } => {
             let summary = format!(

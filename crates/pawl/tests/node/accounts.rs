@@ -81,9 +81,11 @@ fn account_pays_locks_stake_and_gets_it_back() {
     let get_balance = || run_json("wallet balance")["finalized"]["balance"].clone();
 
     let send = format!("wallet send --to {OWNER} --amount 25 --memo invoice-7");
-    let hash = fixture.run_pawl(&add_url(&format!("{send} --wait=accepted")));
+    let hash = fixture.run_pawl(&add_url(&send));
     assert_eq!(run_json(&format!("wallet track {}", hash.trim()))["status"], "final");
-    assert_eq!(fixture.run_pawl(&add_url(&format!("{send} --nonce 0 --wait"))), hash);
+    let format_ambiguity =
+        |hash: &str| format!("cannot tell whether transaction {}, which is final,", hash.trim());
+    fixture.expect_failure(&add_url(&format!("{send} --nonce 0 --wait")), &format_ambiguity(&hash));
     assert_eq!(get_balance(), "4999975");
     fixture.expect_failure(&add_url(&format!("{send} --test-account 3")), "available balance 0");
     let send_to_zero = format!("wallet send --to 0x{} --amount 25", "00".repeat(32));
@@ -101,11 +103,21 @@ fn account_pays_locks_stake_and_gets_it_back() {
     assert!(fixture.run_pawl(&add_url("stake show")).contains("lock 3333332333333 more"));
     assert!(fixture.run_pawl(&add_url(&format!("stake show {OWNER}"))).contains("Seats       300"));
 
+    let wait_for_release =
+        || wait_until("the release of the stake", || (get_balance() == "4999975").then_some(()));
+    let hash = fixture.run_pawl(&add_url("stake unlock --wait"));
+    wait_for_release();
+    fixture.expect_failure(&add_url("stake unlock --nonce 2"), &format_ambiguity(&hash));
+
+    let registration = create_registration(&BlsSecretKey::from_seed(&[3; 32]), &address);
+    let file = json!({ "owner": address, "registration": registration });
+    fixture.write_file("registration.json", &file.to_string());
+    fixture.run_pawl(&add_url("stake lock --amount 1000000"));
     let hash = fixture.run_pawl(&add_url("stake unlock --wait=accepted"));
-    wait_until("the release of the stake", || (get_balance() == "4999975").then_some(()));
-    let retry = add_url("stake unlock --nonce 2 --wait");
-    assert_eq!(fixture.run_pawl(&retry), hash);
-    fixture.expect_failure(&retry, "an earlier attempt with nonce 2 may take effect");
+    wait_for_release();
+    for _ in 0..2 {
+        assert_eq!(fixture.run_pawl(&add_url("stake unlock --nonce 4 --wait")), hash);
+    }
     fixture.expect_failure(&add_url("stake unlock"), "has no locked stake");
 }
 

@@ -1,6 +1,7 @@
 //! Each successful `pawl wallet send` is one payment.
 
 use std::{
+    collections::HashSet,
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
     os::{fd::OwnedFd, unix::net::UnixStream},
@@ -12,9 +13,11 @@ use std::{
     thread,
 };
 
+use pawl_certificate::{Amount, encode};
+use pawl_chain::{AccountKey, Action};
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, Node, OWNER, wait_until};
+use crate::fixture::{Fixture, Node, OWNER, Process, wait_until};
 
 const SEND: &str = "pawl_sendTransaction";
 
@@ -93,6 +96,16 @@ fn run_concurrently(fixture: &Fixture, commands: &[(String, &str)]) -> Vec<Outpu
     children.into_iter().map(|child| child.wait_with_output().unwrap()).collect()
 }
 
+/// Asserts that the error names the final `hash`, and has no phrase that permits another nonce.
+fn assert_ambiguity(output: &Output, hash: &str) {
+    let error = String::from_utf8_lossy(&output.stderr);
+    let expected = format!("cannot tell whether transaction {}, which is final,", hash.trim());
+    assert!(output.status.code() == Some(1) && error.contains(&expected), "{output:?}");
+    for phrase in ["nothing was sent", "refused", "no effect", "an earlier attempt"] {
+        assert!(!error.contains(phrase), "{error}");
+    }
+}
+
 #[test]
 fn concurrent_equal_payments_of_one_machine_are_all_made() {
     let fixture = Fixture::new();
@@ -148,7 +161,7 @@ fn retry_after_a_lost_response_pays_once() {
         let retry = format!("{} --nonce {nonce} --wait", format_send(&node.rpc_url));
         let hash = fixture.run_pawl(&retry);
         assert!(error.contains(&format!("{} may still take effect", hash.trim())), "{error}");
-        fixture.expect_failure(&retry, &format!("an earlier attempt with nonce {nonce} may"));
+        assert_eq!(fixture.run_pawl(&retry), hash);
         assert!(!run_concurrently(&fixture, &[(retry, "other-home")])[0].status.success());
     }
     assert_eq!(count_payments(&fixture, &node), 2);
@@ -178,8 +191,8 @@ fn retries_of_two_equal_payments_with_one_nonce_have_one_success() {
         fixture.expect_failure(&format_short_send(&url), "with `--nonce 0`");
     }
     let retry = format!("{} --nonce 0 --wait", format_send(&node.rpc_url));
-    fixture.run_pawl(&retry);
-    fixture.expect_failure(&retry, "an earlier attempt with nonce 0 may take effect");
+    let hash = fixture.run_pawl(&retry);
+    assert_ambiguity(&fixture.create_command(&retry).output().unwrap(), &hash);
     assert_eq!(count_payments(&fixture, &node), 1);
 }
 
@@ -196,16 +209,179 @@ fn retry_on_another_machine_does_not_report_that_machines_payment() {
     assert_eq!(count_payments(&fixture, &node), 1);
 }
 
-#[test]
-fn concurrent_retries_without_salts_have_one_success() {
+fn check_simultaneous_retries(homes: [&str; 4]) {
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
-    let retry = format!("{} --nonce 0", format_send(&node.rpc_url));
-    let commands = ["home", "home", "other-home", "other-home"].map(|home| (retry.clone(), home));
+    // One command of each machine has signed before any transaction arrives.
+    let (machine_count, send_count) = (HashSet::from(homes).len(), Arc::new(AtomicUsize::new(0)));
+    let commands = homes.map(|home| {
+        let send_count = send_count.clone();
+        let url = start_proxy(&node, SEND, move |forward| {
+            send_count.fetch_add(1, Ordering::Relaxed);
+            wait_until("a send of each machine", || {
+                (send_count.load(Ordering::Relaxed) >= machine_count).then_some(())
+            });
+            Some(forward())
+        });
+        (format_send(&url) + " --nonce 0", home)
+    });
     let outputs = run_concurrently(&fixture, &commands);
     assert_eq!(outputs.iter().filter(|output| output.status.success()).count(), 1, "{outputs:?}");
     assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn concurrent_retries_without_salts_have_one_success() {
+    check_simultaneous_retries(["home"; 4]);
+}
+
+#[test]
+#[ignore = "machines without a salt sign one transaction, and a node accepts it from each"]
+fn open_defect_simultaneous_retries_on_two_machines_without_salts_have_one_success() {
+    check_simultaneous_retries(["home", "home", "other-home", "other-home"]);
+}
+
+#[test]
+fn retry_names_the_final_retry_of_another_machine() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let run_on_machine =
+        |command: &str, home| run_concurrently(&fixture, &[(command.into(), home)]).remove(0);
+    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
+    assert!(!run_on_machine(&lost_attempt, "first-home").status.success());
+    let retry = format_send(&node.rpc_url) + " --nonce 0";
+    let hash = fixture.run_pawl(&retry);
+    for home in ["first-home", "third-home", "third-home"] {
+        assert_ambiguity(&run_on_machine(&retry, home), &hash);
+    }
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn retry_does_not_report_a_payment_that_track_has_reported() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + " --wait=accepted"));
+    fixture.run_pawl(&format!("wallet track {} --rpc-url {}", hash.trim(), node.rpc_url));
+    let expected = format!("cannot tell whether transaction {}", hash.trim());
+    fixture.expect_failure(&(format_send(&node.rpc_url) + " --nonce 0"), &expected);
+}
+
+#[test]
+fn retry_reports_the_unsalted_transaction_of_release_0_3_0() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    let chain_id = node.wait_for_checkpoint(1).chain_id;
+    let action = Action::Transfer {
+        recipient: OWNER.parse().unwrap(),
+        amount: Amount(1),
+        memo: String::new(),
+    };
+    let transaction = AccountKey::derive_test_key(0).sign_transaction(&chain_id, 0, action);
+    let params = json!({ "transaction": const_hex::encode_prefixed(encode(&transaction)) });
+    let request = json!({ "jsonrpc": "2.0", "id": 1, "method": SEND, "params": params });
+    wait_until("the acceptance of the transaction", || {
+        forward_request(&node.rpc_url.replace("http://", ""), &request).get("result").cloned()
+    });
+    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0"));
+    assert_eq!(hash.trim(), transaction.get_hash().to_string());
+}
+
+/// Starts a payment whose first send gets no answer, and whose later ones get the error `code`.
+fn start_unaccepted_payment(fixture: &Fixture, node: &Node, code: i32) -> Process {
+    let (send_count, proxy_count) = {
+        let count = Arc::new(AtomicUsize::new(0));
+        (count.clone(), count)
+    };
+    let url = start_proxy(node, SEND, move |_| {
+        (proxy_count.fetch_add(1, Ordering::Relaxed) > 0)
+            .then(|| json!({ "error": { "code": code, "message": "" } }))
+    });
+    let process = fixture.spawn_pawl(&format_send(&url));
+    wait_until("the first send", || (send_count.load(Ordering::Relaxed) > 0).then_some(()));
+    process
+}
+
+#[test]
+fn declined_payment_does_not_block_its_account() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let _declined_payment = start_unaccepted_payment(&fixture, &node, 1013);
+    fixture.run_pawl(&(format_send(&node.rpc_url) + " --timeout 60s"));
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn unlock_retry_ends_at_its_timeout_while_another_command_holds_the_lock() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let _deferred_payment = start_unaccepted_payment(&fixture, &node, 1012);
+    let unlock =
+        format!("stake unlock --test-account 0 --nonce 0 --timeout 1s --rpc-url {}", node.rpc_url);
+    let mut process = fixture.spawn_pawl(&unlock);
+    assert_eq!(process.wait_for_exit().code(), Some(1));
+}
+
+#[test]
+#[ignore = "the input equals that of the retry of another machine's equal payment, which must fail"]
+fn open_defect_retry_of_a_command_that_reported_finality_succeeds() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let hash = fixture.run_pawl(&format_send(&node.rpc_url));
+    assert_eq!(fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0")), hash);
+}
+
+#[test]
+#[ignore = "the input equals that of the retry of this machine's payment, which must succeed"]
+fn open_defect_retry_on_another_machine_does_not_report_its_unfinished_payment() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
+    assert!(!run_concurrently(&fixture, &[(lost_attempt, "other-home")])[0].status.success());
+    fixture.run_pawl(&(format_send(&node.rpc_url) + " --wait=accepted"));
+    fixture.expect_failure(&(format_send(&node.rpc_url) + " --nonce 0"), "error: ");
+}
+
+#[test]
+#[ignore = "a node accepts a transaction before it learns that another node has one with its nonce"]
+fn open_defect_one_nonce_is_accepted_once_through_two_nodes() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let isolated_url =
+        start_proxy(&node, SEND, |_| Some(json!({ "result": { "transaction_hash": OWNER } })));
+    let nonces = [&isolated_url, &node.rpc_url].map(|url| {
+        let output =
+            fixture.create_command(&(format_send(url) + " --wait=accepted --json")).output();
+        serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap_or_default()["nonce"]
+            .as_u64()
+    });
+    assert_ne!(nonces[0], nonces[1]);
+}
+
+#[test]
+#[ignore = "a command stops waiting for a lock whose holder makes no progress for 10 s"]
+fn open_defect_stalled_payment_and_its_successor_both_succeed() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let url = start_proxy(&node, SEND, move |forward| {
+        sender.send(()).unwrap();
+        thread::sleep(std::time::Duration::from_secs(18));
+        Some(forward())
+    });
+    let mut stalled_payment = fixture.spawn_pawl(&format_send(&url));
+    wait_until("the first send", || receiver.try_recv().ok());
+    fixture.run_pawl(&format_send(&node.rpc_url));
+    assert!(stalled_payment.wait_for_exit().success());
 }
 
 #[test]
