@@ -117,6 +117,15 @@ impl Stage {
         matches!(self, Self::Transactions { .. } | Self::Bodies { partial: Some(_), .. })
     }
 
+    /// Returns the headers whose bodies the download has yet to receive.
+    pub fn get_headers(&self) -> Option<&CheckedHeaders> {
+        match self {
+            Self::Deferral(headers) | Self::Bodies { headers, .. } => Some(headers),
+            Self::Verification(received) => received.headers.as_ref(),
+            Self::Headers { .. } | Self::Transactions { .. } => None,
+        }
+    }
+
     /// Returns the stored blocks that must not be discarded while the download is in this stage.
     pub fn get_dependencies(&self) -> &[Hash] {
         match self {

@@ -50,6 +50,10 @@ pub(super) struct CheckedHeaders {
 /// A full response has about this many transactions, or this many small blocks.
 const RESPONSE_TRANSACTION_COUNT: f64 = 4096.0;
 const RESPONSE_BLOCK_COUNT: f64 = 512.0;
+/// The size of a transfer with a short memo.
+const TRANSFER_BYTES: usize = 160;
+/// The size of a download's bodies is estimated from its last this many `dependencies`.
+const SAMPLE_BLOCK_COUNT: usize = 16;
 
 /// Returns the part of a full response that a block with `transaction_count` transactions fills.
 pub(super) fn compute_response_share(transaction_count: usize) -> f64 {
@@ -57,6 +61,18 @@ pub(super) fn compute_response_share(transaction_count: usize) -> f64 {
 }
 
 impl CheckedHeaders {
+    /// Returns the estimated mean size of the stored nonempty bodies that precede `missing`, or zero.
+    pub fn estimate_body_bytes(&self, mirror: &Mirror) -> StoreResult<usize> {
+        let (mut transaction_count, mut body_count) = (0, 0);
+        for hash in self.dependencies.iter().rev().take(SAMPLE_BLOCK_COUNT) {
+            let length =
+                mirror.dag.get_summary(hash)?.map_or(0, |it| it.transaction_count as usize);
+            transaction_count += length;
+            body_count += usize::from(length > 0);
+        }
+        Ok(TRANSFER_BYTES * transaction_count / body_count.max(1))
+    }
+
     /// Returns whether the block `hash`, which was missing, is stored now. If so, counts it as skipped.
     pub fn skip_stored_block(&mut self, mirror: &Mirror, hash: &Hash) -> StoreResult<bool> {
         let Some(summary) = mirror.dag.get_summary(hash)? else { return Ok(false) };

@@ -3,6 +3,7 @@
 //! Each link has its own queue of offers and at most one download. No other link can remove an offer,
 //! cancel a download, or defer one once its link is overdue.
 
+mod backlog_window;
 mod download;
 mod downloader;
 mod headers;
@@ -159,7 +160,7 @@ impl BlockSync {
         if downloads.accept_response(connection, id)
             && let Some(fetch) = downloads.get(connection)
         {
-            self.prefetcher.record_response_time(connection, now - fetch.requested_at);
+            self.prefetcher.record_response_time(now, connection, now - fetch.requested_at);
             return true;
         }
         self.prefetcher.has_request(connection, id)
@@ -172,6 +173,7 @@ impl BlockSync {
         request: (ConnectionId, RequestId),
         response: Response,
     ) -> StoreResult<()> {
+        self.prefetcher.schedule_backlog_pass();
         if self.prefetcher.has_request(request.0, request.1) {
             self.prefetcher.handle_response(context.now, &mut mirror.prefetched, request, response);
             self.schedule_pass();

@@ -1,20 +1,26 @@
-//! Requests bodies ahead of a download that waits for a distant peer (rule S7).
+//! Requests bodies ahead of a download that waits for a distant peer, or that has a backlog (rule S7).
 //!
 //! A download has one outstanding request, and so receives 1 MiB per round trip. With a round trip of a
-//! minute, a miner could keep this node from the tip with blocks of a hundred transactions.
+//! minute, a miner could keep this node from the tip with blocks of a hundred transactions. At 200 ms, a
+//! node that trails a chain with 35,000 transactions a second would never catch up.
+//!
+//! No download waits for these requests. It takes the bodies that are cached, and requests the others.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
+    mem,
+    sync::Arc,
     time::Duration,
 };
 
-use pawl_certificate::Hash;
+use pawl_certificate::{Hash, Header};
 use pawl_chain::{Transaction, compute_transactions_root};
 use pawl_gadget::{REQUEST_TIMEOUT, RequestId};
 use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 
 use super::{
+    backlog_window::BacklogWindow,
     download::{DownloadTable, Stage},
     offers::OfferTable,
     response::has_body,
@@ -27,11 +33,13 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BODIES: usize = 16;
 /// Upper bound on the cached bodies of one link, apart from one. No request is sent if its response may not fit.
 const WINDOW_BYTES: usize = 16 << 20;
+/// No request for a backlog is sent while the cached and the owed bodies of all links have this size.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
 
 struct PendingRequest {
     /// The hash and the transactions root of each block.
     blocks: Vec<(Hash, Hash)>,
-    expires_at: Duration,
+    requested_at: Duration,
 }
 
 struct CachedBody {
@@ -62,6 +70,7 @@ struct Link {
     requests: BTreeMap<RequestId, PendingRequest>,
     /// The size of the last response, which is expected of each outstanding one.
     response_bytes: usize,
+    backlog_window: BacklogWindow,
 }
 
 /// No link waits for the requests of another.
@@ -70,6 +79,8 @@ pub(super) struct Prefetcher {
     /// The links that have answered a request.
     links: BTreeMap<ConnectionId, Link>,
     next_pass_at: Duration,
+    /// Whether a response has arrived since the last pass, so that a backlog may fit further requests.
+    has_new_response: bool,
 }
 
 impl Prefetcher {
@@ -78,10 +89,21 @@ impl Prefetcher {
     }
 
     /// Records how long a download from `connection` has waited for a response.
-    pub fn record_response_time(&mut self, connection: ConnectionId, duration: Duration) {
+    pub fn record_response_time(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        duration: Duration,
+    ) {
         let create_link = || Link { min_response_time: duration, ..Link::default() };
         let link = self.links.entry(connection).or_insert_with(create_link);
         link.min_response_time = duration.min(link.min_response_time);
+        link.backlog_window.record_response_time(now, (duration, link.min_response_time), false);
+    }
+
+    /// Lets the next pass fill the links' windows, after any response.
+    pub fn schedule_backlog_pass(&mut self) {
+        self.has_new_response = true;
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
@@ -97,12 +119,11 @@ impl Prefetcher {
         response: Response,
     ) {
         let Some(link) = self.links.get_mut(&source) else { return };
-        let (Some(request), Response::Bodies(received)) = (link.requests.remove(&id), response)
-        else {
-            return;
-        };
+        let Some(request) = link.requests.remove(&id) else { return };
+        let received = if let Response::Bodies(bodies) = response { bodies } else { Vec::new() };
         let (free_bytes, expires_at) = (bodies.count_free_bytes(source), now + 2 * REQUEST_TIMEOUT);
         link.response_bytes = 0;
+        let mut body_count = 0;
         for ((hash, root), transactions) in request.blocks.into_iter().zip(received) {
             if link.response_bytes >= free_bytes || compute_transactions_root(&transactions) != root
             {
@@ -110,11 +131,17 @@ impl Prefetcher {
             }
             let byte_count = transactions.iter().map(Transaction::get_byte_count).sum();
             link.response_bytes += byte_count;
+            body_count += 1;
             bodies.0.insert(hash, CachedBody { transactions, source, byte_count, expires_at });
         }
+        link.backlog_window.received_body_bytes = link.response_bytes / body_count.max(1);
+        // A response without a matching body counts as late, so that it is not requested in a loop.
+        let duration = if body_count > 0 { now - request.requested_at } else { Duration::MAX };
+        link.backlog_window.record_response_time(now, (duration, link.min_response_time), true);
     }
 
-    /// Drops what is stored or has expired, and sends at most one request to each distant relay peer.
+    /// Drops what is stored or has expired, fills the windows of the links whose downloads have a
+    /// backlog, and sends at most one request per `REQUEST_INTERVAL` to each distant relay peer.
     pub fn run_pass(
         &mut self,
         context: &mut Context,
@@ -123,73 +150,150 @@ impl Prefetcher {
         downloads: &mut DownloadTable,
     ) -> StoreResult<()> {
         let now = context.now;
-        if now < self.next_pass_at {
+        let is_due = now >= self.next_pass_at;
+        if !mem::take(&mut self.has_new_response) && !is_due {
             return Ok(());
         }
-        self.next_pass_at = now + REQUEST_INTERVAL;
         for hash in Vec::from_iter(mirror.prefetched.0.keys().copied()) {
             let CachedBody { source, expires_at, .. } = mirror.prefetched.0[&hash];
             if expires_at <= now || !self.links.contains_key(&source) || mirror.has_block(&hash)? {
                 mirror.prefetched.0.remove(&hash);
             }
         }
-        for (&connection, link) in &mut self.links {
+        for link in self.links.values_mut() {
+            link.requests.retain(|_, request| now < request.requested_at + REQUEST_TIMEOUT);
+        }
+        if is_due {
+            self.next_pass_at = now + REQUEST_INTERVAL;
+            self.request_distant_bodies(context, mirror, offers, downloads)?;
+        }
+        self.request_backlogs(context, mirror, downloads)
+    }
+
+    fn request_distant_bodies(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        offers: &OfferTable,
+        downloads: &mut DownloadTable,
+    ) -> StoreResult<()> {
+        for (&connection, link) in self.links.iter_mut().filter(|(_, link)| link.is_distant()) {
             // This node chooses its few relay peers (rule S2), so no other peer can take a window.
-            let is_relay_peer =
-                context.peers.get(connection).is_some_and(|it| it.own_subscription.relay);
-            if !is_relay_peer || link.min_response_time < DISTANT_RESPONSE_TIME {
-                continue;
-            }
-            link.requests.retain(|_, request| now < request.expires_at);
-            if link.requests.len() * link.response_bytes
-                >= mirror.prefetched.count_free_bytes(connection)
+            if !is_relay_peer(context, connection)
+                || link.requests.len() * link.response_bytes
+                    >= mirror.prefetched.count_free_bytes(connection)
             {
                 continue;
             }
-            let blocks = link.select_blocks(mirror, offers, downloads, connection)?;
+            let downloaded = match downloads.get(connection).map(|fetch| &fetch.state.stage) {
+                Some(Stage::Bodies { headers, .. }) => Some(&headers.missing),
+                _ => None,
+            };
+            let downloaded = downloaded.into_iter().flatten().map(|(hash, header)| (*hash, header));
+            let announced = offers
+                .iter_offers(connection)
+                .filter_map(|it| Some((it.block.hash, it.header.as_ref()?)));
+            let mut requested = HashSet::from_iter(link.iter_owed_hashes());
+            let candidates = downloaded.chain(announced);
+            let blocks = select_blocks(mirror, candidates, &mut requested, MAX_REQUEST_BODIES)?;
             if !blocks.is_empty() {
-                let id = downloads.allocate_id();
-                let request = Request::Bodies { hashes: blocks.iter().map(|it| it.0).collect() };
-                context.peers.send(connection, DagMessage::Request { id, request });
-                link.requests
-                    .insert(id, PendingRequest { blocks, expires_at: now + REQUEST_TIMEOUT });
+                link.send_request(context, (connection, downloads.allocate_id()), blocks);
+            }
+        }
+        Ok(())
+    }
+
+    /// Divides the bodies that the downloads' own requests do not bring among the trusted links and the
+    /// relay peers. A deferred link takes part, so a peer that delivers slowly does not set the pace.
+    fn request_backlogs(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        downloads: &mut DownloadTable,
+    ) -> StoreResult<()> {
+        let cached_bytes = mirror.prefetched.0.values().map(|body| body.byte_count);
+        let owed_bytes = self.links.values().map(Link::estimate_owed_bytes);
+        let mut free_bytes = MAX_BACKLOG_BYTES.saturating_sub(cached_bytes.chain(owed_bytes).sum());
+        let mut requested =
+            HashSet::from_iter(self.links.values().flat_map(Link::iter_owed_hashes));
+        for (&connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_distant()) {
+            let headers = downloads.get(connection).and_then(|it| it.state.stage.get_headers());
+            let is_chosen =
+                context.peers.is_trusted(connection) || is_relay_peer(context, connection);
+            let Some(headers) = headers.filter(|_| is_chosen) else { continue };
+            link.backlog_window.stored_body_bytes = headers.estimate_body_bytes(mirror)?;
+            if let Some(plan) =
+                link.backlog_window.plan_requests(link.estimate_owed_bytes(), free_bytes)
+            {
+                let missing = headers.missing.iter().map(|(hash, header)| (*hash, header));
+                let backlog =
+                    missing.filter(|(_, header)| has_body(header)).skip(plan.skipped_count);
+                let limit = plan.request_count * plan.body_count;
+                let blocks = select_blocks(mirror, backlog, &mut requested, limit)?;
+                free_bytes =
+                    free_bytes.saturating_sub(link.backlog_window.estimate_bytes(blocks.len()));
+                for blocks in blocks.chunks(plan.body_count) {
+                    link.send_request(
+                        context,
+                        (connection, downloads.allocate_id()),
+                        blocks.to_vec(),
+                    );
+                }
             }
         }
         Ok(())
     }
 }
 
-impl Link {
-    /// Returns the first blocks of the download and the offers of `connection` whose bodies this node lacks
-    /// and has not prefetched.
-    fn select_blocks(
-        &self,
-        mirror: &Mirror,
-        offers: &OfferTable,
-        downloads: &DownloadTable,
-        connection: ConnectionId,
-    ) -> StoreResult<Vec<(Hash, Hash)>> {
-        let requested = self.requests.values().flat_map(|request| &request.blocks);
-        let mut requested = HashSet::<_>::from_iter(requested.map(|(hash, _)| *hash));
-        let downloaded = match downloads.get(connection).map(|fetch| &fetch.state.stage) {
-            Some(Stage::Bodies { headers, .. }) => Some(&headers.missing),
-            _ => None,
-        };
-        let downloaded = downloaded.into_iter().flatten().map(|(hash, header)| (*hash, header));
-        let announced = offers
-            .iter_offers(connection)
-            .filter_map(|it| Some((it.block.hash, it.header.as_ref()?)));
-        let mut blocks = Vec::new();
-        for (hash, header) in downloaded.chain(announced) {
-            if blocks.len() < MAX_REQUEST_BODIES
-                && has_body(header)
-                && !mirror.prefetched.0.contains_key(&hash)
-                && !mirror.has_block(&hash)?
-                && requested.insert(hash)
-            {
-                blocks.push((hash, header.transactions_root));
-            }
+/// Returns whether this node has subscribed to `relay` on `connection`.
+fn is_relay_peer(context: &Context, connection: ConnectionId) -> bool {
+    context.peers.get(connection).is_some_and(|it| it.own_subscription.relay)
+}
+
+/// Returns the hash and the transactions root of the first `limit` of `candidates` whose bodies are not
+/// stored, cached or `requested`, and adds them to `requested`.
+fn select_blocks<'a>(
+    mirror: &Mirror,
+    mut candidates: impl Iterator<Item = (Hash, &'a Arc<Header>)>,
+    requested: &mut HashSet<Hash>,
+    limit: usize,
+) -> StoreResult<Vec<(Hash, Hash)>> {
+    let mut blocks = Vec::new();
+    while blocks.len() < limit
+        && let Some((hash, header)) = candidates.next()
+    {
+        if has_body(header)
+            && !mirror.prefetched.0.contains_key(&hash)
+            && !mirror.has_block(&hash)?
+            && requested.insert(hash)
+        {
+            blocks.push((hash, header.transactions_root));
         }
-        Ok(blocks)
+    }
+    Ok(blocks)
+}
+
+impl Link {
+    fn is_distant(&self) -> bool {
+        self.min_response_time >= DISTANT_RESPONSE_TIME
+    }
+
+    fn iter_owed_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.requests.values().flat_map(|request| &request.blocks).map(|(hash, _)| *hash)
+    }
+
+    fn estimate_owed_bytes(&self) -> usize {
+        self.backlog_window.estimate_bytes(self.iter_owed_hashes().count())
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        (connection, id): (ConnectionId, RequestId),
+        blocks: Vec<(Hash, Hash)>,
+    ) {
+        let request = Request::Bodies { hashes: blocks.iter().map(|it| it.0).collect() };
+        context.peers.send(connection, DagMessage::Request { id, request });
+        self.requests.insert(id, PendingRequest { blocks, requested_at: context.now });
     }
 }

@@ -1,0 +1,93 @@
+//! A node that trails a busy chain receives more than one response per round trip (rule S7).
+
+use std::collections::BTreeMap;
+
+use pawl_chain::Block;
+use pawl_engine::*;
+use pawl_gadget::{RESPONSE_TARGET_BYTES, count_bytes};
+
+use crate::{network::*, raw_peers::*};
+
+const STEP_S: f64 = 0.05;
+/// 36 MB of bodies.
+const TRANSFER_COUNT: usize = 240_000;
+
+/// A member that holds the chain.
+#[derive(Clone, Copy)]
+struct Member {
+    round_trip_step_count: usize,
+    /// Whether it ignores each request that arrives while it owes a response.
+    is_serial: bool,
+}
+
+/// `members` offer blocks of `body_length` transfers to a node that has just started. Returns the full
+/// responses that the node stores per round trip to the last member, and how often it receives each byte.
+fn measure_download(members: &[Member], body_length: usize) -> (f64, f64) {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(members.len() + 1);
+    network.signer_count = 0;
+    network.add_node(|config| config.hash_rate = 0.0);
+    let body = vec![network.create_transfer(1000, 1); body_length];
+    let (mut tip, mut chain) = (network.engines[0].get_dag().get_tip(), Vec::<Block>::new());
+    for index in 0..TRANSFER_COUNT / body_length {
+        chain.push(create_block(tip, &[], body.clone()));
+        tip = get_block_id(&chain[index]);
+    }
+    let mut peers = RawPeers::new(&mut network);
+    peers.hello.status.tip = tip;
+    let links =
+        Vec::from_iter((1..=members.len()).map(|it| peers.open_link(&mut network, 0, Some(it))));
+    // By the step at which they arrive, the member's index and the request's id.
+    let (mut responses, mut received_bytes) = (BTreeMap::<(usize, usize, _), _>::new(), 0);
+    for step_index in 0..2000 {
+        for link in links.iter().filter(|_| step_index % 40 == 0) {
+            link.send_message(&mut network, LinkMessage::Status(peers.hello.status));
+        }
+        for ((_, index, id), response) in responses.extract_if(.., |key, _| key.0 <= step_index) {
+            received_bytes += count_bytes(&response);
+            links[index].send_message(&mut network, DagMessage::Response { id, response });
+        }
+        for (link, message) in collect_messages(&mut network, STEP_S) {
+            let index = links.iter().position(|it| it.connection == link.connection).unwrap();
+            let Member { round_trip_step_count, is_serial } = members[index];
+            if let Message::Chain(DagMessage::Request { id, request }) = message
+                && !(is_serial && responses.keys().any(|key| key.1 == index))
+            {
+                let key = (step_index + round_trip_step_count, index, id);
+                responses.insert(key, create_response(&request, &chain));
+            }
+        }
+        if network.engines[0].get_dag().get_tip() == tip {
+            let chain_bytes = count_bytes(&chain) as f64;
+            let round_trip_count =
+                step_index as f64 / members.last().unwrap().round_trip_step_count as f64;
+            let response_count = chain_bytes / RESPONSE_TARGET_BYTES as f64;
+            return (response_count / round_trip_count, received_bytes as f64 / chain_bytes);
+        }
+    }
+    panic!("the node has not stored {} blocks within 100 s", chain.len());
+}
+
+fn assert_pipelined_download(members: &[Member], body_length: usize) {
+    let (response_rate, copy_count) = measure_download(members, body_length);
+    println!("{response_rate:.2} MiB per round trip, {copy_count:.2} copies of each byte");
+    assert!(response_rate > 2.5, "the node stored {response_rate:.2} MiB per round trip");
+    assert!(copy_count < 1.5, "the node received each byte {copy_count:.2} times");
+}
+
+#[test]
+fn small_bodies_of_a_backlog_are_requested_ahead() {
+    assert_pipelined_download(&[Member { round_trip_step_count: 30, is_serial: false }], 300);
+}
+
+#[test]
+fn large_bodies_of_a_backlog_are_requested_ahead() {
+    assert_pipelined_download(&[Member { round_trip_step_count: 4, is_serial: false }], 7500);
+}
+
+#[test]
+fn member_that_delivers_slowly_does_not_limit_the_rate_of_a_download() {
+    let slow_member = Member { round_trip_step_count: 8, is_serial: true };
+    let member = Member { round_trip_step_count: 10, is_serial: false };
+    assert_pipelined_download(&[slow_member, member], 1000);
+}
