@@ -175,7 +175,7 @@ impl BlockSync {
     ) -> StoreResult<()> {
         self.prefetcher.schedule_backlog_pass();
         if self.prefetcher.has_request(request.0, request.1) {
-            self.prefetcher.handle_response(context.now, &mut mirror.prefetched, request, response);
+            self.prefetcher.handle_response(context, &mut mirror.prefetched, request, response);
             self.schedule_pass();
             return Ok(());
         }

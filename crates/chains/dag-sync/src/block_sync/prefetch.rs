@@ -31,9 +31,9 @@ use crate::{Context, DagMessage, Mirror, Request, Response};
 const DISTANT_RESPONSE_TIME: Duration = Duration::from_secs(5);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BODIES: usize = 16;
-/// Upper bound on the cached bodies of one link, apart from one. No request is sent if its response may not fit.
+/// Upper bound on the cached bodies of one window, apart from one. No request is sent if its response may not fit.
 const WINDOW_BYTES: usize = 16 << 20;
-/// No request for a backlog is sent while the cached and the owed bodies of all links have this size.
+/// No request for a backlog is sent while the cached and the owed bodies of its links have this size.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 
 struct PendingRequest {
@@ -58,9 +58,8 @@ impl PrefetchedBodies {
         self.0.get(hash).map(|body| body.transactions.clone())
     }
 
-    fn count_free_bytes(&self, connection: ConnectionId) -> usize {
-        let bodies = self.0.values().filter(|body| body.source == connection);
-        WINDOW_BYTES.saturating_sub(bodies.map(|body| body.byte_count).sum())
+    fn count_bytes(&self, is_counted: impl Fn(ConnectionId) -> bool) -> usize {
+        self.0.values().filter(|body| is_counted(body.source)).map(|body| body.byte_count).sum()
     }
 }
 
@@ -113,7 +112,7 @@ impl Prefetcher {
     /// Caches the matching bodies of `response`. The others can be requested again.
     pub fn handle_response(
         &mut self,
-        now: Duration,
+        context: &Context,
         bodies: &mut PrefetchedBodies,
         (source, id): (ConnectionId, RequestId),
         response: Response,
@@ -121,7 +120,10 @@ impl Prefetcher {
         let Some(link) = self.links.get_mut(&source) else { return };
         let Some(request) = link.requests.remove(&id) else { return };
         let received = if let Response::Bodies(bodies) = response { bodies } else { Vec::new() };
-        let (free_bytes, expires_at) = (bodies.count_free_bytes(source), now + 2 * REQUEST_TIMEOUT);
+        let is_shared = link.is_distant() && !is_relay_peer(context, source);
+        let shares_window = |other| other == source || is_shared && !is_relay_peer(context, other);
+        let free_bytes = WINDOW_BYTES.saturating_sub(bodies.count_bytes(shares_window));
+        let (now, expires_at) = (context.now, context.now + 2 * REQUEST_TIMEOUT);
         link.response_bytes = 0;
         let mut body_count = 0;
         for ((hash, root), transactions) in request.blocks.into_iter().zip(received) {
@@ -141,7 +143,7 @@ impl Prefetcher {
     }
 
     /// Drops what is stored or has expired, fills the windows of the links whose downloads have a
-    /// backlog, and sends at most one request per `REQUEST_INTERVAL` to each distant relay peer.
+    /// backlog, and sends at most one request per `REQUEST_INTERVAL` to each distant link.
     pub fn run_pass(
         &mut self,
         context: &mut Context,
@@ -177,12 +179,21 @@ impl Prefetcher {
         offers: &OfferTable,
         downloads: &mut DownloadTable,
     ) -> StoreResult<()> {
+        // This node chooses its few relay peers (rule S2), and each has a window. Anyone can open the
+        // other links, so they share one window, and are asked for no body that a link already owes.
+        let other_links = self.links.iter().filter(|(id, _)| !is_relay_peer(context, **id));
+        let mut shared_bytes: usize =
+            other_links.map(|(id, link)| link.count_used_bytes(&mirror.prefetched, *id)).sum();
+        let mut owed_hashes =
+            HashSet::from_iter(self.links.values().flat_map(Link::iter_owed_hashes));
         for (&connection, link) in self.links.iter_mut().filter(|(_, link)| link.is_distant()) {
-            // This node chooses its few relay peers (rule S2), so no other peer can take a window.
-            if !is_relay_peer(context, connection)
-                || link.requests.len() * link.response_bytes
-                    >= mirror.prefetched.count_free_bytes(connection)
-            {
+            let has_own_window = is_relay_peer(context, connection);
+            let used_bytes = if has_own_window {
+                link.count_used_bytes(&mirror.prefetched, connection)
+            } else {
+                shared_bytes
+            };
+            if used_bytes >= WINDOW_BYTES {
                 continue;
             }
             let downloaded = match downloads.get(connection).map(|fetch| &fetch.state.stage) {
@@ -193,10 +204,12 @@ impl Prefetcher {
             let announced = offers
                 .iter_offers(connection)
                 .filter_map(|it| Some((it.block.hash, it.header.as_ref()?)));
-            let mut requested = HashSet::from_iter(link.iter_owed_hashes());
+            let mut own_hashes = HashSet::from_iter(link.iter_owed_hashes());
+            let requested = if has_own_window { &mut own_hashes } else { &mut owed_hashes };
             let candidates = downloaded.chain(announced);
-            let blocks = select_blocks(mirror, candidates, &mut requested, MAX_REQUEST_BODIES)?;
+            let blocks = select_blocks(mirror, candidates, requested, MAX_REQUEST_BODIES)?;
             if !blocks.is_empty() {
+                shared_bytes += usize::from(!has_own_window) * link.response_bytes;
                 link.send_request(context, (connection, downloads.allocate_id()), blocks);
             }
         }
@@ -211,16 +224,19 @@ impl Prefetcher {
         mirror: &Mirror,
         downloads: &mut DownloadTable,
     ) -> StoreResult<()> {
-        let cached_bytes = mirror.prefetched.0.values().map(|body| body.byte_count);
-        let owed_bytes = self.links.values().map(Link::estimate_owed_bytes);
-        let mut free_bytes = MAX_BACKLOG_BYTES.saturating_sub(cached_bytes.chain(owed_bytes).sum());
+        // The requests to other links neither count against the limit nor keep a body from these.
+        let is_chosen = |id| context.peers.is_trusted(id) || is_relay_peer(context, id);
+        let links = Vec::from_iter(
+            self.links.iter_mut().filter(|(id, link)| is_chosen(**id) && !link.is_distant()),
+        );
+        let owed_bytes: usize = links.iter().map(|(_, link)| link.estimate_owed_bytes()).sum();
+        let mut free_bytes =
+            MAX_BACKLOG_BYTES.saturating_sub(mirror.prefetched.count_bytes(is_chosen) + owed_bytes);
         let mut requested =
-            HashSet::from_iter(self.links.values().flat_map(Link::iter_owed_hashes));
-        for (&connection, link) in self.links.iter_mut().filter(|(_, link)| !link.is_distant()) {
+            HashSet::from_iter(links.iter().flat_map(|(_, link)| link.iter_owed_hashes()));
+        for (&connection, link) in links {
             let headers = downloads.get(connection).and_then(|it| it.state.stage.get_headers());
-            let is_chosen =
-                context.peers.is_trusted(connection) || is_relay_peer(context, connection);
-            let Some(headers) = headers.filter(|_| is_chosen) else { continue };
+            let Some(headers) = headers else { continue };
             link.backlog_window.stored_body_bytes = headers.estimate_body_bytes(mirror)?;
             if let Some(plan) =
                 link.backlog_window.plan_requests(link.estimate_owed_bytes(), free_bytes)
@@ -280,6 +296,12 @@ impl Link {
 
     fn iter_owed_hashes(&self) -> impl Iterator<Item = Hash> {
         self.requests.values().flat_map(|request| &request.blocks).map(|(hash, _)| *hash)
+    }
+
+    /// Returns the size of the link's cached bodies, and the expected size of its outstanding responses.
+    fn count_used_bytes(&self, bodies: &PrefetchedBodies, connection: ConnectionId) -> usize {
+        bodies.count_bytes(|source| source == connection)
+            + self.requests.len() * self.response_bytes
     }
 
     fn estimate_owed_bytes(&self) -> usize {

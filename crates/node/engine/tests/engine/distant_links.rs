@@ -111,8 +111,7 @@ fn signer_follows_a_distant_miner_that_it_has_dialed() {
 }
 
 #[test]
-#[ignore = "a node prefetches only from the peers that it has chosen (rule S7)"]
-fn open_defect_signer_follows_a_distant_miner_that_accepts_no_connection() {
+fn signer_follows_a_distant_miner_that_accepts_no_connection() {
     let lag = measure_signer_lag(false);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }
