@@ -1,0 +1,36 @@
+# A node that fell behind a busy chain never caught up
+
+The runs in [engine-cost.md](engine-cost.md#sixteen-machines-and-the-node-that-stays-behind) first showed it. An independent tester (a model) repeated it on two nodes with a round trip of 1.5 s and 8,000 transfers a second:
+after a stop of 20 s, the follower's lag grew from 28 to 88 checkpoints in 90 s.
+
+## Cause
+
+A download had one outstanding request, and a response ends after 1 MiB. Only a link whose fastest response took 5 s was asked ahead.
+A peer that delivered slowly, but often enough, also kept the other links deferred.
+
+## Fix
+
+Each trusted link and relay peer that has a download, also a deferred one, is asked for the bodies beyond that download's next response. No two of them are asked for the same body.
+A link's window starts at 512 KiB, doubles with each timely response up to 6 MiB, and halves with each late or useless one. The sizes of the bodies are estimated from the stored blocks before them.
+
+No download waits for such a request, so the change adds no wait that a peer could prolong. The messages are those of 0.3.0.
+
+Two attempts were not kept:
+
+- "Request bodies ahead of a download that trails a busy chain" asked for four single bodies while 4,000 transactions a second entered the mempool. By reading, that misses a node that is 16 checkpoints behind, which takes no gossip, and small blocks.
+- Estimating the sizes from each link's own responses left a deferred link without an estimate. Beside a slow member the rate stayed at 1.18 MiB per round trip.
+
+## Result and cost
+
+`busy_backlog.rs` downloads 36 MB. The figures include the first requests.
+
+| Case | MiB per round trip, before | After | Copies of a byte |
+|---|---:|---:|---:|
+| Bodies of 45 kB, 1.5 s | 1.0 | 3.41 | 1.21 |
+| Bodies of 1.1 MB, 200 ms | 1.0 | 2.82 | 1.25 |
+| Beside a member that delivers slowly | 1.18 | 3.42 | 1.39 |
+
+The tester's follower caught up within 40 s in each run.
+
+The copies are the cost: a download's own request repeats bodies that are in transit, and requests ahead use no short ids. A node that catches up also caches about 16 MiB.
+A link still carries at most 7 MiB per round trip, because a peer closes a link whose send queue exceeds 16 MiB. The run on 16 machines was not repeated.
