@@ -13,7 +13,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pawl_bitcoin::{
-    Network, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeRole, convert_hash,
+    Network, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole, convert_hash,
 };
 use pawl_certificate::BlockId;
 use serde::de::IgnoredAny;
@@ -28,7 +28,7 @@ use tracing::{error, info, warn};
 use crate::{
     CallError, PeerConnection, RpcClient, execute_request,
     invalidation::list_mweb_transactions,
-    mempool_reader::MempoolReader,
+    mempool_reader::{MempoolReader, list_mempool},
     node_check::{
         check_chain, check_own_peer, check_settings, check_tip_serialization, list_other_peers,
     },
@@ -322,9 +322,17 @@ impl NodeLink {
             }
             let response = execute_request(client, self.network, request.clone()).await?;
             mempool.record_response(&request, &response);
+            let has_template = matches!(response, NodeResponse::Template(Some(_)));
             self.send_report(NodeReport::Response { lane, response }).await;
             if let NodeRequest::InvalidateBlock(hash) = request
                 && let Ok(hashes) = list_mweb_transactions(client, hash).await
+            {
+                self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
+            }
+            // A template omits MWEB transactions, and those that exceed one block.
+            if *role == NodeRole::Border
+                && has_template
+                && let Ok(hashes) = list_mempool(client).await
             {
                 self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
             }

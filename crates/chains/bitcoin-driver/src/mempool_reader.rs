@@ -20,6 +20,12 @@ const MAX_READ_BYTES: usize = 8 << 20;
 /// The mempool is listed again for the transactions that arrive during a read.
 const MAX_LISTING_COUNT: usize = 3;
 
+/// Returns the hashes of a node's mempool, parents before their children.
+pub(crate) async fn list_mempool(client: &RpcClient) -> Result<Vec<Hash>, CallError> {
+    let hashes: Vec<NodeHash> = client.call("getrawmempool", ()).await?;
+    Ok(hashes.into_iter().map(|hash| hash.0).collect())
+}
+
 /// The state of one session.
 #[derive(Default)]
 pub(crate) struct MempoolReader {
@@ -51,13 +57,13 @@ impl MempoolReader {
     pub async fn read_unknown(&self, client: &RpcClient) -> Result<Vec<RawTransaction>, CallError> {
         let (mut transactions, mut byte_count) = (Vec::new(), 0);
         for _ in 0..MAX_LISTING_COUNT {
-            let mut hashes: Vec<NodeHash> = client.call("getrawmempool", ()).await?;
-            hashes.retain(|hash| !self.lock_hashes().contains(&hash.0));
+            let mut hashes = list_mempool(client).await?;
+            hashes.retain(|hash| !self.lock_hashes().contains(hash));
             if hashes.is_empty() {
                 break;
             }
             for chunk in hashes.chunks(HASHES_PER_CALL) {
-                let chunk = Vec::from_iter(chunk.iter().map(|hash| hash.0));
+                let chunk = chunk.to_vec();
                 self.lock_hashes().extend(&chunk);
                 let found =
                     get_raw_items(client, "getrawtransaction", chunk, RawTransaction).await?;

@@ -4,13 +4,14 @@ use std::{fmt, ops::Range, sync::Arc};
 
 use bitcoin::{
     Script, Transaction, TxIn, VarInt,
+    absolute::LockTime,
     consensus::{Decodable, encode},
     hashes::{Hash as BitcoinHash, sha256, sha256d},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash};
 
-use crate::mweb::list_kernel_hashes;
+use crate::mweb::{list_kernel_hashes, list_spent_outputs};
 
 const HEADER_BYTES: usize = 80;
 /// Bits of the flag byte that follows an empty list of inputs.
@@ -189,6 +190,17 @@ impl BlockTransaction {
 
 /// Unlike the decoder of [`Transaction`], accepts [`MWEB_FLAG`]. Also returns whether that is set.
 fn decode_transaction(reader: &mut &[u8]) -> Result<(Transaction, bool), encode::Error> {
+    let (transaction, flags) = decode_transaction_prefix(reader)?;
+    let is_marked = flags & MWEB_FLAG != 0;
+    let has_mweb_body = is_marked && read_value::<u8>(reader)? != 0;
+    if has_mweb_body || flags & !(WITNESS_FLAG | MWEB_FLAG) != 0 {
+        return Err(encode::Error::UnsupportedSegwitFlag(flags));
+    }
+    Ok((Transaction { lock_time: read_value(reader)?, ..transaction }, is_marked))
+}
+
+/// Reads the fields that precede the MWEB part and the lock time. Also returns the flag byte.
+fn decode_transaction_prefix(reader: &mut &[u8]) -> Result<(Transaction, u8), encode::Error> {
     let version = read_value(reader)?;
     let (mut input, mut flags): (Vec<TxIn>, u8) = (read_value(reader)?, 0);
     if input.is_empty() {
@@ -200,12 +212,7 @@ fn decode_transaction(reader: &mut &[u8]) -> Result<(Transaction, bool), encode:
             input.witness = read_value(reader)?;
         }
     }
-    let is_marked = flags & MWEB_FLAG != 0;
-    let has_mweb_body = is_marked && read_value::<u8>(reader)? != 0;
-    if has_mweb_body || flags & !(WITNESS_FLAG | MWEB_FLAG) != 0 {
-        return Err(encode::Error::UnsupportedSegwitFlag(flags));
-    }
-    Ok((Transaction { version, input, output, lock_time: read_value(reader)? }, is_marked))
+    Ok((Transaction { version, input, output, lock_time: LockTime::ZERO }, flags))
 }
 
 fn read_value<T: Decodable>(reader: &mut &[u8]) -> Result<T, encode::Error> {
@@ -225,6 +232,17 @@ pub struct RawTransaction(pub Arc<[u8]>);
 impl RawTransaction {
     pub fn encode(transaction: &Transaction) -> Self {
         Self(encode::serialize(transaction).into())
+    }
+
+    /// Returns an id for each output that the transaction spends, in MWEB too, as far as it can be decoded.
+    pub(crate) fn list_spent_outputs(&self) -> Vec<Hash> {
+        let mut reader = &self.0[..];
+        let Ok((body, flags)) = decode_transaction_prefix(&mut reader) else { return Vec::new() };
+        let outpoints = body.input.iter().map(|it| encode::serialize(&it.previous_output));
+        let mweb_part = reader.strip_prefix(EXTENSION_PREFIX).filter(|_| flags & MWEB_FLAG != 0);
+        (outpoints.map(|it| convert_hash(sha256::Hash::hash(&it))))
+            .chain(mweb_part.and_then(list_spent_outputs).unwrap_or_default())
+            .collect()
     }
 
     /// Returns a hash of all bytes. Without a witness, it is the transaction's hash.

@@ -126,6 +126,20 @@ pub(crate) fn list_kernel_hashes(extension_block: &[u8]) -> Option<Vec<Hash>> {
     Some(hashes)
 }
 
+/// Returns the ids of the outputs that the MWEB part of a transaction spends, or `None` if
+/// `mweb_part` cannot be decoded.
+pub(crate) fn list_spent_outputs(mweb_part: &[u8]) -> Option<Vec<Hash>> {
+    let mut reader = Reader(mweb_part);
+    // The kernel offset and the stealth offset.
+    reader.skip_bytes(2 * HASH_BYTES)?;
+    let mut output_ids = Vec::new();
+    for _ in 0..reader.read_count()? {
+        output_ids.push(Hash(*reader.0.get(1..)?.first_chunk()?));
+        reader.skip_input()?;
+    }
+    Some(output_ids)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

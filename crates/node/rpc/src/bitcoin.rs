@@ -355,6 +355,17 @@ impl MempoolNode {
         }
     }
 
+    /// Returns the hash of the accepted transaction `digits`, and the node's copy of it. The copy can
+    /// differ, because the node accepts any witness for a hash that is in its mempool.
+    async fn submit_transaction(&self, digits: &str) -> Result<(Hash, String), CallError> {
+        let hash: NodeHash = self.client.call("sendrawtransaction", [digits]).await?;
+        match self.client.call("getrawtransaction", (hash, 0)).await {
+            // The transaction has left the mempool between the two calls.
+            Err(CallError::Refused { .. }) => Ok((hash.0, digits.into())),
+            result => Ok((hash.0, result?)),
+        }
+    }
+
     /// Returns once the accepted transaction `digits` is on pawl's disk, since a crash empties the mempool.
     async fn retain_transaction(
         &self,
@@ -466,9 +477,9 @@ async fn send_transaction(
     SendRawTransaction { transaction }: SendRawTransaction,
 ) -> Result<SentTransaction, RpcError> {
     let digits = transaction.strip_prefix("0x").unwrap_or(&transaction);
-    match node.run_calls(node.client.call("sendrawtransaction", [digits])).await {
-        Ok(NodeHash(transaction_hash)) => {
-            node.retain_transaction(&handle, digits).await?;
+    match node.run_calls(node.submit_transaction(digits)).await {
+        Ok((transaction_hash, accepted_digits)) => {
+            node.retain_transaction(&handle, &accepted_digits).await?;
             Ok(SentTransaction { transaction_hash })
         }
         Err(CallError::Refused { code: UNDECODABLE_CODE, message, .. }) => {

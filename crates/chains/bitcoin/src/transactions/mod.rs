@@ -23,8 +23,8 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
-use retention::Origin;
 pub(crate) use retention::RetainedTransactions;
+use retention::{Acceptance, Origin};
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
@@ -167,8 +167,7 @@ impl TransactionRelay {
         context: &Context,
         transaction: RawTransaction,
     ) -> StoreResult<bool> {
-        let is_retained =
-            self.retained.add_transaction(context, Origin::Client, &Queued::new(transaction));
+        let is_retained = self.retained.add_client_transaction(context, &Queued::new(transaction));
         self.retained.write_changes().map(|()| is_retained)
     }
 
@@ -203,10 +202,12 @@ impl TransactionRelay {
     }
 
     /// Passes on `transactions`, which are in the enforcing node's mempool, to all but their holders.
+    /// `acceptance` is `None` for those of a template, which the node caches beyond a replacement.
     fn relay_transactions(
         &mut self,
         context: &mut Context,
         transactions: impl IntoIterator<Item = (Hash, RawTransaction)>,
+        acceptance: Option<Acceptance>,
     ) {
         let (mut holders, mut entries) = (mem::take(&mut self.holders), Vec::new());
         for (hash, transaction) in transactions {
@@ -214,10 +215,12 @@ impl TransactionRelay {
             self.accepted.insert(context.now, &hash);
             self.accepted.insert(context.now, &transaction.digest);
             let holders = holders.remove(&transaction.digest).unwrap_or_default();
+            let was_in_mempool = self.retained.record_acceptance(context, &transaction);
+            if let Some(acceptance) = acceptance {
+                self.retained.remove_conflicts(&transaction.digest, acceptance);
+            }
             // Each peer restores its own node's mempool.
-            if self.retained.record_acceptance(context, &transaction)
-                && holders.iter().eq([&OWN_NODE])
-            {
+            if was_in_mempool && holders.iter().eq([&OWN_NODE]) {
                 continue;
             }
             if !holders.contains(&Source::Node(NodeRole::Border)) {
@@ -304,8 +307,9 @@ impl TransactionRelay {
                 NodeRequest::GetTransactions(hashes),
                 NodeResponse::Transactions(found),
             ) => {
-                let found = hashes.into_iter().zip(found);
-                self.relay_transactions(context, found.filter_map(|(hash, it)| Some((hash, it?))));
+                let found =
+                    hashes.into_iter().zip(found).filter_map(|(hash, it)| Some((hash, it?)));
+                self.relay_transactions(context, found, Some(Acceptance::Read));
             }
             (_, _, NodeResponse::Transactions(found)) => {
                 self.add_node_transactions(context, role, found.into_iter().flatten().collect());
@@ -319,8 +323,8 @@ impl TransactionRelay {
                 {
                     self.retained.record_refusal(context.now, &transaction.compute_digest());
                 }
-                let sent = hashes.into_iter().zip(sent);
-                self.relay_transactions(context, sent.filter_map(|(hash, it)| Some((hash?, it))));
+                let sent = hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash?, it)));
+                self.relay_transactions(context, sent, Some(Acceptance::Submission));
             }
             (NodeRole::Border, _, NodeResponse::Template(Some(template))) => {
                 self.add_node_transactions(context, role, template.transactions);
@@ -332,7 +336,7 @@ impl TransactionRelay {
             (_, _, NodeResponse::Template(template)) => {
                 let is_defending = context.checkpoints.get_election().get_context().is_defending();
                 let stale = self.template.set_template(mirror, template, is_defending)?;
-                self.relay_transactions(context, stale);
+                self.relay_transactions(context, stale, None);
                 self.poll_member(context);
             }
             _ => {}
@@ -395,7 +399,10 @@ impl TransactionRelay {
         {
             let mut cost = Duration::ZERO;
             for entry in queue.take_batch() {
-                if source != OWN_NODE && self.accepted.contains(&entry.digest) {
+                if source != OWN_NODE
+                    && (self.accepted.contains(&entry.digest)
+                        || self.retained.has_unrestored_conflict(&entry))
+                {
                     continue;
                 }
                 let holders = self.holders.entry(entry.digest).or_default();

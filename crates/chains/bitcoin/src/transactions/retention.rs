@@ -58,10 +58,22 @@ enum Answer {
     Refused,
 }
 
+/// What shows that a transaction is in the enforcing node's mempool.
+#[derive(Clone, Copy)]
+pub(super) enum Acceptance {
+    /// The node has returned these bytes after a client's call.
+    Client,
+    /// The node has returned these bytes for an announced hash.
+    Read,
+    /// `sendrawtransaction` has succeeded. For a hash in the mempool, it checks no witness or MWEB part.
+    Submission,
+}
+
 struct Entry {
     digest: Hash,
     /// `None` for an MWEB transaction, which neither a template nor a block lists whole.
     hash: Option<Hash>,
+    spent_outputs: Vec<Hash>,
     origin: Origin,
     byte_count: usize,
     expiry_time_s: u64,
@@ -93,12 +105,16 @@ pub(crate) struct RetainedTransactions {
     entries: BTreeMap<u64, Entry>,
     /// Digest to sequence number.
     sequences: BTreeMap<Hash, u64>,
+    /// Each of [`Entry::spent_outputs`] with the entry's sequence number.
+    spenders: BTreeSet<(Hash, u64)>,
     usage: BTreeMap<Origin, OriginUsage>,
     next_sequence: u64,
     tip: Option<BlockId>,
     state: NodeState,
     /// `state` when the request was sent whose answers are being recorded.
     request_state: NodeState,
+    /// `next_sequence` when that request was sent. Its answers may be older than the later entries.
+    request_sequence: u64,
     /// The next sequence number of the scan in progress.
     cursor: Option<u64>,
     scan_start: Duration,
@@ -106,18 +122,20 @@ pub(crate) struct RetainedTransactions {
 }
 
 impl Entry {
-    /// Returns whether the transaction is submitted again only after the mempool may have lost it.
+    /// Returns whether the transaction is submitted without a backoff after the mempool may have lost it.
     fn is_in_mempool(&self) -> bool {
         self.answer == Answer::Accepted && self.hash.is_some()
     }
 
+    /// Returns whether the mempool may have been lost since the newest attempt or acceptance.
+    fn may_be_lost(&self, state: NodeState) -> bool {
+        self.attempt_state.is_none_or(|it| it.mempool_loss_count != state.mempool_loss_count)
+    }
+
+    /// An accepted transaction is also due after a new tip, because the node reports no eviction.
     fn is_due(&self, now: Duration, state: NodeState) -> bool {
-        match self.attempt_state {
-            Some(last) if self.is_in_mempool() => {
-                last.mempool_loss_count != state.mempool_loss_count
-            }
-            last => last != Some(state) && now >= self.retry_at,
-        }
+        (self.is_in_mempool() && self.may_be_lost(state))
+            || (self.attempt_state != Some(state) && now >= self.retry_at)
     }
 
     /// Attempts are at multiples of a power of two, so a child's coincide with those of an older parent.
@@ -135,11 +153,13 @@ impl RetainedTransactions {
             store: store.clone(),
             entries: BTreeMap::new(),
             sequences: BTreeMap::new(),
+            spenders: BTreeSet::new(),
             usage: BTreeMap::new(),
             next_sequence: 0,
             tip: None,
             state: NodeState::default(),
             request_state: NodeState::default(),
+            request_sequence: 0,
             cursor: None,
             scan_start: now,
             unwritten_changes: Batch::default(),
@@ -167,6 +187,7 @@ impl RetainedTransactions {
         let entry = Entry {
             digest,
             hash: BlockTransaction::decode(&mut &bytes[..]).ok().map(|it| it.hash),
+            spent_outputs: row.transaction.list_spent_outputs(),
             origin,
             byte_count,
             expiry_time_s,
@@ -176,6 +197,7 @@ impl RetainedTransactions {
             attempt_state: None,
             checked_state: None,
         };
+        self.spenders.extend(entry.spent_outputs.iter().map(|output| (*output, sequence)));
         self.entries.insert(sequence, entry);
         self.sequences.insert(digest, sequence);
         self.next_sequence = self.next_sequence.max(sequence + 1);
@@ -187,6 +209,9 @@ impl RetainedTransactions {
         usage.sequences.remove(&sequence);
         usage.byte_count -= entry.byte_count;
         self.sequences.remove(&entry.digest);
+        for output in &entry.spent_outputs {
+            self.spenders.remove(&(*output, sequence));
+        }
         self.unwritten_changes.delete(TABLE, &sequence.to_be_bytes());
         Some(entry)
     }
@@ -240,8 +265,54 @@ impl RetainedTransactions {
         self.entries.get_mut(self.sequences.get(digest)?)
     }
 
+    /// Returns the sequence numbers of the entries that spend any of `outputs`.
+    fn list_spenders(&self, outputs: &[Hash]) -> BTreeSet<u64> {
+        let ranges = outputs.iter().map(|it| self.spenders.range((*it, 0)..=(*it, u64::MAX)));
+        ranges.flatten().map(|(_, sequence)| *sequence).collect()
+    }
+
+    /// Removes the entries that spend an output which the retained transaction `digest` spends.
+    pub(super) fn remove_conflicts(&mut self, digest: &Hash, acceptance: Acceptance) {
+        let Some(entry) = self.sequences.get(digest).map(|it| &self.entries[it]) else { return };
+        let mut conflicts = self.list_spenders(&entry.spent_outputs);
+        conflicts.retain(|sequence| {
+            let (other, is_older) = (&self.entries[sequence], *sequence < self.request_sequence);
+            let has_other_hash = entry.hash.zip(other.hash).is_some_and(|it| it.0 != it.1);
+            match acceptance {
+                _ if other.digest == *digest => false,
+                Acceptance::Client => true,
+                // A copy with another witness must not take a transaction out of a greater origin.
+                Acceptance::Read if entry.hash.is_some() && entry.hash == other.hash => false,
+                Acceptance::Read => is_older,
+                Acceptance::Submission => is_older && has_other_hash,
+            }
+        });
+        for sequence in conflicts {
+            self.remove_entry(sequence);
+        }
+    }
+
+    /// Returns whether `queued` conflicts with a client's transaction that has yet to be submitted again.
+    pub(super) fn has_unrestored_conflict(&self, queued: &Queued) -> bool {
+        let spenders = self.list_spenders(&queued.transaction.list_spent_outputs());
+        spenders.iter().map(|it| &self.entries[it]).any(|entry| {
+            entry.origin == Origin::Client
+                && entry.digest != queued.digest
+                && entry.answer != Answer::Refused
+                && entry.may_be_lost(self.state)
+        })
+    }
+
+    /// Retains the node's copy of a transaction that it has accepted from a client. Returns whether
+    /// there is capacity.
+    pub(super) fn add_client_transaction(&mut self, context: &Context, queued: &Queued) -> bool {
+        let is_retained = self.add_transaction(context, Origin::Client, queued);
+        self.remove_conflicts(&queued.digest, Acceptance::Client);
+        is_retained
+    }
+
     pub(super) fn record_request(&mut self) {
-        self.request_state = self.state;
+        (self.request_state, self.request_sequence) = (self.state, self.next_sequence);
     }
 
     /// Retains a transaction of the node's mempool. Returns whether it was already known to be there.

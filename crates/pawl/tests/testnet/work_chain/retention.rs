@@ -1,6 +1,7 @@
 //! Payments of a node's own wallet become final although the enforcing node refuses or loses them at first.
 
 use pawl_api::{TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction};
+use pawl_bitcoin_driver::NodeHash;
 use pawl_testnet::{
     process::stop_processes,
     work_chain::{WorkNode, ensure_wallet},
@@ -9,6 +10,9 @@ use serde_json::{Value, json};
 
 use super::{cluster::*, fixture::*};
 use crate::support::*;
+
+/// Exceeds a payment's fee, so the node refuses one from whose fee it subtracts this.
+const FEE_PENALTY: i64 = 100_000_000;
 
 /// Gives `node` a wallet with one mature coin.
 fn create_funded_wallet(node: &WorkNode) {
@@ -220,4 +224,114 @@ fn acknowledged_transaction_survives_a_kill_of_both_processes() {
     let _processes = (cluster.start_node(node), cluster.start_pawl(0));
     wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
     mine_until_final(&cluster, &[json!(sent.transaction_hash)]);
+}
+
+fn send_through_pawl(cluster: &Cluster, transaction: &str) -> Value {
+    let request = SendRawTransaction { transaction: transaction.into() };
+    let hash = call_pawl(cluster.get_rpc_url(0), request).unwrap().transaction_hash;
+    json!(NodeHash(hash))
+}
+
+fn is_in_mempool(node: &WorkNode, hash: &Value) -> bool {
+    call_node(node, "getrawmempool", json!([])).as_array().unwrap().contains(hash)
+}
+
+/// Has pawl acknowledge a payment, which then expires from the enforcing node's mempool but stays in
+/// the border node's. It has [`FEE_PENALTY`].
+/// Returns its hash, and an unsent payment that spends the same coin.
+fn create_evicted_payment(cluster: &Cluster) -> (Value, Value) {
+    let (node, border) = (cluster.get_enforcing_node(0), &cluster.work_chain.border_node);
+    create_funded_wallet(node);
+    let [payment, replacement] = [(); 2].map(|()| create_payment(node));
+    call_node(node, "lockunspent", json!([false, call_node(node, "listunspent", json!([]))]));
+    create_funded_wallet(node);
+    let unrelated_payment = create_payment(node);
+    call_node(node, "unloadwallet", json!(["test"]));
+    cluster.wait_for_final_tip(0, node);
+    wait_until("the border node has the tip", || get_tip_hash(border) == get_tip_hash(node));
+
+    // The entry's time is in 1970, so `-mempoolexpiry` removes it at the next acceptance.
+    call_node(node, "setmocktime", json!([1]));
+    let hash = send_through_pawl(cluster, payment.as_str().unwrap());
+    call_node(node, "setmocktime", json!([0]));
+    wait_until("the payment is relayed", || is_in_mempool(border, &hash));
+    call_node(node, "prioritisetransaction", json!([hash, 0, -FEE_PENALTY]));
+    call_node(node, "sendrawtransaction", json!([unrelated_payment]));
+    (hash, replacement)
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn evicted_payment_is_submitted_again() {
+    let cluster = Cluster::create_files();
+    let nodes = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (hash, _) = create_evicted_payment(&cluster);
+    call_node(nodes[0], "prioritisetransaction", json!([hash, 0, FEE_PENALTY]));
+    mine_until_final(&cluster, &[hash]);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn replacement_of_an_evicted_payment_survives_a_kill_of_both_processes() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let ([process, _border], signer) =
+        (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (_, replacement) = create_evicted_payment(&cluster);
+    let (hash, tip_hash) =
+        (send_through_pawl(&cluster, replacement.as_str().unwrap()), get_tip_hash(node));
+    drop((signer, process));
+
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
+    mine_until_final(&cluster, &[hash]);
+}
+
+/// Together, the copies exceed the capacity for clients.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn copies_with_invalid_witnesses_neither_use_capacity_nor_replace_a_payment() {
+    const WITNESS_ITEM_BYTES: u32 = 256 << 10;
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let (payment, tip_hash) = (create_payment(node), get_tip_hash(node));
+    call_node(node, "unloadwallet", json!(["test"]));
+    let digits = payment.as_str().unwrap();
+    let hash = send_through_pawl(&cluster, digits);
+    // The last witness item has a length byte and a public key of 33 bytes. The lock time follows.
+    let (prefix, lock_time) = (&digits[..digits.len() - 2 * (34 + 4)], &digits[digits.len() - 8..]);
+    for index in 0..130 {
+        let item = format!("{index:02x}").repeat(WITNESS_ITEM_BYTES as usize);
+        let copy = format!("{prefix}fe{:08x}{item}{lock_time}", WITNESS_ITEM_BYTES.swap_bytes());
+        assert_eq!(send_through_pawl(&cluster, &copy), hash);
+    }
+    drop((signer, process));
+
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
+    mine_until_final(&cluster, &[hash]);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn border_peg_out_during_a_restart_of_pawl_reaches_the_enforcing_node() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_funded_wallet(border);
+    send_balance(border, "mweb");
+    mine_blocks(border, 1);
+    cluster.wait_for_final_tip(0, border);
+    drop(signer);
+
+    let hash = call_node(border, "sendtoaddress", json!([create_address(border, "bech32"), 0.01]));
+    let _signer = cluster.start_pawl(0);
+    wait_until("the enforcing node has the peg-out", || is_in_mempool(miner, &hash));
 }
