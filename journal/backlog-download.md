@@ -30,7 +30,7 @@ Two attempts were not kept:
 | Bodies of 1.1 MB, 200 ms | 1.0 | 2.82 | 1.25 |
 | Beside a member that delivers slowly | 1.18 | 3.42 | 1.39 |
 
-The tester's follower caught up within 40 s in each run.
+The tester's follower caught up in 35 to 50 s in four runs, one of them from a signer that ran 0.3.0.
 
 The copies are the cost: a download's own request repeats bodies that are in transit, and requests ahead use no short ids. A node that catches up also caches about 16 MiB.
 A link still carries at most 7 MiB per round trip, because a peer closes a link whose send queue exceeds 16 MiB. The run on 16 machines was not repeated.
