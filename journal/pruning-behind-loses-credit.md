@@ -4,8 +4,13 @@ An independent tester (a model) found it. `--prune-addresses` after a restore om
 
 **Cause.** The removal applied from the restored cursor.
 
-**Fix.** The service first credits up to the nodes' height with the stored addresses, and prunes then.
+**Failed attempt.** The service first credited up to the nodes' height with the stored addresses, and pruned then. Another independent tester (a model) showed four new faults:
 
-**Cost.** The option waits for a current node, and has no effect if the service stops earlier.
+- Crediting stopped for as long as addresses were added.
+- The restored list, or `--all-addresses`, applied beyond the original pruning, and wrote wrong credits.
+- With `--rescan`, every foreign transfer was credited.
+- One node that overstated its height prevented the pruning.
 
-**Test.** `pruning_skips_no_deposit_that_is_already_final`.
+Those take plain use, so the change was undone. A restore loses the height of the pruning, and only the operator knows it. The manual says to catch up first. The bug is open.
+
+**Test.** `open_defect_pruning_skips_no_deposit_that_is_already_final`.

@@ -12,7 +12,6 @@ mod nodes;
 mod postgres;
 mod postgres_connection;
 mod postgres_url;
-mod pruning;
 mod recovery;
 mod repair;
 mod row_audit;

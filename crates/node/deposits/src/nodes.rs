@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pawl_api::{
-    RecoveryInfo, Status,
+    RecoveryInfo,
     methods::{GetCheckpoints, GetRecovery, GetStatus, Method},
     work_chain::{GetWorkChain, WorkChainInfo},
 };
@@ -132,13 +132,6 @@ impl Nodes {
                 }
             });
         }
-    }
-
-    /// Returns the greatest checkpoint height that a current node of `chain_id` reports. It is not verified.
-    pub fn fetch_checkpoint_height(&self, chain_id: Hash) -> Result<Option<u64>, NoAnswer> {
-        let is_current = |status: &Status| status.chain_id == chain_id && status.is_current();
-        let statuses = self.call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, is_current)?;
-        Ok(statuses.iter().flatten().map(|status| status.checkpoint_height).max())
     }
 
     /// Returns the greatest confirmation delay that a node of `chain_id` reports. It is not verified.

@@ -67,9 +67,10 @@ pub(crate) fn apply_recovery(
     state: &mut State,
 ) -> Result<()> {
     let has_unscanned_additions = take_unscanned_additions(state).is_some();
+    let next_height = state.rescan.map_or(state.cursor, |it| it.cursor).checkpoint_height + 1;
     let first_height = match history.check_cursor(&state.cursor) {
-        Ok(()) if has_unscanned_additions => state.first_height,
-        Ok(()) => state.rescan.map_or(state.cursor, |rescan| rescan.cursor).checkpoint_height + 1,
+        Ok(()) if has_unscanned_additions => state.get_first_certain_height().min(next_height),
+        Ok(()) => next_height,
         Err(error @ RecoveryError::CursorNotOnHistory(_)) => {
             let count = print_lost_transfers(history, store, state)?;
             ensure!(
@@ -107,7 +108,7 @@ pub(crate) fn apply_recovery(
     let min_confirmation_delay_ms =
         state.get_min_confirmation_delay_ms().max(new_cursor.min_confirmation_delay_ms);
     state.cursor = StreamCursor { min_confirmation_delay_ms, ..new_cursor };
-    (state.first_height, state.rescan) = (1, None);
+    (state.first_height, state.first_listed_height, state.rescan) = (1, 0, None);
     Ok(())
 }
 
@@ -143,6 +144,9 @@ pub(crate) fn rescan_history(
     state.has_unscanned_history = false;
     if !state.is_history_start_known && config.history_start.is_some() {
         (state.history_start, state.is_history_start_known) = (config.history_start, true);
+    }
+    if !state.is_history_start_known {
+        history.check_first_chain(config.first_chain_id).context("--recovery-history")?;
     }
     let Some((chain_id, first_height)) = find_history_start(history, store, watch_list, state)?
     else {

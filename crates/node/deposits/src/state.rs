@@ -64,6 +64,9 @@ pub(crate) struct State {
     /// The addresses that were added from this row of the log on await an automatic rescan.
     #[serde(default)]
     pub first_unscanned_change_id: Option<i64>,
+    /// The height from which the first address list applies on this chain.
+    #[serde(default)]
+    pub first_listed_height: u64,
     /// Whether an address was added since the halted chains were last scanned.
     #[serde(default)]
     pub has_unscanned_history: bool,
@@ -97,6 +100,7 @@ impl State {
             previous_chain_last_change_id: 0,
             reported_confirmation_delay_ms: 0,
             first_unscanned_change_id: None,
+            first_listed_height: 0,
             has_unscanned_history: false,
             backdated_additions: None,
             is_history_start_known: true,
@@ -118,6 +122,12 @@ impl State {
     pub fn had_address_list_at(&self, height: u64) -> bool {
         height >= self.all_addresses_end_height
             || self.address_list_ranges.iter().any(|range| range.contains(&height))
+    }
+
+    /// Returns where an automatic rescan starts. Schema version 1 stored neither its start nor its
+    /// list, so such a database may have skipped any checkpoint before its migration.
+    pub fn get_first_certain_height(&self) -> u64 {
+        self.first_height.max(self.first_listed_height)
     }
 
     /// Returns the pending rescan, unless it is automatic.

@@ -220,7 +220,12 @@ impl Store {
                 Some(list) if list.was_watched_at(recipient, height, state) => {
                     has_sender(transfer, |sender| list.was_watched_at(sender, height, state))
                 }
-                _ => has_sender(transfer, |sender| is_listed(sender, transfer) == Some(true)),
+                _ => has_sender(transfer, |sender| {
+                    is_listed(sender, transfer) == Some(true)
+                        || watch_list.is_some_and(|list| {
+                            !is_repair && list.is_removed_after(sender, height, state)
+                        })
+                }),
             }
         };
         let tables = (transfers.into_iter())

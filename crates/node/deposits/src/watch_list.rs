@@ -57,6 +57,8 @@ pub(crate) struct WatchList {
     unlisted_count: usize,
     /// The latest Unix time at which the database can have been restored.
     restore_time_ms: u64,
+    /// The height from which the first row of the log applies.
+    first_height: u64,
 }
 
 impl WatchList {
@@ -70,6 +72,7 @@ impl WatchList {
             set_digest: Hash::ZERO,
             unlisted_count: 0,
             restore_time_ms: get_unix_time_ms(),
+            first_height: 0,
         }
     }
 
@@ -108,6 +111,9 @@ impl WatchList {
                 return Ok(removed);
             }
             for change in changes {
+                if self.position.last_id == 0 {
+                    self.first_height = change.first_height;
+                }
                 self.position.append_change(&change);
                 let entry = LogEntry { id: change.id, first_height: change.first_height };
                 if change.is_added != self.contains(&change.address) {
@@ -210,6 +216,7 @@ impl WatchList {
             added.iter().filter_map(|address| Some((*address, self.file.get_text(address)?)));
         store.insert_address_texts(&Vec::from_iter(texts))?;
         added.retain(|address| !self.contains(address));
+        state.first_listed_height = if state.has_history() { 0 } else { self.first_height };
         // The first list of a new database applies to all that it scans.
         let is_first_list = self.position.last_id == 0
             && state.cursor.checkpoint_height < state.first_height
@@ -222,10 +229,16 @@ impl WatchList {
                 last_time_ms: earlier.map_or(0, |it| it.last_time_ms).max(last_time_ms),
                 last_height: None,
             });
-            if state.has_history() {
+            let is_start_certain = state.is_history_start_known
+                && state.history_start.is_some_and(|(_, height)| self.first_height <= height);
+            if is_start_certain {
                 state.has_unscanned_history = true;
                 tracing::warn!(
                     "deposits to the added addresses from before the recovery are credited at a start with --recovery-history"
+                );
+            } else if state.has_history() {
+                tracing::warn!(
+                    "deposits to the added addresses from before the recovery need --rescan and --recovery-history"
                 );
             }
         }

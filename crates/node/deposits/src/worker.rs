@@ -25,7 +25,6 @@ use crate::{
     metrics::Metrics,
     network_check::{NetworkCheck, UnconfirmedNetwork},
     nodes::{NoAnswer, Nodes},
-    pruning::create_catch_up_config,
     repair::require_no_missing_rows,
     row_audit::RowAudit,
     startup::{initialize_database, require_indexes_for_rescan},
@@ -130,41 +129,22 @@ fn open_address_file(path: &Path, nodes: &Nodes) -> Result<AddressFile> {
 
 /// Runs until `until_height` and the end of any rescan, or until the sender of `shutdown` drops.
 pub(crate) fn run_worker(
-    mut config: ServiceConfig,
+    config: ServiceConfig,
     runtime: Handle,
     watchdog: Watchdog,
     metrics: Arc<Metrics>,
     mut shutdown: watch::Receiver<()>,
-    mut report_credits: impl FnMut(&[Credit]) -> Result<()>,
+    report_credits: impl FnMut(&[Credit]) -> Result<()>,
 ) -> Result<()> {
     // Refuses a bad file or URL before the database is changed.
     let nodes = Nodes::new(&config.rpc_urls, runtime.clone())?;
     nodes.report_other_chains(config.initial_cursor.chain_id);
     let open_file =
         || config.address_file.as_deref().map(|it| open_address_file(it, &nodes)).transpose();
-    let mut watch_list =
+    let watch_list =
         watchdog.run_operation(ADDRESS_FILE, Duration::MAX, open_file)?.map(WatchList::new);
-    let start_worker = |config, list| {
-        Worker::start(
-            config,
-            nodes.clone(),
-            list,
-            runtime.clone(),
-            watchdog.clone(),
-            metrics.clone(),
-        )
-    };
-    if let Some(catch_up) = create_catch_up_config(&config, &nodes, &watchdog)? {
-        let list = watch_list.take_if(|_| catch_up.address_file.is_some());
-        let mut worker = start_worker(catch_up, list)?;
-        worker.credit_deposits(&mut shutdown, &mut report_credits)?;
-        if shutdown.has_changed().is_err() {
-            tracing::warn!("no address was removed; start with --prune-addresses again");
-            return Ok(());
-        }
-        (watch_list, config.rescan) = (watch_list.or(worker.watch_list), None);
-    }
-    start_worker(config, watch_list)?.credit_deposits(&mut shutdown, report_credits)
+    Worker::start(config, nodes, watch_list, runtime, watchdog, metrics)?
+        .credit_deposits(&mut shutdown, report_credits)
 }
 
 fn create_halted_chain_error(halted_chain_id: Hash) -> anyhow::Error {
@@ -592,7 +572,8 @@ impl Worker {
         let first_change_id =
             state.rescan.map_or(state.first_unscanned_change_id, |it| it.first_change_id);
         let anchor = select_anchor(&self.config, state);
-        self.automatic_rescan_bounds = first_change_id.map(|_| (anchor, state.first_height));
+        self.automatic_rescan_bounds =
+            first_change_id.map(|_| (anchor, state.get_first_certain_height()));
         if first_change_id.is_none() {
             self.rescan_start_task = JoinSet::new();
         } else if state.rescan.is_none() {

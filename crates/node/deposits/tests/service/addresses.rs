@@ -13,7 +13,6 @@ test_on_each_database!(
     instances_with_different_files_share_their_addresses,
     a_restore_while_running_loses_no_address_and_no_rescan,
     leaving_all_addresses_needs_pruning,
-    pruning_skips_no_deposit_that_is_already_final,
     a_repair_applies_the_list_that_preceded_all_addresses,
     a_rescan_forgets_no_address_whose_row_is_lost,
     a_credit_has_the_text_of_any_file_that_listed_its_address,
@@ -258,8 +257,11 @@ fn a_missing_credit_returns_as_a_credit_after_its_sender_is_listed(database: Tes
     assert_eq!(database.read_credits(), setup.list_receipts(3));
 }
 
-fn pruning_skips_no_deposit_that_is_already_final(database: TestDatabase) {
-    for (database, has_list) in [(database, true), (TestDatabase::create_sqlite(), false)] {
+#[test]
+#[ignore = "a removal counts from the cursor, which a restore moves back"]
+fn open_defect_pruning_skips_no_deposit_that_is_already_final() {
+    for has_list in [true, false] {
+        let database = TestDatabase::create_sqlite();
         let setup = Setup::new(TestChain::create_sample(9));
         let mut config = setup.create_config(&database, 1);
         config.address_file.take_if(|_| !has_list);
@@ -368,4 +370,40 @@ fn payment_from_a_listed_output_or_key_is_internal() {
         list_memos(&database.read_transfers("pawl_internal_transfers")),
         list_memos(&receipts[..2])
     );
+}
+
+#[test]
+fn listing_a_wallet_credits_no_sweep_from_a_pruned_address() {
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(vec![Receipt { sender: Address([0; 32]), ..create_receipt(1) }]);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    for recipients in [&[0, 2][..], &[2], &[1, 2]] {
+        setup.watch_recipients(recipients);
+        run_pruning(&setup, &database, 1);
+    }
+    assert_eq!(database.read_credits(), []);
+    assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 1);
+}
+
+#[test]
+#[ignore = "a transfer keeps its first row, which an instance without the sender has written"]
+fn open_defect_deposit_and_its_sweep_are_not_both_credited_if_the_address_is_listed_late() {
+    let mut chain = TestChain::create_sample(0);
+    let sweep = Receipt { sender: Address([0; 32]), ..create_receipt(1) };
+    chain.append_checkpoint(vec![create_receipt(0), sweep]);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[1]);
+    setup.run_until(&database, 1).unwrap();
+    setup.watch_recipients(&[0, 1]);
+    assert!(setup.run_until(&database, 1).is_err() || database.read_credits().len() == 1);
+}
+
+#[test]
+fn rescan_from_a_height_credits_nothing_below_it() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(7)), TestDatabase::create_sqlite());
+    let config = ServiceConfig { start_height: Some(7), ..setup.create_config(&database, 7) };
+    run_with(config.clone(), |_| {}).unwrap();
+    let config = ServiceConfig { rescan: Some(RescanRequest::FromHeight(6)), ..config };
+    assert_eq!(run_with(config, |_| {}).unwrap(), create_receipts(60..62));
 }

@@ -97,3 +97,16 @@ fn a_database_of_version_3_gets_the_deposits_of_a_skipped_address(database: Test
     assert_eq!(database.read_credits(), [original, skipped.into(), later].concat());
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(7)));
 }
+
+#[test]
+fn added_address_gets_no_deposit_from_before_the_unknown_start_of_version_1() {
+    let (setup, database) = (create_setup(), TestDatabase::create_sqlite());
+    restore_fixture(&database, 1);
+    let recipient = pawl_certificate::Address([2; 32]);
+    database.execute_sql(&format!("DELETE FROM pawl_credits WHERE recipient = '{recipient}'"));
+    for recipients in [&[0, 1, 3][..], &[0, 1, 2, 3]] {
+        setup.watch_recipients(recipients);
+        assert_eq!(setup.run_until(&database, 5).unwrap(), []);
+    }
+    assert_ne!(setup.run_rescan(&database, 5).unwrap(), []);
+}

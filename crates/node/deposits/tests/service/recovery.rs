@@ -424,3 +424,15 @@ fn a_recovery_that_a_node_has_denied_is_credited_later(database: TestDatabase) {
     let expected = [setup.next.list_receipts(1), setup.previous.list_receipts(RECOVERY_HEIGHT)];
     assert_eq!(database.read_credits(), expected.concat());
 }
+
+#[test]
+fn history_with_an_unknown_start_is_rescanned_only_on_request_and_if_complete() {
+    let setup = RecoverySetup::with_history(TestChain::create_sample(9), |previous, lines| {
+        recover_chain(previous, RECOVERY_HEIGHT, false, lines)
+    });
+    let database = TestDatabase::create_sqlite();
+    let mut config = move_without_history_start(&setup, &database, 1);
+    run_with(ServiceConfig { rescan: None, ..config.clone() }, |_| {}).unwrap();
+    config.recovery.as_mut().unwrap().first_chain_id = None;
+    assert_error(run_with(config, |_| {}), "omitted any chain before");
+}
