@@ -104,7 +104,7 @@ impl RpcServer<BitcoinGadget> {
             add_lookup(builder, LookupKind::Point, get_locked_stake);
             builder.add_method(move |handle, it| get_mined_transfers(handle, it, format));
             add_node_method(builder, &node, |node, handle, it: GetTransaction| async move {
-                find_transaction(&node, &handle, it.transaction_hash).await
+                get_transaction(&node, &handle, it.transaction_hash).await
             });
             add_node_method(builder, &node, get_deposit_proof);
             add_node_method(builder, &node, send_transaction);
@@ -355,6 +355,17 @@ impl MempoolNode {
         }
     }
 
+    /// Returns whether each of `outputs` is unspent on the node's chain, or in its mempool.
+    async fn has_unspent_outputs(&self, outputs: &[(Hash, u32)]) -> Result<bool, CallError> {
+        let parameters = outputs.iter().flat_map(|&(hash, index)| {
+            [false, true].map(|include_mempool| (NodeHash(hash), index, include_mempool))
+        });
+        let parameters = Vec::from_iter(parameters);
+        let results = self.client.call_batch::<Option<IgnoredAny>>("gettxout", parameters).await?;
+        let results = results.into_iter().collect::<Result<Vec<_>, _>>()?;
+        Ok(results.chunks(2).all(|pair| pair.iter().any(Option::is_some)))
+    }
+
     /// Returns the hash of the accepted transaction `digits`, and the node's copy of it. The copy can
     /// differ, because the node accepts any witness for a hash that is in its mempool.
     async fn submit_transaction(&self, digits: &str) -> Result<(Hash, String), CallError> {
@@ -403,10 +414,36 @@ impl MempoolNode {
     }
 }
 
+/// A retained transaction is pending unless a mined one has spent an output that it depends on.
+async fn get_transaction(
+    node: &MempoolNode,
+    handle: &EngineHandle,
+    hash: Hash,
+) -> Result<TransactionInfo, RpcError> {
+    match find_transaction(node, handle, hash, false).await {
+        Ok(info) => return Ok(info),
+        Err(error) if error.code == ErrorCode::Syncing as i32 => return Err(error),
+        Err(_) => {}
+    }
+    let list_outputs = move |gadget: &BitcoinGadget, _: &Status| {
+        Ok(gadget.get_backend().list_required_outputs(hash)?)
+    };
+    let is_retained = match handle.inspect_engine(LookupKind::Point, list_outputs).await? {
+        Some(outputs) => {
+            node.run_calls(node.has_unspent_outputs(&outputs)).await.map_err(report_unavailable)?
+        }
+        None => false,
+    };
+    // The transaction may have been mined since the first search.
+    find_transaction(node, handle, hash, is_retained).await
+}
+
+/// With `is_retained`, an unmined transaction is pending even if the mempool lacks it.
 async fn find_transaction(
     node: &MempoolNode,
     handle: &EngineHandle,
     hash: Hash,
+    is_retained: bool,
 ) -> Result<TransactionInfo, RpcError> {
     let create_info = move |status| TransactionInfo {
         transaction_hash: hash,
@@ -438,7 +475,7 @@ async fn find_transaction(
             let info = match block_hash {
                 Some(_) => create_info(TransactionStatus::Mined),
                 None if status.checkpoint_height != read_height => return Ok(None),
-                None if is_pending => create_info(TransactionStatus::Pending),
+                None if is_pending || is_retained => create_info(TransactionStatus::Pending),
                 None if gadget.get_backend().get_block(&node_tip.hash)?.is_none() => {
                     let message = "the enforcing node has a block that this node has yet to read";
                     return Err(RpcError::new(ErrorCode::Syncing, message).into());
@@ -463,7 +500,7 @@ async fn get_deposit_proof(
     parameters: GetDepositProof,
 ) -> Result<DepositProof, RpcError> {
     let hash = parameters.transaction_hash;
-    if find_transaction(&node, &handle, hash).await?.status != TransactionStatus::Final {
+    if get_transaction(&node, &handle, hash).await?.status != TransactionStatus::Final {
         let message = format!("transaction {hash} is not final");
         return Err(create_state_error(&handle.get_status().await?, ErrorCode::NotFinal, message));
     }
@@ -490,7 +527,7 @@ async fn send_transaction(
             let transaction_hash = result.map_err(report_unavailable)?;
             // The node recognizes a mined transaction only while one of its outputs is unspent.
             if code == ALREADY_MINED_CODE
-                || find_transaction(&node, &handle, transaction_hash).await.is_ok()
+                || find_transaction(&node, &handle, transaction_hash, false).await.is_ok()
             {
                 return Ok(SentTransaction { transaction_hash });
             }

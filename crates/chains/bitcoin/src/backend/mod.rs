@@ -170,6 +170,12 @@ impl BitcoinBackend {
         self.transactions.retain_client_transaction(context, transaction)
     }
 
+    /// Returns the transaction hash and index of each output that must be unspent for the retained
+    /// transaction `hash` to be mined, or `None` if it is not retained (rule B20).
+    pub fn list_required_outputs(&self, hash: Hash) -> StoreResult<Option<Vec<(Hash, u32)>>> {
+        self.transactions.retained.list_required_outputs(&self.mirror, hash)
+    }
+
     /// Returns whether the enforcing node may give miners a template (rule B19).
     pub fn may_serve_miners(&self) -> bool {
         self.miner_admission.is_admitted()

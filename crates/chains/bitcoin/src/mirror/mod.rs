@@ -1,6 +1,7 @@
 //! The local copy of the enforcing node's blocks, which answers the gadget without waiting for it.
 
 mod final_chain;
+mod kernel_index;
 mod tree;
 
 use std::{collections::BTreeMap, mem, sync::Arc};
@@ -34,6 +35,7 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     pub fn open(store: Arc<dyn Store>, genesis: &BitcoinGenesis) -> StoreResult<Self> {
+        kernel_index::migrate_kernel_index(&*store)?;
         let (anchor, recovery) = (genesis.anchor, genesis.recovery.clone());
         let first_body_height = store.load(Table::Metadata, FIRST_BODY_KEY)?;
         let first_body_height = first_body_height.unwrap_or(anchor.height + 1);

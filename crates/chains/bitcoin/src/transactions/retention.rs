@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
@@ -16,7 +17,7 @@ use super::{
     displaced::is_mined,
     queue::{Queued, TransactionQueue},
 };
-use crate::{BlockTransaction, Context, RawTransaction, mirror::Mirror};
+use crate::{BlockTransaction, Context, RawTransaction, convert_hash, mirror::Mirror};
 
 const TABLE: Table = Table::RetainedTransactions;
 /// The default of a node's `-mempoolexpiry`.
@@ -28,6 +29,8 @@ const ENTRY_BYTES: usize = 384;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the store reads of one slice.
 const MAX_CHECKS_PER_STEP: usize = 128;
+/// Bounds the store reads and the node's calls for one status query.
+const MAX_CHECKED_INPUTS: usize = 128;
 /// The interval between attempts is at most the time since the first refusal divided by this.
 const BACKOFF_DIVISOR: u64 = 4;
 
@@ -107,6 +110,8 @@ pub(crate) struct RetainedTransactions {
     sequences: BTreeMap<Hash, u64>,
     /// Each of [`Entry::spent_outputs`] with the entry's sequence number.
     spenders: BTreeSet<(Hash, u64)>,
+    /// Each [`Entry::hash`] with the entry's sequence number.
+    hashes: BTreeSet<(Hash, u64)>,
     usage: BTreeMap<Origin, OriginUsage>,
     next_sequence: u64,
     tip: Option<BlockId>,
@@ -154,6 +159,7 @@ impl RetainedTransactions {
             entries: BTreeMap::new(),
             sequences: BTreeMap::new(),
             spenders: BTreeSet::new(),
+            hashes: BTreeSet::new(),
             usage: BTreeMap::new(),
             next_sequence: 0,
             tip: None,
@@ -198,6 +204,7 @@ impl RetainedTransactions {
             checked_state: None,
         };
         self.spenders.extend(entry.spent_outputs.iter().map(|output| (*output, sequence)));
+        self.hashes.extend(entry.hash.map(|hash| (hash, sequence)));
         self.entries.insert(sequence, entry);
         self.sequences.insert(digest, sequence);
         self.next_sequence = self.next_sequence.max(sequence + 1);
@@ -209,6 +216,9 @@ impl RetainedTransactions {
         usage.sequences.remove(&sequence);
         usage.byte_count -= entry.byte_count;
         self.sequences.remove(&entry.digest);
+        if let Some(hash) = entry.hash {
+            self.hashes.remove(&(hash, sequence));
+        }
         for output in &entry.spent_outputs {
             self.spenders.remove(&(*output, sequence));
         }
@@ -381,6 +391,44 @@ impl RetainedTransactions {
 
     fn load_transaction(&mut self, sequence: u64) -> StoreResult<RawTransaction> {
         self.write_changes()?;
+        self.read_transaction(sequence)
+    }
+
+    fn find_sequence(&self, hash: Hash) -> Option<u64> {
+        self.hashes.range((hash, 0)..=(hash, u64::MAX)).next().map(|(_, sequence)| *sequence)
+    }
+
+    /// Returns the outputs that the transaction `hash` and its retained, unmined ancestors spend and do
+    /// not create, among their first [`MAX_CHECKED_INPUTS`] inputs. Returns `None` if it is not retained.
+    pub fn list_required_outputs(
+        &self,
+        mirror: &Mirror,
+        hash: Hash,
+    ) -> StoreResult<Option<Vec<(Hash, u32)>>> {
+        let Some(sequence) = self.find_sequence(hash) else { return Ok(None) };
+        let (mut stack, mut visited) = (vec![sequence], BTreeSet::new());
+        let (mut outputs, mut remaining_count) = (Vec::new(), MAX_CHECKED_INPUTS);
+        while let Some(sequence) = stack.pop().filter(|_| remaining_count > 0) {
+            let transaction = BlockTransaction::decode(
+                &mut &self.read_transaction(sequence)?.0[..],
+            )
+            .map_err(|error| StoreError::corrupt_row(TABLE, &sequence.to_be_bytes(), error))?;
+            for input in transaction.body.input.iter().take(remaining_count) {
+                remaining_count -= 1;
+                let OutPoint { txid, vout } = input.previous_output;
+                let parent_hash = convert_hash(txid);
+                match self.find_sequence(parent_hash) {
+                    Some(parent) if !is_mined(mirror, &parent_hash)? => {
+                        stack.extend(visited.insert(parent).then_some(parent));
+                    }
+                    _ => outputs.push((parent_hash, vout)),
+                }
+            }
+        }
+        Ok(Some(outputs))
+    }
+
+    fn read_transaction(&self, sequence: u64) -> StoreResult<RawTransaction> {
         let key = sequence.to_be_bytes();
         let row: Option<Row> = self.store.load(TABLE, &key)?;
         Ok(row.ok_or_else(|| StoreError::corrupt_row(TABLE, &key, "it is missing"))?.transaction)

@@ -1,6 +1,10 @@
 //! Payments of a node's own wallet become final although the enforcing node refuses or loses them at first.
 
-use pawl_api::{TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction};
+use std::time::{Duration, Instant};
+
+use pawl_api::{
+    ErrorCode, TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction,
+};
 use pawl_bitcoin_driver::NodeHash;
 use pawl_testnet::{
     process::stop_processes,
@@ -334,4 +338,87 @@ fn border_peg_out_during_a_restart_of_pawl_reaches_the_enforcing_node() {
     let hash = call_node(border, "sendtoaddress", json!([create_address(border, "bech32"), 0.01]));
     let _signer = cluster.start_pawl(0);
     wait_until("the enforcing node has the peg-out", || is_in_mempool(miner, &hash));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn retained_payment_is_pending_until_a_conflicting_one_is_mined() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (hash, replacement) = create_evicted_payment(&cluster);
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    let get_transaction = || call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash });
+    assert!(!is_in_mempool(node, &hash));
+    wait_until("the payment is pending", || {
+        get_transaction().is_ok_and(|it| it.status == TransactionStatus::Pending)
+    });
+
+    call_node(node, "sendrawtransaction", json!([replacement]));
+    mine_blocks(node, 1);
+    wait_until("the payment is not found", || {
+        get_transaction().is_err_and(|it| it.has_code(ErrorCode::NotFound))
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn retained_payment_whose_input_is_spent_is_not_found() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (hash, replacement) = create_evicted_payment(&cluster);
+    drop(signer);
+
+    call_node(node, "sendrawtransaction", json!([replacement]));
+    mine_blocks(node, 1);
+    let _signer = cluster.start_pawl(0);
+    cluster.wait_for_final_tip(0, node);
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    wait_until("the payment is not found", || {
+        call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
+            .is_err_and(|it| it.has_code(ErrorCode::NotFound))
+    });
+}
+
+#[test]
+#[ignore = "pawl reads no block of a refused fork, and so none of its transactions"]
+fn open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_funded_wallet(border);
+    cluster.wait_for_final_tip(0, border);
+    let (payment, final_hash) = (create_payment(border), mine_blocks(miner, 1));
+    call_node(border, "unloadwallet", json!(["test"]));
+    cluster.wait_for_final_tip(0, miner);
+    wait_until("the border node has the block", || get_tip_hash(border) == final_hash);
+    stop_processes(vec![signer]);
+
+    call_node(border, "invalidateblock", json!([final_hash]));
+    let hash = call_node(border, "sendrawtransaction", json!([payment]));
+    mine_blocks(border, 50);
+    call_node(border, "reconsiderblock", json!([final_hash]));
+    let _signer = cluster.start_pawl(0);
+    assert_within_timeout("the enforcing node has the payment", || is_in_mempool(miner, &hash));
+}
+
+#[test]
+#[ignore = "the kernel keeps the peer connection of a paused pawl, which admits miners"]
+fn open_defect_miners_get_no_template_while_pawl_is_paused() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    mine_blocks(node, 1);
+    wait_until("the node gives a template", || cluster.get_template(node).is_some());
+    signer.pause().unwrap();
+    assert_within_timeout("the node gives no template", || cluster.get_template(node).is_none());
+}
+
+/// Like [`wait_until`], with a timeout of 20 s for a test that is expected to fail.
+#[track_caller]
+fn assert_within_timeout(description: &str, mut is_true: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(20);
+    wait_until(description, || is_true() || Instant::now() >= deadline);
+    assert!(is_true(), "timeout while waiting until {description}");
 }
