@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -21,6 +21,7 @@ import {
 const RECIPIENT = `0x${"ab".repeat(32)}`;
 /** The unfinalized blocks of a 180 s delay at 2 blocks/s. */
 const LONG_DELAY_BLOCK_COUNT = 360;
+const PAUSE_SECONDS = 15;
 const [FIRST_PORT = 24_100, LAST_PORT = 24_900] = process.env.PAWL_PORT_RANGE?.split("-").map(Number) ?? [];
 
 /** Returns the first of 16 consecutive free ports. */
@@ -38,10 +39,44 @@ async function waitUntilReady({ signal }, url) {
   while (!(await fetch(`${url}/ready`).catch(() => null))?.ok) await setTimeout(100, null, { signal });
 }
 
+/** Returns a function that calls the Litecoin node beside `node`. */
+function createWorkChainClient(node) {
+  const { origin, username, password } = new URL(node.work_chain_rpc_url);
+  return async (method, ...params) => {
+    const headers = { authorization: `Basic ${btoa(`${username}:${password}`)}` };
+    const response = await fetch(origin, { method: "POST", headers, body: JSON.stringify({ method, params }) });
+    return (await response.json()).result;
+  };
+}
+
+/** Returns a function that passes the node's answers to `method` through `rewrite` until `subtest` ends. */
+function createAnswerRewriter(page, url) {
+  return async (subtest, method, rewrite) => {
+    subtest.after(() => page.unrouteAll({ behavior: "wait" }));
+    await page.route(`${url}/`, async (route) => {
+      if (route.request().postDataJSON()?.method !== method) return route.fallback();
+      const json = await (await route.fetch()).json();
+      await rewrite(json);
+      await route.fulfill({ json });
+    });
+  };
+}
+
 async function submitLookup(page, query) {
   await page.fill("#query", query);
   await page.click("#lookup button");
 }
+
+/** Returns the text of the first answer to `query` that is no failure of the node. */
+async function readLookup(page, query) {
+  await submitLookup(page, query);
+  return page.locator("#lookup-result", { hasNotText: /Looking up|Searching|The lookup failed/ }).textContent();
+}
+
+/** Returns the first time in `text`, in Unix milliseconds. */
+const parseTime = (text) => Date.parse(/\d{4}-\d\d-\d\d [\d:]{8} UTC/.exec(text)[0]);
+
+const readLag = (page) => page.locator("#figures div", { hasText: "Finality lag" }).locator("strong").textContent();
 
 /** Downloads the files of the lookup, and returns the output of the command that it shows. */
 async function verifyDownloads(page) {
@@ -106,16 +141,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
     ];
     return JSON.parse(await runPawl("wallet", "send", ...args)).transaction_hash;
   };
-  /** Passes the node's answers to `method` through `rewrite` until `subtest` ends. */
-  const rewriteAnswers = async (subtest, method, rewrite) => {
-    subtest.after(() => page.unrouteAll({ behavior: "wait" }));
-    await page.route(`${url}/`, async (route) => {
-      if (route.request().postDataJSON()?.method !== method) return route.fallback();
-      const json = await (await route.fetch()).json();
-      await rewrite(json);
-      await route.fulfill({ json });
-    });
-  };
+  const rewriteAnswers = createAnswerRewriter(page, url);
   let finalHash, minedHash;
 
   await context.test("shows the DAG, the committee and the wait across a handoff", async () => {
@@ -151,6 +177,25 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
     await waitForText(result, "dl", /Stake[\d,]+Seats\d+, included in \d+ of/);
   });
 
+  await context.test("says that a suspended key is unlocked", async (subtest) => {
+    await rewriteAnswers(subtest, "pawl_getStake", (json) =>
+      Object.assign(json.result ?? {}, { is_suspended: true, release_term: 340 }),
+    );
+    assert.match(await readLookup(page, nodes[2].public_key), /StateUnlocked.* term 340/);
+  });
+
+  await context.test("refuses an address with a wrong checksum", async () => {
+    const output = await runPawl("wallet", "address", "--test-account", 1, "--json");
+    const address = JSON.parse(output).checksummed_address;
+    assert.match(await readLookup(page, address), /final balance is 1,000,000,000,000\./);
+    const text = await readLookup(
+      page,
+      address.replace(/[a-f]/, (letter) => letter.toUpperCase()),
+    );
+    assert.match(text, /checksum does not match/);
+    assert.doesNotMatch(text, /No final deposit/);
+  });
+
   await context.test("continues the search for an address to the oldest checkpoint", async (subtest) => {
     // Each step covers no checkpoint but its first, and the first step none.
     subtest.after(() => page.unrouteAll({ behavior: "wait" }));
@@ -158,8 +203,9 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
       const request = route.request().postDataJSON();
       if (request?.method !== "pawl_findDeposits" || request.params.min_height > 1) return route.fallback();
       const { height } = request.params;
-      request.params.min_height = height ?? 1e9;
+      request.params.min_height = height;
       const json = await (await route.fetch({ postData: request })).json();
+      if (!height) json.result.deposits = [];
       json.result.next_height = height ? height - 1 || null : json.result.checkpoint_height;
       await route.fulfill({ json });
     });
@@ -312,12 +358,7 @@ test("the page finds a deposit and its address beside a Litecoin node", TEST_OPT
   const [node] = JSON.parse(readFileSync(join(directory, "manifest.json"))).nodes;
   startPawl(context, "testnet", "up", directory);
   await waitUntilReady(context, node.rpc_url);
-  const { origin, username, password } = new URL(node.work_chain_rpc_url);
-  const callNode = async (method, ...params) => {
-    const headers = { authorization: `Basic ${btoa(`${username}:${password}`)}` };
-    const response = await fetch(origin, { method: "POST", headers, body: JSON.stringify({ method, params }) });
-    return (await response.json()).result;
-  };
+  const callNode = createWorkChainClient(node);
   const address = await callNode("getnewaddress", "", "legacy");
   const hash = await callNode("sendtoaddress", address, 1);
   const { page, problems } = await openPage(context, node.rpc_url);
@@ -335,6 +376,135 @@ test("the page finds a deposit and its address beside a Litecoin node", TEST_OPT
   await submitLookup(page, address);
   await waitForText(result, "tr", hash);
   await checkFinalityLine(page);
+  assert.deepEqual(problems, []);
+});
+
+test("the page reports the times of a pause", TEST_OPTIONS, async (context) => {
+  const directory = join(outputDirectory, "pause");
+  const options = "--nodes 4 --confirmation-delay 1s --block-rate 4 --difficulty 64 --accounts 10";
+  await runPawl("testnet", "init", directory, "--base-port", await findBasePort(), ...options.split(" "));
+  const { nodes } = JSON.parse(readFileSync(join(directory, "manifest.json")));
+  const startNode = (node) => startPawl(context, "node", "--config", resolve(directory, node.config_path));
+  const processes = nodes.map(startNode);
+  const url = nodes[0].rpc_url;
+  await waitUntilReady(context, url);
+  const { page, problems } = await openPage(context, url);
+  const rewriteAnswers = createAnswerRewriter(page, url);
+  await waitForText(page, "#wait-summary", "median");
+  const pauseTimeMs = Date.now();
+  await Promise.all(processes.slice(2).map((node) => node.stop()));
+  const sendOptions = `--rpc-url ${url} --test-account 0 --to ${RECIPIENT} --amount 1 --wait=accepted --nonce 0 --json`;
+  const hash = JSON.parse(await runPawl("wallet", "send", ...sendOptions.split(" "))).transaction_hash;
+  await waitForText(page, "#reason", "No quorum");
+  await setTimeout(PAUSE_SECONDS * 1000);
+
+  await context.test("keeps the length of the pause across a restart", async () => {
+    await processes[0].stop();
+    await waitForText(page, "#finality", "unreachable");
+    startNode(nodes[0]);
+    const text = await page.locator("body", { hasText: /No quorum of/ }).textContent();
+    assert.ok(Number(/No quorum.*?(\d+) s\b/.exec(text)[1]) >= PAUSE_SECONDS, text);
+    assert.ok(Number(/Finality lag([\d.]+) s/.exec(text)[1]) >= PAUSE_SECONDS, text);
+  });
+
+  await waitForText(page, "#wait-summary", "and growing");
+  const resumeTimeMs = Math.floor(Date.now() / 1000) * 1000;
+
+  // The checkpoint that ends a pause has the time of its start, unless the proposer of round 0 was stopped.
+  // That proposer is random, so the next two tests set the time.
+  await context.test("counts the pause in the maximum wait", async (subtest) => {
+    await rewriteAnswers(subtest, "pawl_getStatus", (json) =>
+      Object.assign(json.result, { checkpoint_age_ms: Date.now() - pauseTimeMs }),
+    );
+    nodes.slice(2).forEach(startNode);
+    const summary = await page.locator("#wait-summary", { hasText: "maximum" }).textContent();
+    assert.ok(Number(/maximum ([\d.]+) s/.exec(summary)[1]) >= PAUSE_SECONDS, summary);
+  });
+
+  await context.test("dates a credit after the pause", async (subtest) => {
+    await rewriteAnswers(subtest, "pawl_getDepositProof", (json) =>
+      Object.assign(json.result?.certificate.checkpoint ?? {}, { time_ms: pauseTimeMs }),
+    );
+    await rewriteAnswers(subtest, "pawl_findDeposits", (json) =>
+      json.result?.deposits.forEach((deposit) => (deposit.certified_time_ms = pauseTimeMs)),
+    );
+    await rewriteAnswers(subtest, "pawl_getCertificates", (json) => {
+      for (const { checkpoint } of json.result ?? [])
+        if (checkpoint.time_ms < resumeTimeMs) checkpoint.time_ms = pauseTimeMs;
+    });
+    await submitLookup(page, hash);
+    await page.locator("#lookup-result .badge.final").waitFor();
+    for (const query of [hash, RECIPIENT]) {
+      const text = await readLookup(page, query);
+      assert.ok(parseTime(text.split("Creditable").at(-1)) >= resumeTimeMs, text);
+    }
+  });
+
+  await context.test("dates an earlier credit by a later checkpoint, and not by the browser's clock", async () => {
+    const finalTimeMs = Date.now();
+    await page.waitForResponse(async (response) => {
+      if (response.request().postDataJSON()?.method !== "pawl_getCertificates") return false;
+      return (await response.json()).result?.at(-1).checkpoint.time_ms > finalTimeMs;
+    });
+    await page.clock.setFixedTime(finalTimeMs + 3_600_000);
+    await page.reload();
+    const text = await readLookup(page, hash);
+    const creditTimeMs = parseTime(text.split("Creditable").at(-1));
+    assert.ok(resumeTimeMs <= creditTimeMs && creditTimeMs <= Date.now(), text);
+  });
+  assert.deepEqual(problems, []);
+});
+
+test("the page claims only what it knows beside a Litecoin node", TEST_OPTIONS, async (context) => {
+  const directory = join(outputDirectory, "litecoin-limits");
+  const options = "--work-chain litecoin --nodes 1 --signers 1 --confirmation-delay 1s --block-rate 0.5";
+  await runPawl("testnet", "init", directory, "--base-port", await findBasePort(), ...options.split(" "));
+  const [node] = JSON.parse(readFileSync(join(directory, "manifest.json"))).nodes;
+  startPawl(context, "testnet", "up", directory);
+  await waitUntilReady(context, node.rpc_url);
+  const callNode = createWorkChainClient(node);
+  const { page, problems } = await openPage(context, node.rpc_url);
+
+  await context.test("says that a coinbase in a final block has yet to mature", async () => {
+    await waitForText(page, "#finality", "advancing");
+    const blockHash = await callNode("getbestblockhash");
+    const { tx, height } = await callNode("getblock", blockHash);
+    await page.locator(`.block.final[data-hash="0x${blockHash}"]`).waitFor();
+    const text = await readLookup(page, tx[0]);
+    assert.match(
+      text,
+      new RegExp(`Its block is final.*CreditableOnce height ${(height + 100).toLocaleString("en-US")} is final`),
+    );
+    assert.doesNotMatch(text, /fork can still replace|next checkpoints/);
+  });
+
+  await context.test("promises no credit for a payment into MWEB", async (subtest) => {
+    const hash = await callNode("sendtoaddress", await callNode("getnewaddress", "", "mweb"), 1);
+    // The payment can become final before the lookup.
+    const result = { transaction_hash: `0x${hash}`, status: "pending", block_hash: null };
+    await createAnswerRewriter(page, node.rpc_url)(subtest, "pawl_getTransaction", (json) =>
+      Object.assign(json, { result, error: undefined }),
+    );
+    assert.match(await readLookup(page, hash), /CreditableNever if it pays into or inside MWEB/);
+  });
+
+  await context.test("says that an unknown hash is not found", async () => {
+    const text = await readLookup(page, RECIPIENT);
+    assert.match(text, /no transaction with this hash.*No final deposit/);
+    assert.doesNotMatch(text, /has these deposits/);
+  });
+
+  await context.test("shows no lag while the enforcing node is suspended", async (subtest) => {
+    const pidPath = readdirSync(directory, { recursive: true }).find((path) => /^nodes\/.*coind\.pid$/.test(path));
+    const processId = Number(readFileSync(join(directory, pidPath), "utf8"));
+    subtest.after(() => process.kill(processId, "SIGCONT"));
+    process.kill(processId, "SIGSTOP");
+    await waitForText(page, "#reason", "enforcing node is not connected");
+    assert.equal(await readLag(page), "unknown");
+    assert.doesNotMatch(await page.textContent("#finality"), /advancing|waiting/);
+    process.kill(processId, "SIGCONT");
+    await waitForText(page, "#finality", "advancing");
+  });
   assert.deepEqual(problems, []);
 });
 

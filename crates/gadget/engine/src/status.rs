@@ -39,6 +39,9 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let mut signer = self.signing.map(|signing| create_signer_status(signing, self.context));
         let checkpoint_age =
             *now - self.finalizer.finalized_at.unwrap_or(self.finalizer.started_at);
+        // A restart or a late download must not make an old checkpoint look new.
+        let certified_age = checkpoints.compute_checkpoint_age(reported).unwrap_or_default();
+        let reported_age = checkpoint_age.max(certified_age);
         let staleness = peers.get_leases().get_age(self.lease_time);
         let mut is_partitioned = false;
         let (finality, mut reason) = if let Some(reason) = checkpoints.get_halt_reason() {
@@ -46,7 +49,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         } else if let Some(reason) = find_lag_reason(self.context, self.finalizer, self.signing) {
             (FinalityState::Syncing, reason)
         } else {
-            let progress = self.describe_progress(checkpoint_age, signer.as_ref());
+            let progress = self.describe_progress(checkpoint_age, reported_age, signer.as_ref());
             is_partitioned = !peers.get_leases().is_valid(self.lease_time);
             if is_partitioned { self.describe_missing_lease(progress) } else { progress }
         };
@@ -73,8 +76,6 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         }
         let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
         let finality_lag = oldest_pivot_time.saturating_sub(self.confirmation_delay);
-        // A restart or a late download must not make an old checkpoint look new.
-        let certified_age = checkpoints.compute_checkpoint_age(reported).unwrap_or_default();
         let mut status = Status {
             finality,
             reason,
@@ -88,7 +89,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             finalized_height: finalized.height,
             certified_height: checkpoints.get_certified_height(),
             first_retained_height: checkpoints.certificates.get_first_retained_height(),
-            checkpoint_age_ms: checkpoint_age.max(certified_age).as_millis() as u64,
+            checkpoint_age_ms: reported_age.as_millis() as u64,
             tip_hash: self.tip.hash,
             tip_height: self.tip.height,
             term: checkpoints.get_committee().get_record().term,
@@ -143,9 +144,11 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         }
     }
 
+    /// A restart resets `checkpoint_age` and the pivot times, but not `reported_age`.
     fn describe_progress(
         &self,
         checkpoint_age: Duration,
+        reported_age: Duration,
         signer: Option<&SignerStatus>,
     ) -> (FinalityState, String) {
         let delay = self.confirmation_delay;
@@ -157,8 +160,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             let committee = self.context.checkpoints.get_committee();
             let (quorum, total) = (committee.get_quorum(), committee.get_total_seats());
             let mut reason = format!(
-                "no quorum of {quorum} of {total} seats has certified a block that has been eligible for {} s; mining continues",
-                stall.as_secs()
+                "no quorum of {quorum} of {total} seats has certified an eligible block, and the newest checkpoint is {} s old; mining continues",
+                reported_age.as_secs()
             );
             if let Some(signer) = signer.filter(|signer| signer.seats > 0) {
                 reason += &format!("; this signer has links to {} seats", signer.reachable_seats);

@@ -8,6 +8,7 @@ const TIMESTAMP_TOLERANCE_MS = 50_000;
 
 const CONSEQUENCES = {
   syncing: "What this page shows may be out of date.",
+  disconnected: "This node sees no new blocks.",
   paused: "Nothing new is final.",
   conflict: "Stop crediting, and export pawl_getConflict.",
 };
@@ -19,13 +20,18 @@ function estimateLagMs(status, blocks) {
   const oldest = blocks.find((block) => block.is_pivot && block.height === status.finalized_height + 1);
   const overdueMs = oldest ? Date.now() - oldest.timestamp_ms - status.confirmation_delay_ms : 0;
   const estimateMs = Math.min(overdueMs, status.checkpoint_age_ms);
-  return Math.max(status.finality_lag_ms, estimateMs > LATE_THRESHOLD_MS + TIMESTAMP_TOLERANCE_MS ? estimateMs : 0);
+  const isSignificant = status.finality === "paused" || estimateMs > LATE_THRESHOLD_MS + TIMESTAMP_TOLERANCE_MS;
+  return Math.max(status.finality_lag_ms, isSignificant ? estimateMs : 0);
 }
 
-/** Returns the `state` and its `reason`, and `lagMs`, by which finality trails the delay. */
-export function assessHealth(status, blocks) {
-  const { finality } = status;
-  const lagMs = estimateLagMs(status, blocks);
+/**
+ * Returns the `state` and its `reason`, and `lagMs`, by which finality trails the delay. That is null if the node may
+ * lack blocks. `workChain` is the result of `pawl_getWorkChain`, or null on the built-in chain.
+ */
+export function assessHealth(status, blocks, workChain) {
+  const isDisconnected = workChain?.enforcing_height === null;
+  const finality = isDisconnected && isHealthy(status.finality) ? "disconnected" : status.finality;
+  const lagMs = isDisconnected || finality === "syncing" ? null : estimateLagMs(status, blocks);
   const reason = `${status.reason.charAt(0).toUpperCase()}${status.reason.slice(1)}.`;
   if (isHealthy(finality) && lagMs > LATE_THRESHOLD_MS) {
     return { state: "late", lagMs, reason: `Deposits become final ${formatDuration(lagMs)} late. ${reason}` };

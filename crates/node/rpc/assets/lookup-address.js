@@ -1,4 +1,5 @@
 // Lists the transfers to an address, from the newest checkpoint back to the oldest.
+import { describeCreditTime } from "./credit-time.js";
 import {
   createCode,
   createElement,
@@ -7,7 +8,6 @@ import {
   createParagraph,
   createTable,
   formatInteger,
-  formatTime,
 } from "./dom.js";
 import { createStatusBadge } from "./lookup-transaction.js";
 import { callRpc, findItem } from "./rpc.js";
@@ -54,22 +54,24 @@ async function describeCoverage(search, status) {
   return createNote(`${search.deposits.length ? "No older" : "No final"} deposit since ${start}.`);
 }
 
-function createTransferTable(amountHeading, transfers) {
+async function createTransferTable(status, amountHeading, transfers) {
   const describeTime = ({ checkpoint_height, certified_time_ms }) =>
     certified_time_ms
-      ? formatTime(certified_time_ms)
+      ? describeCreditTime(status, checkpoint_height, certified_time_ms)
       : checkpoint_height
         ? `checkpoint ${checkpoint_height}`
         : "not yet";
-  const createRow = (transfer) => [
+  const createRow = async (transfer) => [
     createStatusBadge(transfer.status ?? "final"),
     formatInteger(transfer.amount ?? transfer.unconfirmed_amount),
-    describeTime(transfer),
+    await describeTime(transfer),
     createCode(transfer.transaction_hash),
     createMemo(transfer.memo),
   ];
-  const headings = ["Status", amountHeading, "Creditable since", "Transaction", "Memo"];
-  return transfers.length ? [createTable(headings, transfers.map(createRow))] : [];
+  const headings = ["Status", amountHeading, "Creditable no later than", "Transaction", "Memo"];
+  const rows = [];
+  for (const transfer of transfers) rows.push(await createRow(transfer));
+  return rows.length ? [createTable(headings, rows)] : [];
 }
 
 /** Advances `search`, and returns the elements that show it. */
@@ -79,17 +81,22 @@ export async function describeAddress(status, address, search) {
   await addOldDeposits(search, address, status);
   const account = await findItem("pawl_getAccount", { address, block: "finalized" });
   const finalHashes = new Set(search.deposits.map((deposit) => deposit.transaction_hash));
-  const balance = account ? `its final balance is ${formatInteger(account.balance)}` : "it has these deposits";
-  const introduction = address.startsWith("0x")
-    ? `This node has no transaction with this hash. As an address, ${balance}.`
-    : "This address has these deposits. A payment is listed once it is mined.";
+  const introduction = [
+    address.startsWith("0x") && "This node has no transaction with this hash.",
+    account
+      ? `As an address, its final balance is ${formatInteger(account.balance)}.`
+      : "A payment to an address is listed once it is mined, but not a coinbase output that is final and immature.",
+  ]
+    .filter(Boolean)
+    .join(" ");
   return [
     createParagraph(introduction),
-    ...createTransferTable(
+    ...(await createTransferTable(
+      status,
       "Unconfirmed amount",
       transfers.filter((transfer) => !finalHashes.has(transfer.transaction_hash)),
-    ),
-    ...createTransferTable("Amount", search.deposits.slice(0, search.limit)),
+    )),
+    ...(await createTransferTable(status, "Amount", search.deposits.slice(0, search.limit))),
     await describeCoverage(search, status),
   ];
 }

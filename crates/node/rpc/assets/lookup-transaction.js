@@ -1,4 +1,5 @@
 // Describes a transaction. Only what has a receipt in a certified checkpoint is shown as final.
+import { describeCreditTime } from "./credit-time.js";
 import {
   createBadge,
   createCode,
@@ -16,6 +17,9 @@ import { callRpc, findItem } from "./rpc.js";
 
 const NOT_FINAL_CODE = 1003;
 const MAX_LISTED_OUTPUTS = 20;
+const COINBASE_MATURITY = 100;
+/** Beside a Bitcoin-family chain, the RPC does not give the content of a transaction without receipts. */
+const WORK_CHAIN_CREDIT_TEXT = `Never if it pays into or inside MWEB, after ${COINBASE_MATURITY} more final blocks if it is a coinbase, and otherwise once it is final`;
 
 const UNFINALIZED_EXPLANATIONS = {
   pending: "Do not credit. It is in no block yet, and may never be.",
@@ -45,9 +49,29 @@ function predictCredit(status, block) {
   return `Expected in ${formatDuration(timeMs - Date.now())}, at ${formatTime(timeMs)}, if its block stays`;
 }
 
-async function describeUnfinalized(status, { transaction_hash, status: state, block_hash }) {
+function describeImmatureCoinbase(status, block) {
+  const height = block.height + COINBASE_MATURITY;
+  const remainingCount = height - Math.max(status.finalized_height, block.height);
+  return [
+    createParagraph(
+      createBadge("unfinalized", "immature coinbase"),
+      " Do not credit yet. Its block is final, but its outputs have no receipts until they mature.",
+    ),
+    createFields({
+      Block: describeBlock(block),
+      Creditable: `Once height ${formatInteger(height)} is final, ${remainingCount} above the final height`,
+    }),
+  ];
+}
+
+async function describeUnfinalized(status, { transaction_hash, status: state, block_hash, unfinalized_at_height }) {
   const content = await findItem("pawl_getTransactionContent", { transaction_hash });
   const block = await findBlock(block_hash);
+  const workChain = !content && (await findItem("pawl_getWorkChain"));
+  // Any other transaction is final together with its block. The block can have become final after the first call.
+  if (workChain && block?.is_final && block.checkpoint_height <= unfinalized_at_height)
+    return describeImmatureCoinbase(status, block);
+  const prediction = state !== "failed" && predictCredit(status, block);
   return [
     createParagraph(createStatusBadge(state), " ", UNFINALIZED_EXPLANATIONS[state]),
     createFields({
@@ -58,7 +82,7 @@ async function describeUnfinalized(status, { transaction_hash, status: state, bl
       }),
       Sender: content && createCode(content.sender),
       Block: describeBlock(block),
-      Creditable: state !== "failed" && predictCredit(status, block),
+      ...(workChain ? { Final: prediction, Creditable: WORK_CHAIN_CREDIT_TEXT } : { Creditable: prediction }),
     }),
   ];
 }
@@ -122,6 +146,8 @@ async function describeFinal(status, { transaction_hash, checkpoint_height, halt
   const { proofs, hasMore } = await fetchOutputProofs(proof, committee.term);
   const { time_ms, pivot_hash, pivot_height } = proof.certificate.checkpoint;
   const content = halted_chain_id ? null : await findItem("pawl_getTransactionContent", { transaction_hash });
+  // This node has no later checkpoints of a halted chain.
+  const creditTime = time_ms && !halted_chain_id && (await describeCreditTime(status, checkpoint_height, time_ms));
   return [
     createParagraph(createStatusBadge("final"), ` This node reports it in ${checkpoint}.`),
     ...proofs.map(describeOutput),
@@ -133,7 +159,7 @@ async function describeFinal(status, { transaction_hash, checkpoint_height, halt
         createCode(pivot_hash),
         ` at height ${formatInteger(pivot_height)}`,
       ],
-      Creditable: `Since ${time_ms ? `${formatTime(time_ms)}, the time of ` : ""}${checkpoint}`,
+      Creditable: creditTime ? `Since ${creditTime} at the latest` : `Since ${checkpoint}`,
     }),
     ...createDownloads(proofs, committee),
   ];

@@ -31,8 +31,8 @@ async function describeSigner(public_key) {
   if (!stake) return [createParagraph("This is a signer's key, and it has no final stake.")];
   const conditions = [
     (stake.is_forfeited || stake.is_excluded) && "Excluded for signing twice",
+    stake.release_term && `Unlocked, and not released before term ${formatInteger(stake.release_term)}`,
     stake.is_suspended && "Suspended for absence",
-    stake.release_term && `Unlocking, not before term ${formatInteger(stake.release_term)}`,
   ];
   return [
     createParagraph("This is a signer's key."),
@@ -45,8 +45,8 @@ async function describeSigner(public_key) {
   ];
 }
 
-async function describeWorkChainAddress({ address, search }) {
-  if (!(await findItem("pawl_getWorkChain"))) return [createParagraph(EXPECTATION)];
+/** The node checks the format and the checksum of `address`. */
+function describeAddressOrError({ address, search }) {
   return describeAddress(status, address, search).catch((error) =>
     error.code === INVALID_PARAMETER_CODE
       ? [createParagraph(`The node refuses it: ${error.message}.`)]
@@ -54,11 +54,16 @@ async function describeWorkChainAddress({ address, search }) {
   );
 }
 
+async function describeWorkChainAddress(current) {
+  if (!(await findItem("pawl_getWorkChain"))) return [createParagraph(EXPECTATION)];
+  return describeAddressOrError(current);
+}
+
 async function describeLookup(current) {
   if (!status) throw new Error("the node does not answer");
   if (status.finality === "conflict") throw new Error("the node has seen conflicting certificates");
   if (current.finalContent) return current.finalContent;
-  if (current.address) return describeWorkChainAddress(current);
+  if (!current.hex) return describeWorkChainAddress(current);
   if (current.hex.length === KEY_DIGIT_COUNT + 2) return describeSigner(current.hex);
   let pruningNotes = [];
   const transaction = await findItem("pawl_getTransaction", { transaction_hash: current.hex }).catch((error) => {
@@ -67,7 +72,7 @@ async function describeLookup(current) {
       createParagraph(createBadge("", "unknown"), " As a transaction, it may be in history that this node has pruned."),
     ];
   });
-  if (!transaction) return [...pruningNotes, ...(await describeAddress(status, current.hex, current.search))];
+  if (!transaction) return [...pruningNotes, ...(await describeAddressOrError(current))];
   const content = await describeTransaction(status, transaction);
   if (transaction.status === "final") current.finalContent = content;
   return content;
@@ -104,8 +109,11 @@ getElement("lookup-result").addEventListener("click", ({ target }) => {
 getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
   const text = getElement("query").value.replace(STRAY_CHARACTERS, "");
-  const digits = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{96})$/.exec(text.toLowerCase())?.[1];
-  const subject = digits ? { hex: `0x${digits}` } : WORK_CHAIN_ADDRESS.test(text) && { address: text };
+  const digits = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{96})$/i.exec(text)?.[1];
+  // The case of an address's letters is its checksum.
+  const subject = digits
+    ? { hex: `0x${digits.toLowerCase()}`, address: `0x${digits}` }
+    : WORK_CHAIN_ADDRESS.test(text) && { address: text };
   lookup = subject ? { ...subject, search: createSearch() } : null;
   setChildren("lookup-result", createParagraph(lookup ? "Looking up…" : EXPECTATION));
   updateLookup(status);

@@ -4,7 +4,7 @@ import { updateDag } from "./dag.js";
 import { createElement, createShortHex, formatDuration, formatInteger, getElement, setChildren } from "./dom.js";
 import { assessHealth, isHealthy } from "./health.js";
 import { updateLookup } from "./lookup.js";
-import { callRpc } from "./rpc.js";
+import { callRpc, findItem } from "./rpc.js";
 import { updateWait } from "./wait.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -18,6 +18,8 @@ const DEFENSE_TEXT =
 
 /** The blocks in view. */
 let blocks = [];
+/** Null once the node has answered that it runs the built-in chain. */
+let workChain;
 let pollTimer = null;
 
 function renderState(state, reason) {
@@ -40,7 +42,7 @@ function renderStatus(status, { state, reason, lagMs }) {
       formatInteger(checkpoint_height),
       checkpoint_height ? `${formatDuration(checkpoint_age_ms)} ago` : "genesis",
     ],
-    ["Finality lag", formatDuration(lagMs), "beyond the delay"],
+    ["Finality lag", lagMs === null ? "unknown" : formatDuration(lagMs), "beyond the delay"],
     ["Final pivot height", formatInteger(status.finalized_height), createShortHex(status.finalized_hash)],
     ["Tip height", formatInteger(status.tip_height), createShortHex(status.tip_hash)],
     [
@@ -72,7 +74,8 @@ async function pollNode() {
   let status = null;
   try {
     status = await callRpc("pawl_getStatus");
-    const health = assessHealth(status, blocks);
+    if (workChain !== null) workChain = await findItem("pawl_getWorkChain");
+    const health = assessHealth(status, blocks, workChain);
     renderStatus(status, health);
     if (!document.hidden) await updateViews(status, Date.now(), health);
   } catch (error) {

@@ -8,14 +8,26 @@ const [AXIS_WIDTH, PLOT_TOP, PLOT_BOTTOM] = [50, 8, 190];
 /** Oldest first: the `excessMs` of a block that `isFinal`, or of the oldest one that waits in a pause. */
 const samples = [];
 let previousCheckpointHeight;
+/** How long the oldest unfinalized block had waited at the last status that was not `syncing`. */
+let unfinalizedWaitMs = null;
 
 function addSample(status, statusTimeMs, blocks) {
-  const isFinal = status.checkpoint_height > previousCheckpointHeight && status.finality !== "syncing";
+  if (status.finality === "syncing") return;
+  const isFinal = status.checkpoint_height > previousCheckpointHeight;
   previousCheckpointHeight = status.checkpoint_height;
-  if (!isFinal && status.finality !== "paused") return;
-  const pivot = blocks.find((block) => block.is_pivot && block.height === status.finalized_height + (isFinal ? 0 : 1));
-  if (!pivot) return;
-  const waitMs = statusTimeMs - (isFinal ? status.checkpoint_age_ms : 0) - pivot.timestamp_ms;
+  const computeWaitMs = (height, endTimeMs) => {
+    const pivot = blocks.find((block) => block.is_pivot && block.height === height);
+    return pivot ? endTimeMs - pivot.timestamp_ms : null;
+  };
+  // Both are lower bounds on the longest wait. The checkpoint's time can precede a pause, and its pivot can follow one.
+  const finalWaitsMs = [
+    unfinalizedWaitMs,
+    computeWaitMs(status.finalized_height, statusTimeMs - status.checkpoint_age_ms),
+  ];
+  unfinalizedWaitMs = computeWaitMs(status.finalized_height + 1, statusTimeMs);
+  const waitsMs = (isFinal ? finalWaitsMs : [unfinalizedWaitMs]).filter((waitMs) => waitMs !== null);
+  if (!waitsMs.length || (!isFinal && status.finality !== "paused")) return;
+  const waitMs = Math.max(...waitsMs);
   samples.push({ isFinal, excessMs: Math.max(0, waitMs - status.confirmation_delay_ms) });
   if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
 }

@@ -14,6 +14,7 @@ pub(crate) fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
         "/style.css" => ("text/css; charset=utf-8", include_str!("../assets/style.css")),
         "/main.js" => (SCRIPT_TYPE, include_str!("../assets/main.js")),
         "/committee.js" => (SCRIPT_TYPE, include_str!("../assets/committee.js")),
+        "/credit-time.js" => (SCRIPT_TYPE, include_str!("../assets/credit-time.js")),
         "/dag.js" => (SCRIPT_TYPE, include_str!("../assets/dag.js")),
         "/dom.js" => (SCRIPT_TYPE, include_str!("../assets/dom.js")),
         "/forks.js" => (SCRIPT_TYPE, include_str!("../assets/forks.js")),
