@@ -154,3 +154,14 @@ fn next_nonce_follows_transactions_that_alternate_between_memory_and_the_overflo
     assert_eq!(node.count_rows(Table::OverflowTransactions), 2);
     assert_eq!(node.get_next_nonce(1), 7);
 }
+
+#[test]
+#[ignore = "rule L15 drops a blocked transaction from a half-full mempool, also a client's"]
+fn open_defect_acknowledged_transfer_behind_a_nonce_gap_is_kept_until_it_is_final() {
+    let mut node = Node::new(SMALL_LIMITS);
+    let transfers = Vec::from_iter((0..5).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
+    node.submit_batch(&transfers[1..], Origin::Client);
+    node.wait_blocks(7301);
+    node.submit(&transfers[0]).unwrap();
+    assert_eq!(node.mine().len(), transfers.len());
+}

@@ -56,3 +56,21 @@ fn unstaked_inbound_peer_grants_no_lease() {
         network.detach_peer(4);
     }
 }
+
+#[test]
+#[ignore = "leases are unsigned, so a node cannot check the lease of its only peer"]
+fn open_defect_false_lease_of_one_member_does_not_make_an_isolated_node_current() {
+    let (mut network, member_hello) = create_network();
+    network.partition_index = 4;
+    network.run_for(10.0);
+    let final_height = network.get_status(0).checkpoint_height;
+    network.run_for(LEASE_DURATION.as_secs_f64() + 1.0);
+    network.attach_peer(4, member_hello);
+    network.send_message(4, create_lease_message(network.now, 0));
+    let status = network.get_status(4);
+    assert!(
+        !status.is_current() || status.checkpoint_height >= final_height,
+        "the node is current at checkpoint {} of {final_height}",
+        status.checkpoint_height
+    );
+}

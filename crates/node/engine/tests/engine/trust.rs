@@ -312,3 +312,25 @@ fn node_stops_before_the_handoff_to_an_unknown_version() {
     network.add_node(|config| config.approved_changes = vec![change]);
     network.run_for(30.0);
 }
+
+#[test]
+#[ignore = "signers stop voting after the trusting period, until an operator sets confirmed_at"]
+fn open_defect_finality_resumes_after_a_pause_that_exceeds_the_trusting_period() {
+    let mut network = Network::new(0);
+    network.genesis.time_ms = GENESIS_TIME.as_millis() as u64;
+    network.genesis.parameters.stake.trusting_period_ms = 20_000;
+    network.genesis.parameters.is_test_network = true;
+    network.stake_keys(2);
+    network.signer_count = 2;
+    (0..2).for_each(|_| network.add_node(|config| config.unix_time_origin = GENESIS_TIME));
+    network.run_for(10.0);
+    for pause_seconds in [5.0, 25.0] {
+        network.partition_index = 1;
+        network.run_for(pause_seconds);
+        let height = network.get_status(0).checkpoint_height;
+        network.partition_index = 0;
+        network.run_for(60.0);
+        let status = network.get_status(0);
+        assert!(status.checkpoint_height > height, "after {pause_seconds} s: {}", status.reason);
+    }
+}
