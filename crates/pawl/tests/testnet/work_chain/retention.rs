@@ -66,6 +66,15 @@ fn mine_until_final(cluster: &Cluster, hashes: &[Value]) {
     });
 }
 
+/// Starts the signer and its node, whose tip was `tip_hash`, and mines until the payment `hash` is final.
+#[track_caller]
+fn finalize_payment_after_restart(cluster: &Cluster, tip_hash: Value, hash: Value) {
+    let node = cluster.get_enforcing_node(0);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
+    mine_until_final(cluster, &[hash]);
+}
+
 /// Runs `create_branch` on the follower's node while its pawl is down, and displaces that branch with one
 /// certified block. Then runs `check_result`.
 fn displace_branch<T>(
@@ -224,10 +233,7 @@ fn acknowledged_transaction_survives_a_kill_of_both_processes() {
     call_node(node, "unloadwallet", json!(["test"]));
     let sent = call_pawl(cluster.get_rpc_url(0), SendRawTransaction { transaction }).unwrap();
     drop((signer, process));
-
-    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
-    wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
-    mine_until_final(&cluster, &[json!(sent.transaction_hash)]);
+    finalize_payment_after_restart(&cluster, tip_hash, json!(sent.transaction_hash));
 }
 
 fn send_through_pawl(cluster: &Cluster, transaction: &str) -> Value {
@@ -286,10 +292,7 @@ fn replacement_of_an_evicted_payment_survives_a_kill_of_both_processes() {
     let (hash, tip_hash) =
         (send_through_pawl(&cluster, replacement.as_str().unwrap()), get_tip_hash(node));
     drop((signer, process));
-
-    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
-    wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
-    mine_until_final(&cluster, &[hash]);
+    finalize_payment_after_restart(&cluster, tip_hash, hash);
 }
 
 /// Together, the copies exceed the capacity for clients.
@@ -314,10 +317,7 @@ fn copies_with_invalid_witnesses_neither_use_capacity_nor_replace_a_payment() {
         assert_eq!(send_through_pawl(&cluster, &copy), hash);
     }
     drop((signer, process));
-
-    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
-    wait_until("the node has its blocks again", || get_tip_hash(node) == tip_hash);
-    mine_until_final(&cluster, &[hash]);
+    finalize_payment_after_restart(&cluster, tip_hash, hash);
 }
 
 #[test]
