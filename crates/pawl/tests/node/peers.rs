@@ -2,7 +2,10 @@
 
 use std::future::poll_fn;
 
-use pawl_engine::{LinkMessage, MAX_FRAME_BYTES, Message, encode_frame};
+use pawl_certificate::{BlockId, Hash};
+use pawl_engine::{
+    Hello, LinkMessage, MAX_FRAME_BYTES, Message, PeerStatus, WIRE_VERSION, encode_frame,
+};
 use pawl_network::{Limits, Network, NetworkEvent};
 use tokio::time::timeout;
 
@@ -42,4 +45,60 @@ async fn bad_frame_costs_the_connection_and_nothing_else() {
         assert!(node.get_metrics().contains(&expected), "frame {index}");
     }
     node.wait_for_checkpoint(node.get_status().checkpoint_height + 1);
+}
+
+/// Connects 64 unstaked peers to a signer, one after another. Each must get an answer to its `Hello`.
+async fn expect_answer_to_each_peer(open_file_limit: usize) {
+    let fixture = Fixture::new();
+    let node = fixture.start_wrapped_node(&format!("ulimit -n {open_file_limit} && exec"));
+    let chain_id = node.get_status().chain_id;
+    let mut peers = Vec::new();
+    for index in 1..=64 {
+        let tip = BlockId { height: 0, hash: chain_id };
+        let hello = Hello {
+            wire_version: WIRE_VERSION,
+            chain_id,
+            advertised_address: "0.0.0.0:1".parse().unwrap(),
+            dialed_address: None,
+            is_relay: false,
+            address_record: None,
+            approved_changes: Vec::new(),
+            instance_id: index.into(),
+            status: PeerStatus {
+                checkpoint_height: 0,
+                checkpoint_hash: Hash::ZERO,
+                tip,
+                address_digest: 0,
+            },
+        };
+        let frame = encode_frame(&[Message::Link(LinkMessage::Hello(Box::new(hello)))]);
+        let limits = Limits::new(MAX_FRAME_BYTES, u32::MAX);
+        let mut network =
+            Network::bind("127.0.0.1:0".parse().unwrap(), &[index; 32], limits).unwrap();
+        network.dial_address(node.peer_address);
+        let link = loop {
+            match timeout(TIMEOUT, poll_fn(|context| network.poll_event(context))).await.unwrap() {
+                NetworkEvent::Connected { link, .. } => network.send_frame(link, &frame),
+                NetworkEvent::Received { link, .. } => break link,
+                event => panic!("the signer refused peer {index}: {event:?}"),
+            }
+            network.flush_links();
+        };
+        peers.push((network, link));
+        for (network, link) in &mut peers {
+            network.send_frame(*link, &encode_frame(&[Message::Link(LinkMessage::Ping)]));
+            network.flush_links();
+        }
+    }
+}
+
+#[tokio::test]
+async fn signer_with_1024_open_files_answers_64_peers() {
+    expect_answer_to_each_peer(1024).await;
+}
+
+#[tokio::test]
+#[ignore = "max_link_count is below the link count at which the engine evicts a peer (rule S12)"]
+async fn open_defect_signer_with_256_open_files_evicts_an_unstaked_peer_for_a_new_one() {
+    expect_answer_to_each_peer(256).await;
 }

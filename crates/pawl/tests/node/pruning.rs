@@ -1,5 +1,7 @@
 //! The answers of a node that has pruned its history.
 
+use std::fs::File;
+
 use pawl_certificate::{Amount, encode};
 use pawl_chain::{AccountKey, Action};
 use serde_json::{Value, json};
@@ -16,13 +18,19 @@ fn set_retention(fixture: &Fixture, retention: &str) {
     );
 }
 
-#[test]
-fn pruned_history_is_never_reported_as_absent() {
+/// Returns a test network with terms of 4 checkpoints.
+fn create_test_network() -> Fixture {
     let fixture = Fixture::new();
     let mut genesis: Value = serde_json::from_str(&fixture.read_file("genesis.json")).unwrap();
     genesis["parameters"]["term_length"] = 4.into();
     genesis["parameters"]["is_test_network"] = true.into();
     fixture.write_file("genesis.json", &genesis.to_string());
+    fixture
+}
+
+#[test]
+fn pruned_history_is_never_reported_as_absent() {
+    let fixture = create_test_network();
     let node = fixture.start_node();
     let chain_id = node.wait_for_checkpoint(1).chain_id;
     let create_transfer = |amount| {
@@ -100,4 +108,46 @@ fn retention_below_a_day_is_refused() {
     let fixture = Fixture::new();
     set_retention(&fixture, "6m");
     fixture.expect_failure("node --config node.toml", "history.retention is 360s, below one day");
+}
+
+/// Runs `pawl deposits` on a new database for one retained checkpoint. The committee record is that of
+/// the pruned term 0 if `is_record_pruned`, and otherwise that of the checkpoint.
+fn scan_retained_checkpoint(is_record_pruned: bool) {
+    let fixture = create_test_network();
+    set_retention(&fixture, "1ms");
+    let node = fixture.start_node();
+    wait_until("the pruning", || (node.get_status().first_retained_height > 4).then_some(()));
+    drop(node);
+    fixture.edit_file("node.toml", "'1ms'", "'1h'");
+    let node = fixture.start_node();
+    let height =
+        node.wait_for_checkpoint(node.get_status().checkpoint_height + 8).checkpoint_height;
+    let parameters = json!({"height": if is_record_pruned { 1 } else { height }});
+    let record = node.call_method("pawl_getCommittee", &parameters).unwrap()["result"].take();
+    fixture.write_file("record.json", &record.to_string());
+    let mut command = fixture.create_command(&format!(
+        "deposits --all-addresses --database credits.sqlite --committee record.json --rpc-url {} \
+         --start-height {height} --until-height {height} --stall-timeout 2s",
+        node.rpc_url
+    ));
+    let log_file = File::create(fixture.get_path("deposits.log")).unwrap();
+    let mut service = command.stderr(log_file).spawn().unwrap();
+    let status = wait_until("the service to exit", || {
+        if fixture.read_file("deposits.log").contains("is pruned") {
+            service.kill().unwrap();
+        }
+        service.try_wait().unwrap()
+    });
+    assert!(status.success(), "{}", fixture.read_file("deposits.log"));
+}
+
+#[test]
+fn deposit_service_starts_at_a_retained_height_with_the_record_of_its_term() {
+    scan_retained_checkpoint(false);
+}
+
+#[test]
+#[ignore = "the service reads every checkpoint from the record's term on, also below --start-height"]
+fn open_defect_deposit_service_starts_at_a_retained_height_with_the_record_of_a_pruned_term() {
+    scan_retained_checkpoint(true);
 }

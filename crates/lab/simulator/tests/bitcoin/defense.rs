@@ -252,3 +252,19 @@ fn slow_invalidation_delays_the_execution_of_checkpoints() {
     assert!(get_status(&simulation, 5).is_defending);
     assert!(finish_run(simulation).coverage.get_count("blocks_invalidated") > 0);
 }
+
+#[test]
+#[ignore = "defense needs about three displaced blocks within 16, which has no time bound (rule B15)"]
+fn open_defect_defense_with_150_second_blocks_starts_within_270_minutes_for_every_seed() {
+    let is_defense_late = |seed: &u64| {
+        let mut config = create_slow_config(0.7);
+        config.base.seed = *seed;
+        let mut simulation = BitcoinSimulation::new(config);
+        (0..270).all(|_| {
+            simulation.run_for(seconds(60));
+            !get_status(&simulation, 0).is_defending
+        })
+    };
+    let late_seed = (0..64).find(is_defense_late);
+    assert_eq!(late_seed, None, "defense has not started after 270 minutes with this seed");
+}

@@ -267,3 +267,9 @@ fn two_stale_blocks_with_a_pinned_transaction_start_no_defense() {
 fn four_stale_blocks_with_a_pinned_transaction_start_defense() {
     assert!(starts_defense_by_pinning(4));
 }
+
+#[test]
+#[ignore = "to a signer, these blocks equal those of a censored miner (rule B15)"]
+fn open_defect_four_stale_blocks_with_a_pinned_transaction_start_no_defense() {
+    assert!(!starts_defense_by_pinning(4), "4 stale blocks started defense without a censor");
+}

@@ -94,3 +94,12 @@ fn run_campaign_of_dials_from_distinct_sources() {
     stalls.sort();
     assert!(stalls[2] < Duration::from_secs(240), "no checkpoint for {stalls:.1?}");
 }
+
+#[test]
+#[ignore = "eviction (rule S12) ends most new links before they are overdue (rule S7)"]
+fn open_defect_miner_is_fetched_under_1000_dials_a_second_from_distinct_sources() {
+    for seed in 2..10 {
+        let stall = measure_stall(1000, true, 65_536, 40, seed);
+        assert!(stall < MAX_STALL, "seed {seed}: no checkpoint for {stall:?}");
+    }
+}

@@ -182,3 +182,49 @@ fn new_subscriber_that_is_one_checkpoint_behind_gets_the_certificate() {
 fn node_that_waits_for_a_manifest_is_not_current_by_a_false_lease() {
     expect_no_stale_answer_while_waiting_for_a_manifest(true);
 }
+
+/// Node 1 starts from a snapshot, and is the only honest peer of node 2, which is at the genesis.
+/// A member gives node 2 false leases.
+fn expect_snapshot_peer_to_override_false_lease(has_trusted_checkpoint: bool) {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(2);
+    network.genesis.stakes[0].amount.0 *= 99;
+    let parameters = &mut network.genesis.parameters;
+    (parameters.term_length, parameters.reference_depth) = (8, 16);
+    parameters.is_test_network = true;
+    let retention = Some(Duration::from_secs(1));
+    network.unreachable_pair = Some([0, 2]);
+    network.add_node(|config| config.retention = retention);
+    network.run_for(100.0);
+    let trusted = CheckpointId::from_checkpoint(network.engines[0].get_certificates().get_newest());
+    let trusted = has_trusted_checkpoint.then_some(trusted);
+    network.add_node(|it| (it.retention, it.trusted_checkpoint) = (retention, trusted));
+    network.run_for(60.0);
+    assert!(network.events.iter().any(|it| matches!(it, (1, Event::SnapshotInstalled { .. }))));
+
+    network.add_node(|config| config.bootstrap_addresses = vec![get_address(1)]);
+    let link = RawPeers::new(&mut network).open_link(&mut network, 2, Some(1));
+    for _ in 0..40 {
+        let lease = create_lease_message(network.now, 0);
+        link.send_message(&mut network, lease);
+        network.run_for(0.5);
+    }
+    let [honest, status] = [1, 2].map(|index| network.get_status(index));
+    assert!(honest.is_current(), "node 1 is not current: {}", honest.reason);
+    assert!(
+        !status.is_current() || status.checkpoint_height > 0,
+        "node 2 is current at checkpoint 0, and its bootstrap peer is at checkpoint {}",
+        honest.checkpoint_height
+    );
+}
+
+#[test]
+fn peer_that_started_from_a_snapshot_overrides_a_false_lease() {
+    expect_snapshot_peer_to_override_false_lease(false);
+}
+
+#[test]
+#[ignore = "snapshot sync fetches no handoff of a term before trusted_checkpoint"]
+fn open_defect_peer_that_started_from_a_trusted_checkpoint_overrides_a_false_lease() {
+    expect_snapshot_peer_to_override_false_lease(true);
+}

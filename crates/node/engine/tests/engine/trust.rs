@@ -334,3 +334,25 @@ fn open_defect_finality_resumes_after_a_pause_that_exceeds_the_trusting_period()
         assert!(status.checkpoint_height > height, "after {pause_seconds} s: {}", status.reason);
     }
 }
+
+#[test]
+#[ignore = "a node cannot distinguish a quorum with slow clocks from an expired committee (rule U6)"]
+fn open_defect_node_follows_a_quorum_whose_clocks_lag_by_more_than_the_trusting_period() {
+    // The trusting period is 20 s, so the first lag is the control.
+    for clock_lag in [5, 60].map(Duration::from_secs) {
+        let mut network = create_timed_history(0, 10.0);
+        let height = network.get_status(0).checkpoint_height;
+        let trusted = Some(get_checkpoint_id(&network, height));
+        network.add_node(|config| {
+            (config.unix_time_origin, config.trusted_checkpoint) =
+                (GENESIS_TIME + clock_lag, trusted);
+        });
+        network.run_for(30.0);
+        let [signer, follower] = [0, 1].map(|index| network.get_status(index));
+        assert_eq!(
+            follower.certified_height, signer.certified_height,
+            "clock_lag is {clock_lag:?}: {}",
+            follower.reason
+        );
+    }
+}

@@ -3,12 +3,17 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use pawl_api::methods::{GetCertificate, GetCommittee, GetStatus};
-use pawl_testnet::{process::Process, work_chain::WorkNode};
+use pawl_testnet::{
+    ports::reserve_ports,
+    process::Process,
+    work_chain::{WorkNode, ensure_wallet},
+};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use super::{
     fixture::*,
-    operator::{assert_refused, run_with_wallet},
+    operator::{assert_refused, register_key, run_with_wallet, start_pawl},
 };
 use crate::support::*;
 
@@ -118,4 +123,60 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     let _survivor = spawn_pawl(directory, "node --config second.toml", "second.log");
     wait_for_finality(node, url);
     assert_eq!(credit_deposits(directory, url, "new"), to_set(&[&late_hash, &block["tx"][0]]));
+}
+
+/// The lost signer has a quorum, and certifies a deposit in a checkpoint that only the exchange receives.
+#[test]
+#[ignore = "the new database starts at the anchor, and has no record of the old database's credits"]
+fn open_defect_recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lack() {
+    let (directory, ports) = (TempDir::new().unwrap(), reserve_ports(5).unwrap());
+    let (directory, port) = (directory.path(), ports.base_port);
+    let node = &WorkNode::new("node".into(), "node".into(), port + 2, 1);
+    let _process = start_work_node(&create_launcher(directory), node, &[]);
+    RUNTIME.block_on(async { ensure_wallet(&node.create_client(), None).await.unwrap() });
+    let [address, miner_address] = [(); 2].map(|()| call_node(node, "getnewaddress", json!([])));
+    let mine_blocks = |count| call_node(node, "generatetoaddress", json!([count, miner_address]));
+    let run_pawl = |arguments: &str| run_with_wallet(directory, node, arguments, 0);
+    fs::write(directory.join("addresses.txt"), address.as_str().unwrap()).unwrap();
+    fs::write(directory.join("password.txt"), "password").unwrap();
+    mine_blocks(110);
+    let owner = run_pawl("stake owner");
+    for (name, amount) in [("lost", 2_000_000_000), ("survivor", 100_000_000)] {
+        register_key(directory, name, owner.trim());
+        run_pawl(&format!(
+            "stake lock --before-genesis --registration-file {name}.json --amount {amount} \
+             --duration 60days --output {name}-stake.json"
+        ));
+        mine_blocks(1);
+    }
+    let genesis_command = "genesis new --name test --confirmation-delay 500ms --set is_test_network=true \
+                           --set block_interval=100ms --set stake.lock_time=1s --stake-file survivor-stake.json";
+    run_pawl(&format!("{genesis_command} lost-stake.json --anchor-height 112"));
+
+    let url = &format!("http://127.0.0.1:{}", port + 1);
+    let lost_signer = start_pawl(directory, "lost", node, port, None);
+    mine_blocks(1);
+    wait_for_finality(node, url);
+    let certificate = call_pawl(url, GetCertificate { height: Some(1) }).unwrap();
+    fs::write(directory.join("last.json"), json!(certificate).to_string()).unwrap();
+    call_node(node, "sendtoaddress", json!([address, 1]));
+    mine_blocks(1);
+    wait_for_finality(node, url);
+    let old_credits = credit_deposits(directory, url, "old");
+    assert_eq!(old_credits.len(), 1);
+    drop(lost_signer);
+
+    let key_options = "--keystore-file survivor/keystore.json --guard-directory survivor/guard";
+    run_pawl(&format!("key export-guard export.json {key_options}"));
+    fs::remove_file(directory.join("genesis.json")).unwrap();
+    run_pawl(&format!(
+        "{genesis_command} --guard export.json --last-certificate last.json --anchor-height {}",
+        certificate.checkpoint.pivot_height
+    ));
+    run_pawl(&format!("key renew-guard genesis.json {key_options}"));
+    let _survivor = start_pawl(directory, "survivor", node, port, None);
+    mine_blocks(1);
+    wait_for_finality(node, url);
+    let new_credits = credit_deposits(directory, url, "new");
+    assert!(new_credits.is_disjoint(&old_credits), "both databases credit {old_credits:?}");
 }
