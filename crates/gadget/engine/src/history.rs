@@ -61,6 +61,14 @@ impl<M: BorshSerialize + Clone> History<M> {
         }
         let height =
             self.unserved_height.filter(|it| *it == context.checkpoints.get_certified_height())?;
+        if let Some(trusted) = self.get_sync().and_then(SnapshotSync::get_unserved_checkpoint) {
+            return Some(format!(
+                "its peers have pruned checkpoint {}, and none has served trusted_checkpoint {trusted}; \
+                 keep data_directory, and set a recent trusted_checkpoint or connect it to a node \
+                 without history.retention",
+                height + 1
+            ));
+        }
         Some(format!(
             "its peers have pruned checkpoint {}; connect it to a node without history.retention, or \
              start from a snapshot, with history.retention, an empty data_directory and a recent \

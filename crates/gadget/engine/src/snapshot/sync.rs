@@ -194,6 +194,19 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         }
     }
 
+    /// Returns `trusted_checkpoint` while a peer must serve it before a manifest. The record that signed
+    /// it does not commit to it, unlike later ones.
+    fn get_required_checkpoint(&self) -> Option<CheckpointId> {
+        let committee = self.trusted_committee.as_ref();
+        self.trusted_checkpoint
+            .filter(|trusted| committee.is_none_or(|it| it.covers_height(trusted.height)))
+    }
+
+    /// Returns `trusted_checkpoint` if no manifest can be requested, because no link has served it.
+    pub fn get_unserved_checkpoint(&self) -> Option<CheckpointId> {
+        self.get_required_checkpoint().filter(|_| self.confirming_links.is_empty())
+    }
+
     /// Deletes what was downloaded. No state root is being computed.
     pub fn abandon_download(self, checkpoints: &CheckpointChain) -> StoreResult<()> {
         if !self.has_unused_chunks {
@@ -287,14 +300,11 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             if height > 0 && executed_height > 0 && !checkpoints.is_at_snapshot() {
                 return Some(Purpose::Comparison(height));
             }
-            // The record that signed the trusted checkpoint does not commit to it, unlike later ones.
-            let is_usable = |committee: &&Arc<Committee>| {
-                self.confirming_links.contains(&connection)
-                    || self.trusted_checkpoint.is_none_or(|it| !committee.covers_height(it.height))
-            };
-            return Some(match self.trusted_committee.as_ref().filter(is_usable) {
-                Some(committee) => Purpose::Manifest(committee.clone()),
-                None => Purpose::TrustedCheckpoint(self.trusted_checkpoint?.height),
+            return Some(match self.get_required_checkpoint() {
+                Some(trusted) if !self.confirming_links.contains(&connection) => {
+                    Purpose::TrustedCheckpoint(trusted.height)
+                }
+                _ => Purpose::Manifest(self.trusted_committee.clone()?),
             })
             .filter(|_| is_overdue || self.verifying_link.is_none());
         }

@@ -552,6 +552,50 @@ fn snapshot_of_a_peer_without_the_trusted_checkpoint_of_the_current_term_is_not_
     assert_eq!(network.get_status(index).first_retained_height, 0);
 }
 
+fn get_newest_checkpoint(network: &Network) -> CheckpointId {
+    CheckpointId::from_checkpoint(network.engines[0].get_certificates().get_newest())
+}
+
+fn open_trusting_node(network: &mut Network, store: MemoryStore, trusted: CheckpointId) {
+    let configure = |config: &mut EngineConfig| {
+        set_retention(config);
+        config.trusted_checkpoint = Some(trusted);
+    };
+    network.open_node(store, configure).unwrap();
+}
+
+/// Returns a network whose node 1 stopped in the term of its trusted checkpoint, and restarted after node 0 had pruned that term.
+fn restart_in_pruned_trusted_term() -> Network {
+    let mut network = create_network(1, set_retention);
+    run_to_height(&mut network, 82);
+    let (store, trusted) =
+        (MemoryStore::clone(&network.stores[0]), get_newest_checkpoint(&network));
+    run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
+    open_trusting_node(&mut network, store, trusted);
+    network.run_for(20.0);
+    network
+}
+
+#[test]
+fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_with_a_recent_one() {
+    let mut network = restart_in_pruned_trusted_term();
+    let reason = network.get_status(1).reason;
+    assert!(
+        reason.contains("keep data_directory, and set a recent trusted_checkpoint"),
+        "{reason}"
+    );
+    let (store, trusted) =
+        (MemoryStore::clone(&network.stores[1]), get_newest_checkpoint(&network));
+    open_trusting_node(&mut network, store, trusted);
+    expect_node_to_follow(&mut network, 2);
+}
+
+#[test]
+#[ignore = "a pruned peer cannot show that its history contains a trusted checkpoint between two handoffs"]
+fn open_defect_node_in_the_pruned_term_of_its_trusted_checkpoint_continues_from_a_snapshot() {
+    expect_node_to_follow(&mut restart_in_pruned_trusted_term(), 1);
+}
+
 #[test]
 #[ignore = "first_retained_height cannot describe a gap, so a node without a retention installs no snapshot"]
 fn open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history() {
