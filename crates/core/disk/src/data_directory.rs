@@ -15,11 +15,13 @@ use rusqlite::Connection;
 use rustix::fs::{Mode, OFlags, fstatvfs, openat};
 
 use crate::{
-    chain_store::{FORMAT_VERSION, is_row_file, is_store_file},
+    chain_store::{is_row_file, is_store_file},
     directory::{DirectoryLock, lock_directory},
     sync_directory,
 };
 
+/// The `user_version` of the placeholder. It differs from 1, and an upgrade of the store does not change it.
+const PLACEHOLDER_VERSION: u32 = 3;
 /// The store of format version 1. Beside a later store, it is a placeholder.
 pub(crate) const DATABASE_NAME: &str = "chain.sqlite";
 const DATABASE_LOG_NAMES: [&str; 2] = ["chain.sqlite-wal", "chain.sqlite-shm"];
@@ -116,8 +118,8 @@ impl DataDirectory {
         self.run_operation(|| self.delete_marked_files(INCOMPLETE_MARKER_NAME, is_store_file))
     }
 
-    /// Atomically replaces the database, whose rows the store must hold, by an empty one with the
-    /// current format version. Release 0.1.0 refuses that, and would otherwise start with an empty
+    /// Atomically replaces the database, whose rows the store must hold, by an empty one with
+    /// `PLACEHOLDER_VERSION`. Release 0.1.0 refuses that, and would otherwise start with an empty
     /// history beside the store.
     pub fn create_placeholder(&self) -> StoreResult<()> {
         self.run_operation(|| self.replace_database_files())
@@ -129,7 +131,7 @@ impl DataDirectory {
             let file = File::create(&path)?;
             let statements = format!(
                 "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;
-                 PRAGMA page_size = {PLACEHOLDER_BYTES}; PRAGMA user_version = {FORMAT_VERSION};"
+                 PRAGMA page_size = {PLACEHOLDER_BYTES}; PRAGMA user_version = {PLACEHOLDER_VERSION};"
             );
             Connection::open(&path)
                 .and_then(|database| database.execute_batch(&statements))

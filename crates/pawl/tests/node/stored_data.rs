@@ -256,8 +256,8 @@ fn check_release_files(fixture: &Fixture, end_height: u64) {
     fixture.run_pawl("verify --committee record.json early-proof.json");
     fixture.run_pawl("verify --committee committee.json late-proof.json");
     check_recorded_answers(fixture);
-    // Release 0.2.0 refuses a manifest whose version is not 2.
-    assert_eq!(fs::read(fixture.get_path("data/chain.manifest")).unwrap()[..4], [3, 0, 0, 0]);
+    // Releases 0.2.0 and 0.3.0 refuse a manifest whose version is above 3.
+    assert_eq!(fs::read(fixture.get_path("data/chain.manifest")).unwrap()[..4], [4, 0, 0, 0]);
 
     let node = fixture.start_node();
     let parameters = json!({"transaction_hash": fixture.read_file("pending-transaction.txt")});

@@ -19,7 +19,8 @@ use super::{
 };
 
 /// Version 1 was a SQLite database. Version 2 differs only in having no sync records in the log.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+/// Version 3 has the current encoding, but its release does not maintain the rows that were added since.
+pub(crate) const FORMAT_VERSION: u32 = 4;
 const MANIFEST_NAME: &str = "chain.manifest";
 const TEMPORARY_MANIFEST_NAME: &str = "chain.manifest.tmp";
 const SYNC_MARKER_NAME: &str = "chain.synced";
