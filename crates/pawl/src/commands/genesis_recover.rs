@@ -51,6 +51,9 @@ pub struct Arguments {
     /// The result or response of `pawl_getConflict`. The keys that signed both certificates forfeit their stake
     #[arg(long = "conflict", value_name = "FILE")]
     conflict_file: Option<PathBuf>,
+    /// Accept a history.jsonl of release 0.2.0 without first-genesis.json. A chain that it omits can never be added
+    #[arg(long)]
+    allow_incomplete_history: bool,
     /// The directory to create, for genesis.json, committee.json and history.jsonl
     #[arg(long, value_name = "DIRECTORY", default_value = "recovery")]
     output_directory: PathBuf,
@@ -88,6 +91,7 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     let request = RecoveryRequest {
         genesis: *genesis,
         history_file: &get_history_path(&arguments.genesis_file),
+        allow_incomplete_history: arguments.allow_incomplete_history,
         data_directory: &arguments.data_directory,
         scratch_directory: &temporary_directory.path().join("state"),
         guard_exports: arguments

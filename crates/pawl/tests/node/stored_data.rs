@@ -498,6 +498,32 @@ fn history_of_release_0_2_0_is_complete_only_with_the_first_genesis() {
 }
 
 #[test]
+fn recovery_commits_to_an_incomplete_history_only_on_request() {
+    let fixture = extract_archive(RECOVERED_ARCHIVE_PATH);
+    let command =
+        export_guard(&fixture) + " --genesis-file second/genesis.json --set is_test_network=true";
+    let count_recovered_links = |output_directory: &str, command: &str| {
+        let chain_id =
+            fixture.run_pawl(&format!("{command} --output-directory {output_directory}"));
+        let path = fixture.get_path(&format!("{output_directory}/history.jsonl"));
+        RecoveryHistory::open(&path, chain_id.trim().parse().unwrap()).unwrap().list_links().len()
+    };
+    let override_command = format!("{command} --allow-incomplete-history");
+    fixture.expect_failure(&command, "--allow-incomplete-history");
+    assert!(!fixture.get_path("recovery").exists());
+    assert_eq!(count_recovered_links("incomplete", &override_command), 2);
+
+    // The new chain's nodes would refuse this file beside the incomplete history.
+    fixture.write_file("second/first-genesis.json", &fixture.read_file("genesis.json"));
+    for command in [&command, &override_command] {
+        fixture.expect_failure(command, "omitted any chain before");
+    }
+    let texts = ["first/history.jsonl", "second/history.jsonl"].map(|it| fixture.read_file(it));
+    fixture.write_file("second/history.jsonl", &texts.concat());
+    assert_eq!(count_recovered_links("complete", &command), 3);
+}
+
+#[test]
 fn outdated_guard_export_does_not_prove_a_recovery() {
     let fixture = extract_archive(THIRD_ARCHIVE_PATH);
     let command = export_guard(&fixture);

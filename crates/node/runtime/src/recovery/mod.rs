@@ -7,7 +7,7 @@ mod successor;
 
 use std::{io::Write, path::Path, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use exports::GuardExports;
 pub use exports::{Coverage, ExportClaim};
 use pawl_api::{ConflictEvidence, RecoveryLine};
@@ -34,6 +34,8 @@ pub struct RecoveryRequest<'a> {
     pub genesis: Genesis,
     /// The history file of the halted chain, if that is a recovered one itself.
     pub history_file: &'a Path,
+    /// Whether the new chain id may commit to a `history_file` of release 0.2.0 without the first genesis.
+    pub allow_incomplete_history: bool,
     /// Holds the chosen history. Its node is stopped.
     pub data_directory: &'a Path,
     /// An empty directory for the replayed state.
@@ -80,14 +82,16 @@ pub fn recover_chain(
     let mut replay =
         Replay::open(&previous, Arc::new(DiskStore::open(data_directory)?), store.clone())?;
 
-    let mut leaves = match previous.recovery {
-        Some(_) => {
-            copy_history(request.history_file, chain_id, history_writer).with_context(|| {
-                format!(
-                    "the halted chain is a recovered one, and needs its {}",
-                    request.history_file.display()
-                )
-            })?
+    let mut leaves = match &previous.recovery {
+        Some(recovery) => {
+            let path = request.history_file;
+            let history = RecoveryHistory::open(path, chain_id).with_context(|| {
+                format!("the halted chain is a recovered one, and needs its {}", path.display())
+            })?;
+            // With a tree, the halted chain's id already commits to the history.
+            let may_be_incomplete = request.allow_incomplete_history || recovery.tree.is_some();
+            check_completeness(&history, path, may_be_incomplete)?;
+            copy_history(&history, history_writer)?
         }
         None => Vec::new(),
     };
@@ -207,9 +211,27 @@ pub fn recover_chain(
     })
 }
 
-/// Writes the lines of the verified history file of `chain_id`, and returns the leaves of its entries.
-fn copy_history(path: &Path, chain_id: Hash, writer: &mut impl Write) -> Result<Vec<Hash>> {
-    let history = RecoveryHistory::open(path, chain_id)?;
+/// Fails unless `history` starts at the first genesis beside `path`. If `may_be_incomplete`, that file is optional.
+fn check_completeness(
+    history: &RecoveryHistory,
+    path: &Path,
+    may_be_incomplete: bool,
+) -> Result<()> {
+    let first_chain_id = read_first_chain_id(path)?;
+    if may_be_incomplete && first_chain_id.is_none() {
+        return Ok(());
+    }
+    history.check_first_chain(first_chain_id).map_err(|error| {
+        anyhow!(
+            "{}: {error}. If those files are lost, give --allow-incomplete-history without a {FIRST_GENESIS_FILE_NAME}; \
+             an omitted chain can then never be added",
+            path.display()
+        )
+    })
+}
+
+/// Writes the lines of `history`, and returns the leaves of its entries.
+fn copy_history(history: &RecoveryHistory, writer: &mut impl Write) -> Result<Vec<Hash>> {
     let mut entries = history.read_entries(0)?;
     for link in history.list_links() {
         for entry in entries.by_ref().take(link.point.checkpoint_height as usize) {
