@@ -66,10 +66,13 @@ pub(crate) fn apply_recovery(
     watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
-    let has_unscanned_additions = take_unscanned_additions(state).is_some();
+    if take_unscanned_additions(state).is_some() {
+        tracing::warn!(
+            "the recovery cancels the rescan for added addresses; run --rescan for them"
+        );
+    }
     let next_height = state.rescan.map_or(state.cursor, |it| it.cursor).checkpoint_height + 1;
     let first_height = match history.check_cursor(&state.cursor) {
-        Ok(()) if has_unscanned_additions => state.get_first_certain_height().min(next_height),
         Ok(()) => next_height,
         Err(error @ RecoveryError::CursorNotOnHistory(_)) => {
             let count = print_lost_transfers(history, store, state)?;

@@ -169,6 +169,8 @@ impl Startup<'_> {
             _ => self.get_cursor_before(first_height)?,
         };
         state.rescan_request_count += 1;
+        state.first_rescanned_height =
+            Some(first_height.min(state.first_rescanned_height.unwrap_or(u64::MAX)));
         state.first_height = state.first_height.min(first_height);
         state.rescan = (cursor.checkpoint_height < state.cursor.checkpoint_height)
             .then_some(Rescan { cursor, end: state.cursor, first_change_id: None });

@@ -67,7 +67,10 @@ pub(crate) struct State {
     /// The height from which the first address list applies on this chain.
     #[serde(default)]
     pub first_listed_height: u64,
-    /// Whether an address was added since the halted chains were last scanned.
+    /// The lowest height of this chain from which the operator has requested a rescan.
+    #[serde(default)]
+    pub first_rescanned_height: Option<u64>,
+    /// Whether halted chains that the nodes had hidden are still to be scanned.
     #[serde(default)]
     pub has_unscanned_history: bool,
     #[serde(default)]
@@ -101,6 +104,7 @@ impl State {
             reported_confirmation_delay_ms: 0,
             first_unscanned_change_id: None,
             first_listed_height: 0,
+            first_rescanned_height: None,
             has_unscanned_history: false,
             backdated_additions: None,
             is_history_start_known: true,
@@ -127,7 +131,8 @@ impl State {
     /// Returns where an automatic rescan starts. Schema version 1 stored neither its start nor its
     /// list, so such a database may have skipped any checkpoint before its migration.
     pub fn get_first_certain_height(&self) -> u64 {
-        self.first_height.max(self.first_listed_height)
+        self.first_height
+            .max(self.first_listed_height.min(self.first_rescanned_height.unwrap_or(u64::MAX)))
     }
 
     /// Returns the pending rescan, unless it is automatic.

@@ -223,7 +223,7 @@ impl Store {
                 _ => has_sender(transfer, |sender| {
                     is_listed(sender, transfer) == Some(true)
                         || watch_list.is_some_and(|list| {
-                            !is_repair && list.is_removed_after(sender, height, state)
+                            !is_repair && list.was_watched_at(sender, height, state)
                         })
                 }),
             }

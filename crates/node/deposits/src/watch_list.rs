@@ -229,14 +229,7 @@ impl WatchList {
                 last_time_ms: earlier.map_or(0, |it| it.last_time_ms).max(last_time_ms),
                 last_height: None,
             });
-            let is_start_certain = state.is_history_start_known
-                && state.history_start.is_some_and(|(_, height)| self.first_height <= height);
-            if is_start_certain {
-                state.has_unscanned_history = true;
-                tracing::warn!(
-                    "deposits to the added addresses from before the recovery are credited at a start with --recovery-history"
-                );
-            } else if state.has_history() {
+            if state.has_history() {
                 tracing::warn!(
                     "deposits to the added addresses from before the recovery need --rescan and --recovery-history"
                 );

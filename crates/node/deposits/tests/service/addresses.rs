@@ -407,3 +407,30 @@ fn rescan_from_a_height_credits_nothing_below_it() {
     let config = ServiceConfig { rescan: Some(RescanRequest::FromHeight(6)), ..config };
     assert_eq!(run_with(config, |_| {}).unwrap(), create_receipts(60..62));
 }
+
+#[test]
+fn sender_that_was_listed_only_after_a_deposit_and_is_pruned_does_not_hide_it() {
+    let mut chain = TestChain::create_sample(0);
+    let deposit = Receipt { sender: Address([0; 32]), ..create_receipt(1) };
+    chain.append_checkpoint(vec![deposit.clone()]);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    for recipients in [&[2][..], &[0, 2], &[2], &[1, 2]] {
+        setup.watch_recipients(recipients);
+        run_pruning(&setup, &database, 1);
+    }
+    assert_eq!(database.read_credits(), [deposit]);
+}
+
+#[test]
+fn automatic_rescan_covers_what_a_requested_one_has_added_to_the_range() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(7)), TestDatabase::create_sqlite());
+    let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[2]);
+    let config = ServiceConfig { initial_cursor, ..setup.create_config(&database, 7) };
+    setup.watch_recipients(&[9]);
+    run_with(ServiceConfig { start_height: Some(7), ..config.clone() }, |_| {}).unwrap();
+    let rescan = Some(RescanRequest::FromHeight(1));
+    run_with(ServiceConfig { rescan, ..config.clone() }, |_| {}).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    assert_eq!(run_with(config, |_| {}).unwrap(), setup.list_receipts(7));
+}

@@ -348,7 +348,9 @@ fn an_added_address_gets_its_deposits_of_the_halted_chain(database: TestDatabase
     // The first addition accompanies the move, and the second follows it.
     for recipients in [&[0, 1][..], &[0, 1, 2]] {
         setup.next.watch_recipients(recipients);
-        setup.run_recovery(&database, None).unwrap();
+        let (config, rescan) =
+            (setup.create_config(&database, None), Some(RescanRequest::Complete));
+        run_with(ServiceConfig { rescan, ..config }, |_| {}).unwrap();
         let mut expected =
             [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)].concat();
         expected.retain(|receipt| recipients.contains(&receipt.recipient.0[0]));
@@ -435,4 +437,26 @@ fn history_with_an_unknown_start_is_rescanned_only_on_request_and_if_complete() 
     run_with(ServiceConfig { rescan: None, ..config.clone() }, |_| {}).unwrap();
     config.recovery.as_mut().unwrap().first_chain_id = None;
     assert_error(run_with(config, |_| {}), "omitted any chain before");
+}
+
+#[test]
+fn listing_a_wallet_credits_no_sweep_of_the_halted_chain() {
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(vec![pawl_certificate::Receipt {
+        sender: pawl_certificate::Address([8; 32]),
+        recipient: pawl_certificate::Address([7; 32]),
+        ..create_receipt(0)
+    }]);
+    let setup = RecoverySetup::with_history(chain, |it, lines| recover_chain(it, 1, true, lines));
+    let database = TestDatabase::create_sqlite();
+    for recipients in [&[6, 8][..], &[6]] {
+        setup.previous.watch_recipients(recipients);
+        let config = setup.previous.create_config(&database, 1);
+        run_with(ServiceConfig { should_prune_addresses: true, ..config }, |_| {}).unwrap();
+    }
+    for recipients in [&[6, 7][..], &[5, 6, 7]] {
+        setup.next.watch_recipients(recipients);
+        setup.run_recovery(&database, None).unwrap();
+        assert_eq!(database.read_credits(), []);
+    }
 }
