@@ -9,6 +9,6 @@ Its status advised an empty `data_directory`, which loses its pending transactio
 [a fork in the trusted term](snapshot-over-another-history.md). Exempting a node that has executed its trusted checkpoint would restore that bug, which reverts a final payment on a node whose operator named the history to keep.
 That is worse than a wait which one setting ends. A fix needs peers to keep every checkpoint's hash, and a new message for its accumulator path.
 
-**What changed.** The status names the trusted checkpoint, and says to keep the directory and set a recent one. With that, the signer caught up and finality resumed.
+**What changed.** The status names the trusted checkpoint, and says to keep the directory and set a recent one. With that, the signer caught up and finality resumed. By rule N8 it then keeps no handoffs before that checkpoint.
 
 **Tests.** `node_in_the_pruned_term_of_its_trusted_checkpoint_continues_with_a_recent_one`, and the failing `open_defect_node_in_the_pruned_term_of_its_trusted_checkpoint_continues_from_a_snapshot`.
