@@ -10,6 +10,8 @@ A starting signer waits for the answers of a quorum, itself included (rule G6). 
 
 Such a signer waits until another member has answered and it has caught up with every answer, for up to 5 s without progress. An answer or a certificate then shows that its guard is stale. It stays `recovering` while the others are no quorum. The cost is a start that takes 5 s longer if no other member runs.
 
+The first fix counted the 5 s from the start of the process. An independent tester (a model) paused a signer for 5 s while it opened its store, and it certified an old height without waiting. The timeout now starts at the voter's first run, which `sole_quorum_start_timeout_excludes_the_time_before_the_first_run` checks.
+
 A signer with less than a third of the seats needs no change. A second Sign needs a second commit quorum, which honest members never form.
 
 ## What remains

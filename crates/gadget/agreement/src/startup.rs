@@ -17,7 +17,7 @@ use crate::{
 
 /// A signer with a guard waits this long for a quorum of answers.
 const START_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for a signer that is a quorum by itself, from the start of its process and from each
+/// The same for a signer that is a quorum by itself, from the first run of its voter and from each
 /// height that it catches up with. No other member's vote limits what its restored guard certifies.
 const SOLE_QUORUM_START_TIMEOUT: Duration = Duration::from_secs(5);
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,7 +65,7 @@ pub(crate) struct Startup {
     stage: Stage,
     started_at: Duration,
     /// The end of `SOLE_QUORUM_START_TIMEOUT`. A new guard lease does not move it.
-    sole_quorum_deadline: Duration,
+    sole_quorum_deadline: Option<Duration>,
     /// The newest height at which an answer has shown this node to be behind.
     catch_up_height: Option<u64>,
     /// Answers by members of the current committee, to queries since `started_at`.
@@ -87,7 +87,7 @@ impl Startup {
             guard,
             stage: Stage::Querying,
             started_at: now,
-            sole_quorum_deadline: now + SOLE_QUORUM_START_TIMEOUT,
+            sole_quorum_deadline: None,
             catch_up_height: None,
             answers: BTreeMap::new(),
             next_query_time: now,
@@ -197,6 +197,8 @@ impl Startup {
     }
 
     pub fn advance_stage(&mut self, view: &View, outbox: &mut Outbox) -> StoreResult<()> {
+        // `started_at` precedes the opening of the store, during which no member can answer.
+        self.sole_quorum_deadline.get_or_insert(view.now + SOLE_QUORUM_START_TIMEOUT);
         self.compare_certificates_with_guard(view, outbox)?;
         if self.stage == Stage::Resumed || self.guard.failure.is_some() || self.is_standby() {
             return Ok(());
@@ -255,14 +257,16 @@ impl Startup {
         let deadline = self.started_at + START_TIMEOUT;
         let is_behind = self.answers.values().any(|answer| answer.certified_height >= view.height);
         if is_behind && self.catch_up_height.replace(view.height) != Some(view.height) {
-            self.sole_quorum_deadline = view.now + SOLE_QUORUM_START_TIMEOUT;
+            self.sole_quorum_deadline = Some(view.now + SOLE_QUORUM_START_TIMEOUT);
         }
         let own_seats = view.own_index.map_or(0, |index| view.get_seats(index));
         let is_unconfirmed = (view.committee.get_quorum()..view.committee.get_total_seats())
             .contains(&own_seats)
             && (is_behind || seats == own_seats);
-        if is_unconfirmed && view.now < self.sole_quorum_deadline {
-            outbox.schedule_wakeup(self.sole_quorum_deadline);
+        if is_unconfirmed
+            && let Some(end_time) = self.sole_quorum_deadline.filter(|it| view.now < *it)
+        {
+            outbox.schedule_wakeup(end_time);
         } else if seats < view.committee.get_quorum() && view.now < deadline {
             outbox.schedule_wakeup(deadline);
         } else if !is_staleness_check_pending(view, outbox) {

@@ -138,6 +138,17 @@ fn second_lost_guard_is_not_recovered_from_a_member_that_casts_only_sign() {
     assert!(status.reason.unwrap().contains("members with 1 seats do not count"));
 }
 
+#[test]
+fn sole_quorum_start_timeout_excludes_the_time_before_the_first_run() {
+    let mut node = Node::new(&Signers::new(&[9, 1], 100), 0, create_eligible_chain(0));
+    for (now_s, expected) in
+        [(60, VoterState::Starting), (64, VoterState::Starting), (65, VoterState::Active)]
+    {
+        node.advance_to(to_seconds(now_s));
+        assert_eq!(node.voter.get_status().state, expected, "now_s {now_s}");
+    }
+}
+
 /// Incident 5: a standby with a copy of the guard.
 #[test]
 fn signer_that_sees_its_own_unrecorded_vote_stops_even_after_a_restart() {
