@@ -66,6 +66,11 @@ pub trait ChainBackend: WorkChain {
 
     fn get_tip(&self) -> BlockId;
 
+    /// Returns false while the process that validates blocks is disconnected or lacks final blocks. Rule G10.
+    fn can_validate_blocks(&self) -> bool {
+        true
+    }
+
     /// Returns the position of a block in the order of writing, in which its past precedes it.
     fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>>;
 

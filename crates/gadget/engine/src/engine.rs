@@ -323,9 +323,17 @@ impl<B: ChainBackend> Gadget<B> {
     /// Rule G10. A key with a third of the seats has a lease without any other member.
     pub fn is_ready_to_vote(&self, now: Duration) -> bool {
         self.has_lease(now)
+            && self.is_chain_ready()
             && self.signing.as_ref().is_some_and(|it| {
                 !it.voter.is_isolated() && it.is_ready_to_vote(&self.context, now)
             })
+    }
+
+    /// Returns whether this node can validate a proposal for the next checkpoint. Rules A20 and G10.
+    fn is_chain_ready(&self) -> bool {
+        self.backend.can_validate_blocks()
+            && !self.context.checkpoints.is_halted()
+            && find_lag_reason(&self.context, &self.finalizer, self.signing.as_ref()).is_none()
     }
 
     pub fn has_lease(&self, now: Duration) -> bool {
@@ -591,9 +599,10 @@ impl<B: ChainBackend> Gadget<B> {
             }
             stake_actions.handle_tick(context, backend, voter, guard_queue)?;
         }
+        let is_chain_ready = self.is_chain_ready();
+        let Self { context, links, signing, .. } = self;
         if let Some(signing) = signing {
-            let is_behind = find_lag_reason(context, &self.finalizer, Some(signing)).is_some();
-            signing.send_heartbeat(context, is_behind);
+            signing.send_heartbeat(context, is_chain_ready);
         }
         self.tick_at = context.now
             + if links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };

@@ -95,15 +95,14 @@ impl Signing {
             || context.peers.charge_peer(now, connection, cost)
     }
 
-    /// Rule A20. `is_behind` is whether the node has a proof that it lacks checkpoints (rule R4).
+    /// Rule A20. `is_chain_ready` is whether the node can validate a proposal for the next checkpoint.
     pub fn send_heartbeat<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
-        is_behind: bool,
+        is_chain_ready: bool,
     ) {
         let can_vote = self.voter.get_status().state == VoterState::Active
-            && !is_behind
-            && !context.checkpoints.is_halted()
+            && is_chain_ready
             && !self.guard_queue.is_overdue(context.now)
             && self.is_ready_to_vote(context, context.now);
         self.voting_members.send_heartbeat(context, &self.voter.get_public_key(), can_vote);

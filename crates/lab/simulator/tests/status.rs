@@ -121,6 +121,18 @@ fn member_whose_process_or_disk_hangs_stops_counting() {
 }
 
 #[test]
+#[ignore = "only an outstanding sync shows that a disk hangs, and an idle node starts none"]
+fn open_defect_member_whose_disk_hangs_between_blocks_stops_counting() {
+    let mut config = create_config();
+    config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    config.traffic.deposits_per_second = 0.0;
+    let mut simulation = start_simulation(config);
+    simulation.apply_action(create_sync_delay(1, TIMEOUT));
+    simulation.run_for(Duration::from_millis(3500));
+    assert!(!get_can_stop(&mut simulation, 0));
+}
+
+#[test]
 fn certificates_from_before_the_restart_of_a_member_do_not_count() {
     let mut simulation = start_simulation(create_config());
     simulation.apply_action(Action::Kill { node: 0 });

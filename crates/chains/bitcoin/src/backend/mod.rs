@@ -259,6 +259,11 @@ impl ChainBackend for BitcoinBackend {
         self.mirror.tree.get_tip()
     }
 
+    fn can_validate_blocks(&self) -> bool {
+        let final_height = self.mirror.tree.get_checkpoint().height;
+        self.enforcer.get_node_tip().is_some_and(|tip| tip.height >= final_height)
+    }
+
     /// A final block was written before all that the tree holds.
     fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>> {
         match self.mirror.tree.get_record(hash) {

@@ -110,8 +110,9 @@ impl GuardServer {
             self.ready_until.insert(connection, now + READY_DURATION);
         } else if !self.ready_until.is_empty() {
             self.is_holder_refused |= self.holder == Some(connection);
-            return Err("this node lacks contact with a quorum or its disk is too slow, and \
-                        another node of this signer is in contact with the committee");
+            return Err("this node is behind or halted, has a slow disk, or lacks a working \
+                        enforcing node or contact with a quorum, and another node of this signer \
+                        is ready to vote");
         }
         if self.holder != Some(connection) && now < self.lease_end {
             return Err("another node has the signer, or had it less than 2 s ago");

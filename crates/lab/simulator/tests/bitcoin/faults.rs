@@ -32,6 +32,39 @@ fn power_loss_of_all_machines_loses_no_final_block() {
     finish_run(simulation);
 }
 
+fn is_ready_to_vote(simulation: &BitcoinSimulation, machine: usize) -> bool {
+    let gadget = simulation.get_gadget(machine).unwrap();
+    gadget.is_ready_to_vote(gadget.get_deadline())
+}
+
+#[test]
+fn signer_without_its_enforcing_node_is_not_ready_and_does_not_count_for_can_stop() {
+    let mut config = create_config(seconds(3), 0);
+    // A new checkpoint would show the signer to be behind.
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(10));
+    for (action, expected) in [
+        (KillNode { machine: 3, role: ENFORCING }, false),
+        (StartNode { machine: 3, role: ENFORCING, disk: NodeDisk::Flushed }, true),
+    ] {
+        simulation.apply_action(action);
+        simulation.run_for(seconds(3));
+        let can_stop = get_status(&simulation, 0).signer.unwrap().can_stop;
+        assert_eq!((is_ready_to_vote(&simulation, 3), can_stop), (expected, expected));
+    }
+}
+
+#[test]
+fn signer_stays_ready_while_its_enforcing_node_connects_blocks() {
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(3), 0));
+    simulation.run_for(seconds(10));
+    for _ in 0..6000 {
+        simulation.run_for(seconds(1) / 200);
+        assert!(is_ready_to_vote(&simulation, 0), "time {:?}", simulation.get_time());
+    }
+}
+
 #[test]
 fn pivot_time_stands_still_while_the_node_is_down() {
     let mut simulation = BitcoinSimulation::new(create_config(seconds(20), 0));
