@@ -158,3 +158,26 @@ fn version_4_keeps_a_suspension_that_began_without_a_cap() {
         assert_eq!(list_amounts(registry.end_term(1, 0..0)), [0, 500]);
     }
 }
+
+#[test]
+#[ignore = "a stake does not record whether a recovery or an absence suspended it"]
+fn open_defect_excess_suspension_from_version_3_is_cut() {
+    let mut registry = Registry::new(3, 336, &[100, 300, 600]);
+    registry.handoff.seated_keys = (0..3).map(get_key).collect();
+    registry.end_term(1, 0..1);
+    registry.get_stake(2).unlocked_term = Some(1);
+    registry.end_term(1, 0..1);
+    registry.handoff.version = 4;
+    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [60, 300]);
+}
+
+#[test]
+#[ignore = "the cap applies to a lost key once enough other stake has joined"]
+fn open_defect_lost_key_stays_suspended_after_a_large_stake_has_joined_and_left() {
+    let mut registry = Registry::new(1, 336, &[500, 500, 4000]);
+    registry.handoff.seated_keys = (0..3).map(get_key).collect();
+    registry.end_term(1, 0..1);
+    registry.handoff.version = 4;
+    registry.get_stake(2).unlocked_term = Some(1);
+    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [0, 500]);
+}

@@ -61,8 +61,11 @@ impl StakeChecker {
             (stakes.iter().filter(|it| it.unlocked_term.is_none() && !it.is_forfeited))
                 .map(|it| u128::from(it.suspended_amount.0))
                 .sum();
-        let is_excess_inherited = suspended_total * 100
-            > (table.sum_amounts() + suspended_total) * u128::from(limits.max_suspended_percent);
+        // Only a change can have brought an excess from an earlier version.
+        let is_excess_inherited = context.parameters.revision > 0
+            && suspended_total * 100
+                > (table.sum_amounts() + suspended_total)
+                    * u128::from(limits.max_suspended_percent);
         let max_omitted =
             if record.version < 4 || is_excess_inherited { earlier.max(cap) } else { cap };
         if omitted > max_omitted {
