@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, anyhow, ensure};
 use pawl_api::{
-    RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus, methods::GetRecovery,
+    ErrorCode, RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus,
+    methods::GetRecovery,
 };
 use pawl_certificate::{Address, FORMAT_VERSION, Hash, PublicKey};
 use pawl_chain::{AccountKey, Action, Transaction, TransactionBody};
@@ -12,7 +13,7 @@ use serde_json::json;
 use super::{
     attempt::{Attempt, AttemptSigner, Origin, find_live_transaction, report_salt_error},
     node_pool::{NodeOptions, NodePool},
-    report_marker::{Reporter, create_report_marker, may_report},
+    report_marker::{create_report_marker, create_track_marker, is_tracked, may_report},
     salt_log::SaltLog,
     tracking::{Deadline, TimeoutOptions, TransactionTracker, WaitError, WaitLevel},
 };
@@ -70,7 +71,7 @@ pub async fn send_action(
     mut deadline: Deadline,
 ) -> Result<()> {
     let (pool, sender) = (node.create_pool()?, key.get_address());
-    let sign_transaction = async {
+    let select_nonce = async {
         let status = pool.get_status().await?;
         let salt_log =
             SaltLog::open(&status.chain_id, &sender).await.inspect_err(report_salt_error).ok();
@@ -81,21 +82,25 @@ pub async fn send_action(
         if let (Some(log), Action::UnlockStake { public_key }) = (&salt_log, &action) {
             log.append_unlocked_key(nonce, public_key).unwrap_or_else(|it| report_salt_error(&it));
         }
-        let (body, is_retry) = (
-            TransactionBody { version: FORMAT_VERSION, sender, nonce, action },
-            options.nonce.is_some(),
-        );
-        let signer = AttemptSigner { key, chain_id: status.chain_id, body, log: salt_log.as_ref() };
-        let attempt =
-            if is_retry { signer.sign_retry(&pool).await? } else { signer.sign_first_attempt() };
-        let retry_advice = format!(
-            "repeat the command with `--nonce {nonce}`, so that it takes effect at most once"
-        );
-        Ok((Payment { attempt, is_retry, retry_advice, salt_log }, status.confirmation_delay_ms))
+        Ok((status, salt_log, nonce))
     };
-    let (payment, delay_ms) =
-        deadline.run_step(sign_transaction).await.context("nothing was sent")?;
-    deadline.add_confirmation_delay(delay_ms);
+    let (status, salt_log, nonce) =
+        deadline.run_step(select_nonce).await.context("nothing was sent")?;
+    let body = TransactionBody { version: FORMAT_VERSION, sender, nonce, action };
+    let signer = AttemptSigner { key, chain_id: status.chain_id, body, log: salt_log.as_ref() };
+    let retry_advice =
+        format!("repeat the command with `--nonce {nonce}`, so that it takes effect at most once");
+    let is_retry = options.nonce.is_some();
+    let attempt = if is_retry {
+        deadline
+            .run_step(signer.sign_retry(&pool))
+            .await
+            .with_context(|| describe_undecided_retry(nonce, &retry_advice))?
+    } else {
+        signer.sign_first_attempt()
+    };
+    let payment = Payment { attempt, is_retry, retry_advice, salt_log };
+    deadline.add_confirmation_delay(status.confirmation_delay_ms);
     send_payment(node, &pool, payment, options.wait.wait, deadline).await
 }
 
@@ -153,6 +158,11 @@ fn describe_ambiguity(hash: Hash, nonce: u64, status: TransactionStatus) -> anyh
     )
 }
 
+/// The error for a retry that cannot determine what the earlier ones have sent.
+fn describe_undecided_retry(nonce: u64, retry_advice: &str) -> String {
+    format!("the payment with nonce {nonce} may still take effect; {retry_advice}")
+}
+
 async fn send_payment(
     node: &NodeOptions,
     pool: &NodePool,
@@ -180,26 +190,34 @@ async fn send_payment(
         }
     };
     let explain_error = async |error| {
-        if !matches!(error, WaitError::Unknown(_)) {
-            let search = async { Ok(find_live_transaction(pool, &earlier_retries).await) };
-            match deadline.run_step(search).await {
-                Ok(Some((retry, status))) => {
-                    return describe_ambiguity(retry.get_hash(), nonce, status);
-                }
-                Ok(None) => {}
-                Err(reason) => return describe_error(WaitError::Unknown(reason.to_string())),
-            }
+        let refusal = match &error {
+            WaitError::Refused(error) => error.to_string(),
+            WaitError::Failed => "a final transaction has its nonce".into(),
+            WaitError::Unknown(_) => return describe_error(error),
+        };
+        let search = find_live_transaction(pool, &earlier_retries, &[ErrorCode::NotFound]);
+        match deadline.run_step(search).await {
+            Ok(Some((retry, status))) => describe_ambiguity(retry.get_hash(), nonce, status),
+            Ok(None) => describe_error(error),
+            Err(reason) => anyhow!(
+                "{}: {refusal}, and the lookup of earlier retries failed: {reason}",
+                describe_undecided_retry(nonce, &retry_advice)
+            ),
         }
-        describe_error(error)
     };
     let describe_earlier_report = || {
         let error = describe_ambiguity(hash, nonce, TransactionStatus::Final);
         // The hash is that of a first attempt, so its caller has it.
         if origin == Origin::LoggedSalt { anyhow!("{error}: {earlier_attempt}") } else { error }
     };
+    // A `pawl wallet track` that ends later may have the hash from this command's output.
+    let was_tracked = is_tracked(&hash);
     let check_ownership = || match (origin, origin.get_reporter()) {
+        (Origin::NewSalt, _) => Ok(()),
         (Origin::UnknownCommand(status), _) => Err(describe_ambiguity(hash, nonce, status)),
-        (_, Some(reporter)) if !may_report(&hash, reporter) => Err(describe_earlier_report()),
+        (_, Some(reporter)) if was_tracked || !may_report(&hash, reporter) => {
+            Err(describe_earlier_report())
+        }
         _ => Ok(()),
     };
     // A caller that finds no nonce after a kill repeats the command with a new one.
@@ -251,7 +269,7 @@ async fn send_payment(
     // The marker comes last, so that a command that is killed before its result leaves none.
     STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);
     match reporter.map(|reporter| create_report_marker(&hash, reporter)) {
-        Some(Ok(false)) => return Err(describe_earlier_report()),
+        Some(Ok(false)) if origin != Origin::NewSalt => return Err(describe_earlier_report()),
         Some(Err(error)) => report_salt_error(&error),
         _ => {}
     }
@@ -277,7 +295,7 @@ pub async fn track_transaction(
             }
         })?;
     // Where the directory is not writable, no payment command has logged a salt.
-    drop(create_report_marker(&hash, Reporter::Exclusive));
+    drop(create_track_marker(&hash));
     Ok(info)
 }
 

@@ -13,8 +13,8 @@ use std::{
     thread,
 };
 
-use pawl_certificate::{Amount, encode};
-use pawl_chain::{AccountKey, Action};
+use pawl_certificate::{Amount, Hash, encode};
+use pawl_chain::{AccountKey, Action, Transaction};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, Node, OWNER, Process, wait_until};
@@ -271,16 +271,107 @@ fn retry_does_not_report_a_payment_that_track_has_reported() {
 }
 
 #[test]
-fn retry_reports_the_unsalted_transaction_of_release_0_3_0() {
+fn running_payment_succeeds_although_track_reports_it_first() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
-    let chain_id = node.wait_for_checkpoint(1).chain_id;
+    node.wait_for_checkpoint(1);
+    for option in ["", " --nonce 1"] {
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        // The node gets the transaction, and its response is delayed until `sender` is dropped.
+        let url = start_proxy(&node, SEND, move |forward| {
+            let response = forward();
+            receiver.recv().unwrap_err();
+            Some(response)
+        });
+        let mut payment = fixture.spawn_pawl(&(format_send(&url) + option));
+        wait_until("the success of `pawl wallet track`", || {
+            let log = payment.read_log();
+            let (hash, _) = log.strip_prefix("Sending transaction ")?.split_once(' ')?;
+            let track = format!("wallet track {hash} --rpc-url {}", node.rpc_url);
+            fixture.create_command(&track).output().unwrap().status.success().then_some(())
+        });
+        drop(sender);
+        assert!(payment.wait_for_exit().success());
+    }
+}
+
+#[test]
+fn retry_is_undecided_if_a_query_fails() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
+    fixture.expect_failure(&lost_attempt, "with `--nonce 0`");
+    let run_retry = |url: &str, home| {
+        run_concurrently(&fixture, &[(format_send(url) + " --nonce 0", home)]).remove(0)
+    };
+    let hash = String::from_utf8(run_retry(&node.rpc_url, "other-home").stdout).unwrap();
+    for (method, code, home) in [
+        ("pawl_getTransaction", None, "home"),
+        ("pawl_getTransaction", Some(1001), "home"),
+        ("pawl_getTransaction", Some(1007), "home"),
+        ("pawl_getTransaction", Some(1014), "home"),
+        ("pawl_getRecovery", None, "home"),
+        ("pawl_getTransaction", None, "third-home"),
+        ("pawl_getTransaction", Some(1012), "third-home"),
+    ] {
+        let url = start_proxy(&node, method, move |_| {
+            code.map(|code| json!({ "error": { "code": code, "message": "" } }))
+        });
+        let output = run_retry(&url, home);
+        let error = String::from_utf8(output.stderr).unwrap();
+        let expected = "may still take effect; repeat the command with `--nonce 0`";
+        assert!(output.status.code() == Some(1) && error.contains(expected), "{code:?}: {error}");
+        assert!(!error.contains("refused") && !error.contains("an earlier attempt"), "{error}");
+        assert_ambiguity(&run_retry(&node.rpc_url, home), &hash);
+    }
+}
+
+#[test]
+fn retries_after_a_recovery_are_one_transaction_on_every_machine() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
+    fixture.expect_failure(&lost_attempt, "with `--nonce 0`");
+    node.process.send_signal("TERM");
+    node.process.wait_for_exit();
+    fixture.run_pawl("key export-guard export.json");
+    let time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    let chain_id = fixture.run_pawl(&format!("genesis recover --guard export.json --time {time}"));
+    fixture.run_pawl("key renew-guard recovery/genesis.json");
+    fixture.edit_file("node.toml", "'genesis.json'", "'recovery/genesis.json'");
+    fixture.edit_file("node.toml", "'data'", "'recovered-data'");
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+
+    let retry = format_send(&node.rpc_url) + " --nonce 0";
+    let hash = fixture.run_pawl(&retry);
+    let failing_url = start_proxy(&node, "pawl_getRecovery", |_| None);
+    fixture.expect_failure(&(format_send(&failing_url) + " --nonce 0"), "may still take effect");
+    assert_eq!(fixture.run_pawl(&retry), hash);
+    assert_ambiguity(&run_concurrently(&fixture, &[(retry, "other-home")])[0], &hash);
+    let unsalted_transaction = sign_unsalted_payment(&chain_id.trim().parse().unwrap());
+    assert_eq!(hash.trim(), unsalted_transaction.get_hash().to_string());
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+/// Returns the transaction that release 0.3.0 signs for `--nonce 0` without a salt of `chain_id`.
+fn sign_unsalted_payment(chain_id: &Hash) -> Transaction {
     let action = Action::Transfer {
         recipient: OWNER.parse().unwrap(),
         amount: Amount(1),
         memo: String::new(),
     };
-    let transaction = AccountKey::derive_test_key(0).sign_transaction(&chain_id, 0, action);
+    AccountKey::derive_test_key(0).sign_transaction(chain_id, 0, action)
+}
+
+#[test]
+fn retry_reports_the_unsalted_transaction_of_release_0_3_0() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    let chain_id = node.wait_for_checkpoint(1).chain_id;
+    let transaction = sign_unsalted_payment(&chain_id);
     let params = json!({ "transaction": const_hex::encode_prefixed(encode(&transaction)) });
     let request = json!({ "jsonrpc": "2.0", "id": 1, "method": SEND, "params": params });
     wait_until("the acceptance of the transaction", || {
@@ -488,7 +579,7 @@ fn payment_that_an_isolated_node_has_accepted_reaches_the_next_node() {
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
     let accept_transaction = |_: &dyn Fn() -> Value| {
-        Some(serde_json::json!({ "result": { "transaction_hash": pawl_certificate::Hash::ZERO } }))
+        Some(serde_json::json!({ "result": { "transaction_hash": Hash::ZERO } }))
     };
     let isolated_url = start_proxy(&node, SEND, accept_transaction);
     fixture.run_pawl(&format!("{},{} --timeout 60s", format_send(&isolated_url), node.rpc_url));
