@@ -77,7 +77,7 @@ class Commands:
             error = attempt["stderr"].partition("error: ")[2]
             if attempt["exit_code"] == 0:
                 return
-            if "a final one has its nonce" in error:
+            if "a final one has its nonce" in error or "cannot tell" in error:
                 tracks = [await self.run_wallet("track", item) for item in sorted(attempt_hashes)]
                 if any(track["exit_code"] == 0 for track in tracks):
                     return

@@ -5,6 +5,7 @@ import dataclasses
 import gzip
 import itertools
 import json
+import os
 import random
 import subprocess
 import time
@@ -77,6 +78,7 @@ class Recorder:
                 *(self.run.binary, "wallet", "send", f"--rpc-url={node['rpc_url']}"),
                 *(f"--test-account={test_account_index}", f"--to={account.address}"),
                 *(f"--amount={FUNDING_AMOUNT}", "--nonce=0"),
+                env=os.environ | {"XDG_DATA_HOME": str(self.run.network_directory)},
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
             )

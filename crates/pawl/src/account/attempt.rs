@@ -14,9 +14,6 @@ use pawl_node::STANDARD_ERROR;
 
 use super::{node_pool::NodePool, report_marker::Reporter, salt_log::SaltLog, signing::sign_body};
 
-/// The salt of a retry on a machine that has logged none. All such retries are one transaction.
-/// On a recovered chain it stands for no salt, so that release 0.3.0 signs that transaction too.
-const DEFAULT_SALT: Hash = Hash::ZERO;
 /// A node's answers for a transaction that it does not find. A retry is sent after each of them, because
 /// a node that is pruned or not current accepts transactions too. Only `NotFound` proves an absence.
 const LOOKUP_MISS_CODES: &[ErrorCode] = &[
@@ -33,12 +30,10 @@ pub enum Origin {
     NewSalt,
     /// The salt of this machine's only equal command without `--nonce`.
     LoggedSalt,
-    /// The default salt, because that command's salt is of a halted chain.
+    /// No salt, because that command's salt is of a halted chain.
     HaltedChainSalt,
-    /// Any machine can sign the transaction.
-    DefaultSalt,
-    /// A node has the transaction with this status, and this machine has not logged it.
-    UnknownCommand(TransactionStatus),
+    /// No salt, because this machine has logged none. All such retries are one transaction.
+    Unsalted,
     SignedFile,
 }
 
@@ -79,57 +74,33 @@ impl AttemptSigner<'_> {
         let links = pool.call(GetRecovery {}).await?.links;
         let halted_ids = Vec::from_iter(links.iter().map(|link| link.point.chain_id));
         let all_ids = [&halted_ids[..], &[self.chain_id]].concat();
-        let sign_with_salt = |chain_id: &Hash, salt: Option<Hash>| {
-            let is_first_chain = *chain_id == all_ids[0];
-            self.sign_for_chain(
-                chain_id,
-                salt.filter(|salt| is_first_chain || *salt != DEFAULT_SALT),
-            )
+        let sign_for_chains = |chain_ids: &[Hash], salt| {
+            Vec::from_iter(chain_ids.iter().map(|chain_id| self.sign_for_chain(chain_id, salt)))
         };
-        let sign_for_chains =
-            |salt| Vec::from_iter(all_ids.iter().map(|chain_id| sign_with_salt(chain_id, salt)));
-        let mut salts = self.list_salts(&halted_ids).await?;
-        let has_default_salt = salts.iter().any(|(_, salt)| *salt == DEFAULT_SALT);
-        // After the first entry, `DEFAULT_SALT` records a retry of that command, and no other command.
-        let first_entry = salts.first().copied();
-        salts.retain(|entry| entry.1 != DEFAULT_SALT || Some(*entry) == first_entry);
-        // Release 0.3.0 signs without a salt where this one has `DEFAULT_SALT`, and logs nothing.
-        let [unsalted, default_salted] = [None, Some(DEFAULT_SALT)].map(sign_for_chains);
-        let mut earlier_retries = [&unsalted[..1], &default_salted].concat();
-        let select_default_transaction = async |origin| {
-            anyhow::Ok(
-                match find_live_transaction(pool, &earlier_retries, LOOKUP_MISS_CODES).await? {
-                    Some((transaction, status)) => {
-                        let is_own = if transaction == unsalted[0] {
-                            salts.is_empty()
-                        } else {
-                            has_default_salt
-                        };
-                        (transaction, if is_own { origin } else { Origin::UnknownCommand(status) })
-                    }
-                    None => {
-                        if !has_default_salt {
-                            self.log_salt(&DEFAULT_SALT)
-                                .unwrap_or_else(|it| report_salt_error(&it));
-                        }
-                        (sign_with_salt(&self.chain_id, Some(DEFAULT_SALT)), origin)
-                    }
-                },
-            )
+        // The caller may lack the hash of a retry, so every machine must be able to compute it.
+        let find_or_sign_unsalted = async |halted_attempts: &[Transaction]| {
+            let live = find_live_transaction(pool, halted_attempts, LOOKUP_MISS_CODES).await?;
+            anyhow::Ok(live.map_or_else(|| self.sign_for_chain(&self.chain_id, None), |it| it.0))
         };
+        let salts = self.list_salts(&halted_ids).await?;
         let (transaction, origin) = match salts[..] {
-            [] | [(_, DEFAULT_SALT)] => select_default_transaction(Origin::DefaultSalt).await?,
+            [] => (
+                find_or_sign_unsalted(&sign_for_chains(&halted_ids, None)).await?,
+                Origin::Unsalted,
+            ),
+            [(chain_id, salt)] if chain_id == self.chain_id => {
+                (self.sign_for_chain(&chain_id, Some(salt)), Origin::LoggedSalt)
+            }
             [(chain_id, salt)] => {
-                let transaction = self.sign_for_chain(&chain_id, Some(salt));
-                let candidates = std::slice::from_ref(&transaction);
-                if chain_id == self.chain_id
-                    || find_live_transaction(pool, candidates, LOOKUP_MISS_CODES).await?.is_some()
-                {
-                    (transaction, Origin::LoggedSalt)
-                } else {
-                    // The caller lacks the new hash, so every machine must be able to compute it.
-                    select_default_transaction(Origin::HaltedChainSalt).await?
-                }
+                let first_attempt = self.sign_for_chain(&chain_id, Some(salt));
+                let mut halted_attempts = sign_for_chains(&halted_ids, None);
+                halted_attempts.push(first_attempt.clone());
+                let transaction = find_or_sign_unsalted(&halted_attempts).await?;
+                let is_first_attempt = transaction == first_attempt;
+                (
+                    transaction,
+                    if is_first_attempt { Origin::LoggedSalt } else { Origin::HaltedChainSalt },
+                )
             }
             // Several commands signed this payment, and a retry of one must not report that of another.
             _ => {
@@ -139,9 +110,10 @@ impl AttemptSigner<'_> {
                 (self.sign_for_chain(&self.chain_id, Some(salt)), Origin::NewSalt)
             }
         };
+        let mut earlier_retries = sign_for_chains(&all_ids, None);
         // A retry logs a random salt only after two others.
         for (_, salt) in salts.into_iter().skip(2) {
-            earlier_retries.extend(sign_for_chains(Some(salt)));
+            earlier_retries.extend(sign_for_chains(&all_ids, Some(salt)));
         }
         Ok(Attempt { transaction, origin, earlier_retries })
     }

@@ -67,6 +67,17 @@ pub fn create_track_marker(hash: &Hash) -> Result<()> {
     create_marker(&get_marker_path(hash)?, Path::new(TRACK_NAME)).map(drop)
 }
 
+pub fn has_marker(hash: &Hash) -> bool {
+    get_marker_path(hash).is_ok_and(|path| path.is_symlink())
+}
+
+/// A marker that cannot be removed still excludes other commands.
+pub fn remove_markers(hash: &Hash) {
+    for path in [get_payment_marker_path(hash), get_marker_path(hash)].into_iter().flatten() {
+        drop(fs::remove_file(path));
+    }
+}
+
 /// Returns false if `path` exists.
 fn create_marker(path: &Path, name: &Path) -> Result<bool> {
     let directory = path.parent().expect("a marker path has a directory");

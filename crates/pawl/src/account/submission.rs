@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, anyhow, ensure};
 use pawl_api::{
     ErrorCode, RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus,
-    methods::GetRecovery,
+    methods::{GetRecovery, GetTransaction},
 };
 use pawl_certificate::{Address, FORMAT_VERSION, Hash, PublicKey};
 use pawl_chain::{AccountKey, Action, Transaction, TransactionBody};
@@ -13,7 +13,10 @@ use serde_json::json;
 use super::{
     attempt::{Attempt, AttemptSigner, Origin, find_live_transaction, report_salt_error},
     node_pool::{NodeOptions, NodePool},
-    report_marker::{create_report_marker, create_track_marker, is_tracked, may_report},
+    report_marker::{
+        create_report_marker, create_track_marker, has_marker, is_tracked, may_report,
+        remove_markers,
+    },
     salt_log::SaltLog,
     tracking::{Deadline, TimeoutOptions, TransactionTracker, WaitError, WaitLevel},
 };
@@ -210,11 +213,20 @@ async fn send_payment(
         // The hash is that of a first attempt, so its caller has it.
         if origin == Origin::LoggedSalt { anyhow!("{error}: {earlier_attempt}") } else { error }
     };
+    // A test network that is created again has the same chain id, and so the same hashes.
+    if has_marker(&hash) {
+        let lookup = async { Ok(pool.try_call(GetTransaction { transaction_hash: hash }).await) };
+        if let Ok(Err(failure)) = deadline.run_step(lookup).await
+            && failure.error.has_code(ErrorCode::NotFound)
+            && !failure.is_uncertain
+        {
+            remove_markers(&hash);
+        }
+    }
     // A `pawl wallet track` that ends later may have the hash from this command's output.
     let was_tracked = is_tracked(&hash);
     let check_ownership = || match (origin, origin.get_reporter()) {
         (Origin::NewSalt, _) => Ok(()),
-        (Origin::UnknownCommand(status), _) => Err(describe_ambiguity(hash, nonce, status)),
         (_, Some(reporter)) if was_tracked || !may_report(&hash, reporter) => {
             Err(describe_earlier_report())
         }

@@ -253,7 +253,8 @@ fn retry_names_the_final_retry_of_another_machine() {
     assert!(!run_on_machine(&lost_attempt, "first-home").status.success());
     let retry = format_send(&node.rpc_url) + " --nonce 0";
     let hash = fixture.run_pawl(&retry);
-    for home in ["first-home", "third-home", "third-home"] {
+    assert_eq!(String::from_utf8(run_on_machine(&retry, "third-home").stdout).unwrap(), hash);
+    for home in ["first-home", "third-home"] {
         assert_ambiguity(&run_on_machine(&retry, home), &hash);
     }
     assert_eq!(count_payments(&fixture, &node), 1);
@@ -306,24 +307,18 @@ fn retry_is_undecided_if_a_query_fails() {
         run_concurrently(&fixture, &[(format_send(url) + " --nonce 0", home)]).remove(0)
     };
     let hash = String::from_utf8(run_retry(&node.rpc_url, "other-home").stdout).unwrap();
-    for (method, code, home) in [
-        ("pawl_getTransaction", None, "home"),
-        ("pawl_getTransaction", Some(1001), "home"),
-        ("pawl_getTransaction", Some(1007), "home"),
-        ("pawl_getTransaction", Some(1014), "home"),
-        ("pawl_getRecovery", None, "home"),
-        ("pawl_getTransaction", None, "third-home"),
-        ("pawl_getTransaction", Some(1012), "third-home"),
-    ] {
+    let lookup_failures = [None, Some(1001), Some(1007), Some(1012), Some(1014)]
+        .map(|code| ("pawl_getTransaction", code));
+    for (method, code) in lookup_failures.into_iter().chain([("pawl_getRecovery", None)]) {
         let url = start_proxy(&node, method, move |_| {
             code.map(|code| json!({ "error": { "code": code, "message": "" } }))
         });
-        let output = run_retry(&url, home);
+        let output = run_retry(&url, "home");
         let error = String::from_utf8(output.stderr).unwrap();
         let expected = "may still take effect; repeat the command with `--nonce 0`";
         assert!(output.status.code() == Some(1) && error.contains(expected), "{code:?}: {error}");
         assert!(!error.contains("refused") && !error.contains("an earlier attempt"), "{error}");
-        assert_ambiguity(&run_retry(&node.rpc_url, home), &hash);
+        assert_ambiguity(&run_retry(&node.rpc_url, "home"), &hash);
     }
 }
 
@@ -350,10 +345,43 @@ fn retries_after_a_recovery_are_one_transaction_on_every_machine() {
     let failing_url = start_proxy(&node, "pawl_getRecovery", |_| None);
     fixture.expect_failure(&(format_send(&failing_url) + " --nonce 0"), "may still take effect");
     assert_eq!(fixture.run_pawl(&retry), hash);
-    assert_ambiguity(&run_concurrently(&fixture, &[(retry, "other-home")])[0], &hash);
+    let output = run_concurrently(&fixture, &[(retry, "other-home")]).remove(0);
+    assert!(output.status.success() && output.stdout == hash.as_bytes(), "{output:?}");
     let unsalted_transaction = sign_unsalted_payment(&chain_id.trim().parse().unwrap());
     assert_eq!(hash.trim(), unsalted_transaction.get_hash().to_string());
     assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn retry_without_a_salt_signs_the_transaction_of_release_0_3_0() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    let expected = sign_unsalted_payment(&node.wait_for_checkpoint(1).chain_id).get_hash();
+    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0"));
+    assert_eq!(hash.trim(), expected.to_string());
+}
+
+#[test]
+#[ignore = "the input equals that of one payment's repeated retry, which must succeed after an upgrade"]
+fn open_defect_consecutive_retries_on_two_machines_without_salts_have_one_success() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let retry = format_send(&node.rpc_url) + " --nonce 0";
+    let hash = fixture.run_pawl(&retry);
+    assert_ambiguity(&run_concurrently(&fixture, &[(retry, "other-home")])[0], &hash);
+}
+
+#[test]
+fn payment_with_a_nonce_succeeds_on_a_recreated_network() {
+    let [first_fixture, second_fixture] = [(); 2].map(|()| Fixture::new());
+    second_fixture.write_file("genesis.json", &first_fixture.read_file("genesis.json"));
+    for fixture in [&first_fixture, &second_fixture] {
+        let node = fixture.start_node();
+        node.wait_for_checkpoint(1);
+        wait_until("a lease", || node.get_status().is_current().then_some(()));
+        first_fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0"));
+    }
 }
 
 /// Returns the transaction that release 0.3.0 signs for `--nonce 0` without a salt of `chain_id`.
