@@ -245,6 +245,13 @@ impl RawTransaction {
             .collect()
     }
 
+    /// Returns a hash of the version and of the inputs and outputs outside MWEB, and the number of those
+    /// inputs. Transactions that differ in this hash also differ in the node's hash.
+    pub(crate) fn summarize_prefix(&self) -> Option<(Hash, usize)> {
+        let (body, _) = decode_transaction_prefix(&mut &self.0[..]).ok()?;
+        Some((convert_hash(body.compute_txid()), body.input.len()))
+    }
+
     /// Returns a hash of all bytes. Without a witness, it is the transaction's hash.
     pub(crate) fn compute_digest(&self) -> Hash {
         convert_hash(sha256d::Hash::hash(&self.0))

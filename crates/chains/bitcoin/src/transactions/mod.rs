@@ -215,7 +215,12 @@ impl TransactionRelay {
             self.accepted.insert(context.now, &hash);
             self.accepted.insert(context.now, &transaction.digest);
             let holders = holders.remove(&transaction.digest).unwrap_or_default();
-            let was_in_mempool = self.retained.record_acceptance(context, &transaction);
+            // An excess copy is still relayed, because it may be the valid one.
+            let is_excess_copy = matches!(acceptance, Some(Acceptance::Submission))
+                && self.retained.is_excess_copy(hash, &transaction.digest);
+            let was_in_mempool =
+                !is_excess_copy && self.retained.record_acceptance(context, &transaction);
+            self.retained.record_node_hash(hash, &transaction.digest);
             if let Some(acceptance) = acceptance {
                 self.retained.remove_conflicts(&transaction.digest, acceptance);
             }

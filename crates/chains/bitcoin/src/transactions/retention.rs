@@ -29,8 +29,13 @@ const ENTRY_BYTES: usize = 384;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the store reads of one slice.
 const MAX_CHECKS_PER_STEP: usize = 128;
-/// Bounds the store reads and the node's calls for one status query.
-const MAX_CHECKED_INPUTS: usize = 128;
+/// Bounds the store reads for one status query.
+const MAX_CHECKED_TRANSACTIONS: usize = 128;
+/// Bounds the node's calls for one status query. The default `-limitancestorsize` of 101 kB holds
+/// fewer inputs, at 41 bytes each.
+const MAX_CHECKED_INPUTS: usize = 2500;
+/// Bounds the entries that differ only in a witness or an MWEB part, which a submission does not check.
+const MAX_SUBMITTED_COPIES: usize = 8;
 /// The interval between attempts is at most the time since the first refusal divided by this.
 const BACKOFF_DIVISOR: u64 = 4;
 
@@ -76,7 +81,13 @@ struct Entry {
     digest: Hash,
     /// `None` for an MWEB transaction, which neither a template nor a block lists whole.
     hash: Option<Hash>,
+    /// The hash under which the node has accepted the transaction, also an MWEB transaction.
+    node_hash: Option<Hash>,
+    /// The hash of [`RawTransaction::summarize_prefix`].
+    prefix_hash: Option<Hash>,
     spent_outputs: Vec<Hash>,
+    /// The number of leading `spent_outputs` that are outside MWEB.
+    prefix_input_count: usize,
     origin: Origin,
     byte_count: usize,
     expiry_time_s: u64,
@@ -112,6 +123,8 @@ pub(crate) struct RetainedTransactions {
     spenders: BTreeSet<(Hash, u64)>,
     /// Each [`Entry::hash`] with the entry's sequence number.
     hashes: BTreeSet<(Hash, u64)>,
+    /// Each [`Entry::node_hash`] with the entry's sequence number.
+    node_hashes: BTreeSet<(Hash, u64)>,
     usage: BTreeMap<Origin, OriginUsage>,
     next_sequence: u64,
     tip: Option<BlockId>,
@@ -160,6 +173,7 @@ impl RetainedTransactions {
             sequences: BTreeMap::new(),
             spenders: BTreeSet::new(),
             hashes: BTreeSet::new(),
+            node_hashes: BTreeSet::new(),
             usage: BTreeMap::new(),
             next_sequence: 0,
             tip: None,
@@ -190,8 +204,12 @@ impl RetainedTransactions {
             (self.usage.entry(origin).or_default(), ENTRY_BYTES + bytes.len());
         usage.sequences.insert(sequence);
         usage.byte_count += byte_count;
+        let (prefix_hash, prefix_input_count) = row.transaction.summarize_prefix().unzip();
         let entry = Entry {
             digest,
+            node_hash: None,
+            prefix_hash,
+            prefix_input_count: prefix_input_count.unwrap_or(0),
             hash: BlockTransaction::decode(&mut &bytes[..]).ok().map(|it| it.hash),
             spent_outputs: row.transaction.list_spent_outputs(),
             origin,
@@ -218,6 +236,9 @@ impl RetainedTransactions {
         self.sequences.remove(&entry.digest);
         if let Some(hash) = entry.hash {
             self.hashes.remove(&(hash, sequence));
+        }
+        if let Some(hash) = entry.node_hash {
+            self.node_hashes.remove(&(hash, sequence));
         }
         for output in &entry.spent_outputs {
             self.spenders.remove(&(*output, sequence));
@@ -266,6 +287,7 @@ impl RetainedTransactions {
         self.insert_entry(context.now, sequence, queued.digest, &row);
         // A dead block shows that the transaction has left the mempool.
         if let Some(entry) = old_entry.filter(|_| origin != Origin::DeadBlock) {
+            self.node_hashes.extend(entry.node_hash.map(|hash| (hash, sequence)));
             self.entries.insert(sequence, Entry { origin, expiry_time_s, ..entry });
         }
         true
@@ -285,16 +307,20 @@ impl RetainedTransactions {
     pub(super) fn remove_conflicts(&mut self, digest: &Hash, acceptance: Acceptance) {
         let Some(entry) = self.sequences.get(digest).map(|it| &self.entries[it]) else { return };
         let mut conflicts = self.list_spenders(&entry.spent_outputs);
+        // The node's hash covers these inputs, but not those inside MWEB.
+        let prefix_spenders = self.list_spenders(&entry.spent_outputs[..entry.prefix_input_count]);
         conflicts.retain(|sequence| {
             let (other, is_older) = (&self.entries[sequence], *sequence < self.request_sequence);
             let has_other_hash = entry.hash.zip(other.hash).is_some_and(|it| it.0 != it.1);
+            let has_prefix_conflict =
+                entry.prefix_hash != other.prefix_hash && prefix_spenders.contains(sequence);
             match acceptance {
                 _ if other.digest == *digest => false,
                 Acceptance::Client => true,
                 // A copy with another witness must not take a transaction out of a greater origin.
                 Acceptance::Read if entry.hash.is_some() && entry.hash == other.hash => false,
                 Acceptance::Read => is_older,
-                Acceptance::Submission => is_older && has_other_hash,
+                Acceptance::Submission => is_older && (has_other_hash || has_prefix_conflict),
             }
         });
         for sequence in conflicts {
@@ -335,6 +361,19 @@ impl RetainedTransactions {
             entry.attempt_state.get_or_insert(state);
             was_in_mempool
         })
+    }
+
+    /// Records the first `node_hash` under which the node has accepted the retained transaction `digest`.
+    pub(super) fn record_node_hash(&mut self, node_hash: Hash, digest: &Hash) {
+        let Some(entry) = self.find_entry(digest) else { return };
+        let node_hash = *entry.node_hash.get_or_insert(node_hash);
+        self.node_hashes.insert((node_hash, self.sequences[digest]));
+    }
+
+    /// Returns whether `digest` is not retained, and [`MAX_SUBMITTED_COPIES`] entries have `node_hash`.
+    pub(super) fn is_excess_copy(&self, node_hash: Hash, digest: &Hash) -> bool {
+        let mut copies = self.node_hashes.range((node_hash, 0)..=(node_hash, u64::MAX));
+        !self.sequences.contains_key(digest) && copies.nth(MAX_SUBMITTED_COPIES - 1).is_some()
     }
 
     pub(super) fn record_refusal(&mut self, now: Duration, digest: &Hash) {
@@ -399,7 +438,8 @@ impl RetainedTransactions {
     }
 
     /// Returns the outputs that the transaction `hash` and its retained, unmined ancestors spend and do
-    /// not create, among their first [`MAX_CHECKED_INPUTS`] inputs. Returns `None` if it is not retained.
+    /// not create, up to [`MAX_CHECKED_TRANSACTIONS`] and [`MAX_CHECKED_INPUTS`].
+    /// Returns `None` if it is not retained.
     pub fn list_required_outputs(
         &self,
         mirror: &Mirror,
@@ -408,7 +448,8 @@ impl RetainedTransactions {
         let Some(sequence) = self.find_sequence(hash) else { return Ok(None) };
         let (mut stack, mut visited) = (vec![sequence], BTreeSet::new());
         let (mut outputs, mut remaining_count) = (Vec::new(), MAX_CHECKED_INPUTS);
-        while let Some(sequence) = stack.pop().filter(|_| remaining_count > 0) {
+        for _ in 0..MAX_CHECKED_TRANSACTIONS {
+            let Some(sequence) = stack.pop().filter(|_| remaining_count > 0) else { break };
             let transaction = BlockTransaction::decode(
                 &mut &self.read_transaction(sequence)?.0[..],
             )
@@ -442,9 +483,74 @@ impl RetainedTransactions {
 
 #[cfg(test)]
 mod tests {
+    use bitcoin::{Amount, TxIn, TxOut, consensus::serialize};
     use pawl_store::MemoryStore;
 
     use super::*;
+
+    /// Spends output `vout` of a fixed transaction. With `mweb_byte`, it has an MWEB input of such bytes.
+    fn create_transaction(vout: u32, amount: u64, mweb_byte: Option<u8>) -> RawTransaction {
+        let input =
+            TxIn { previous_output: OutPoint { vout, ..OutPoint::null() }, ..TxIn::default() };
+        let output = TxOut { value: Amount::from_sat(amount), ..TxOut::NULL };
+        let (flags, mweb_part) = mweb_byte.map_or_else(Default::default, |byte| {
+            (vec![0, 8], [&[1][..], &[0; 64], &[1, 0], &[byte; 162], &[0, 0]].concat())
+        });
+        let (inputs, outputs) = (serialize(&vec![input]), serialize(&vec![output]));
+        RawTransaction(
+            [vec![2, 0, 0, 0], flags, inputs, outputs, mweb_part, vec![0; 4]].concat().into(),
+        )
+    }
+
+    /// Returns whether a successful submission of `newer` removes the retained `older`.
+    fn is_removed_by_submission(older: &RawTransaction, newer: &RawTransaction) -> bool {
+        let mut retained =
+            RetainedTransactions::open(Arc::new(MemoryStore::default()), Duration::ZERO).unwrap();
+        for (sequence, transaction) in (0..).zip([older.clone(), newer.clone()]) {
+            let row = Row { origin: Origin::Mempool, expiry_time_s: 1, transaction };
+            retained.insert_entry(Duration::ZERO, sequence, row.transaction.compute_digest(), &row);
+        }
+        retained.record_request();
+        retained.remove_conflicts(&newer.compute_digest(), Acceptance::Submission);
+        assert!(retained.entries.contains_key(&1));
+        !retained.entries.contains_key(&0)
+    }
+
+    #[test]
+    fn submission_removes_a_conflict_if_either_transaction_has_an_mweb_part() {
+        for (older, newer) in [(Some(1), None), (None, Some(1)), (Some(1), Some(2))] {
+            let (older, newer) = (create_transaction(0, 1, older), create_transaction(0, 2, newer));
+            assert!(is_removed_by_submission(&older, &newer));
+        }
+    }
+
+    #[test]
+    fn submission_with_an_unchecked_mweb_part_removes_no_transaction() {
+        let original = create_transaction(0, 1, Some(1));
+        assert_eq!(original.list_spent_outputs().len(), 2);
+        assert!(!is_removed_by_submission(&original, &create_transaction(0, 1, Some(2))));
+        assert!(!is_removed_by_submission(&original, &create_transaction(0, 1, None)));
+        assert!(!is_removed_by_submission(&original, &create_transaction(1, 2, Some(1))));
+    }
+
+    #[test]
+    fn copies_of_one_node_hash_are_limited() {
+        let mut retained =
+            RetainedTransactions::open(Arc::new(MemoryStore::default()), Duration::ZERO).unwrap();
+        let (node_hash, new_digest) = (Hash([0xfe; 32]), Hash([0xff; 32]));
+        for index in 0..MAX_SUBMITTED_COPIES as u8 {
+            let (digest, transaction) = (Hash([index; 32]), create_transaction(0, 1, Some(index)));
+            assert!(!retained.is_excess_copy(node_hash, &digest));
+            let row = Row { origin: Origin::Mempool, expiry_time_s: 1, transaction };
+            retained.insert_entry(Duration::ZERO, index.into(), digest, &row);
+            retained.record_node_hash(node_hash, &digest);
+        }
+        assert!(retained.is_excess_copy(node_hash, &new_digest));
+        assert!(!retained.is_excess_copy(node_hash, &Hash([0; 32])));
+        assert!(!retained.is_excess_copy(Hash([0xfd; 32]), &new_digest));
+        retained.remove_entry(0);
+        assert!(!retained.is_excess_copy(node_hash, &new_digest));
+    }
 
     #[test]
     fn full_origin_evicts_its_oldest_entry_but_no_pending_one_of_a_client() {

@@ -1,6 +1,13 @@
 //! Payments of a node's own wallet become final although the enforcing node refuses or loses them at first.
 
-use std::time::{Duration, Instant};
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
 
 use pawl_api::{
     ErrorCode, TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction,
@@ -250,14 +257,27 @@ fn is_in_mempool(node: &WorkNode, hash: &Value) -> bool {
 /// the border node's. It has [`FEE_PENALTY`].
 /// Returns its hash, and an unsent payment that spends the same coin.
 fn create_evicted_payment(cluster: &Cluster) -> (Value, Value) {
-    let (node, border) = (cluster.get_enforcing_node(0), &cluster.work_chain.border_node);
+    let node = cluster.get_enforcing_node(0);
     create_funded_wallet(node);
     let [payment, replacement] = [(); 2].map(|()| create_payment(node));
+    (evict_payment(cluster, &payment), replacement)
+}
+
+/// Returns an unsent payment of a new, final coin on the signer's node, and unloads the wallet.
+fn create_unrelated_payment(cluster: &Cluster) -> Value {
+    let node = cluster.get_enforcing_node(0);
     call_node(node, "lockunspent", json!([false, call_node(node, "listunspent", json!([]))]));
     create_funded_wallet(node);
-    let unrelated_payment = create_payment(node);
+    let payment = create_payment(node);
     call_node(node, "unloadwallet", json!(["test"]));
     cluster.wait_for_final_tip(0, node);
+    payment
+}
+
+/// Sends and evicts `payment` as [`create_evicted_payment`] describes, and returns its hash.
+fn evict_payment(cluster: &Cluster, payment: &Value) -> Value {
+    let (node, border) = (cluster.get_enforcing_node(0), &cluster.work_chain.border_node);
+    let unrelated_payment = create_unrelated_payment(cluster);
     wait_until("the border node has the tip", || get_tip_hash(border) == get_tip_hash(node));
 
     // The entry's time is in 1970, so `-mempoolexpiry` removes it at the next acceptance.
@@ -267,7 +287,7 @@ fn create_evicted_payment(cluster: &Cluster) -> (Value, Value) {
     wait_until("the payment is relayed", || is_in_mempool(border, &hash));
     call_node(node, "prioritisetransaction", json!([hash, 0, -FEE_PENALTY]));
     call_node(node, "sendrawtransaction", json!([unrelated_payment]));
-    (hash, replacement)
+    hash
 }
 
 #[test]
@@ -379,6 +399,190 @@ fn retained_payment_whose_input_is_spent_is_not_found() {
         call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
             .is_err_and(|it| it.has_code(ErrorCode::NotFound))
     });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn retained_sweep_whose_last_input_is_spent_is_not_found() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    let create_output = |amount: f64| {
+        (create_address(node, "bech32").as_str().unwrap().to_owned(), format!("{amount:.8}"))
+    };
+    call_node(
+        node,
+        "sendmany",
+        json!(["", Value::from_iter((0..150).map(|_| create_output(0.0002)))]),
+    );
+    mine_blocks(node, 1);
+    let create_sweep = |coins: &[Value]| {
+        let amount: f64 = coins.iter().map(|it| it["amount"].as_f64().unwrap() - 0.00001).sum();
+        let outputs = Value::from_iter([create_output(amount)]);
+        let unsigned = call_node(node, "createrawtransaction", json!([coins, outputs]));
+        call_node(node, "signrawtransactionwithwallet", json!([unsigned]))["hex"].take()
+    };
+    let coins = call_node(node, "listunspent", json!([]));
+    let coins = coins.as_array().unwrap();
+    let conflict = create_sweep(&coins[coins.len() - 1..]);
+    let hash = evict_payment(&cluster, &create_sweep(coins));
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    let get_transaction = || call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash });
+    wait_until("the sweep is pending", || {
+        get_transaction().is_ok_and(|it| it.status == TransactionStatus::Pending)
+    });
+    drop(signer);
+
+    call_node(node, "sendrawtransaction", json!([conflict]));
+    mine_blocks(node, 1);
+    let _signer = cluster.start_pawl(0);
+    cluster.wait_for_final_tip(0, node);
+    wait_until("the sweep is not found", || {
+        get_transaction().is_err_and(|it| it.has_code(ErrorCode::NotFound))
+    });
+}
+
+/// Like [`send_balance`] on the follower's node, whose pawl then acknowledges the payment.
+fn send_follower_balance(cluster: &Cluster, address_type: &str) -> Value {
+    let payer = cluster.get_enforcing_node(1);
+    let hash = send_balance(payer, address_type);
+    let transaction = call_node(payer, "getrawtransaction", json!([hash])).as_str().unwrap().into();
+    call_pawl(cluster.get_rpc_url(1), SendRawTransaction { transaction }).unwrap();
+    hash
+}
+
+/// The follower's wallet pays its only coin, of `address_type`. The payment expires from the mempools
+/// of both enforcing nodes, and the wallet abandons it.
+fn abandon_relayed_payment(cluster: &Cluster, address_type: &str) {
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    create_funded_wallet(payer);
+    send_balance(payer, address_type);
+    mine_blocks(payer, 1);
+    cluster.wait_for_final_tip(0, payer);
+    create_funded_wallet(miner);
+    cluster.wait_for_final_tip(1, miner);
+    let unrelated_payment = create_payment(miner);
+    // A scan that detects the new tip after the payment would submit the payment again.
+    thread::sleep(Duration::from_secs(2));
+
+    let set_time = |time: u64| nodes.map(|it| call_node(it, "setmocktime", json!([time])));
+    set_time(1);
+    let hash = send_follower_balance(cluster, address_type);
+    wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
+    set_time(0);
+    for node in nodes {
+        call_node(node, "sendrawtransaction", json!([unrelated_payment]));
+        assert!(!is_in_mempool(node, &hash));
+    }
+    call_node(payer, "abandontransaction", json!([hash]));
+}
+
+#[test]
+#[ignore = "pawl submits its retained transactions before a peer offers a missed replacement"]
+fn open_defect_replacement_during_a_restart_of_the_miners_pawl_is_mined() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    let (signer, _follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    abandon_relayed_payment(&cluster, "bech32");
+    stop_processes(vec![signer]);
+
+    let hash = send_follower_balance(&cluster, "bech32");
+    // The follower reads the announced replacement while it has no peer to relay it to.
+    thread::sleep(Duration::from_secs(3));
+    let _signer = cluster.start_pawl(0);
+    thread::sleep(Duration::from_secs(5));
+    assert_within_timeout("the replacement is mined", || {
+        mine_blocks(miner, 1);
+        thread::sleep(Duration::from_millis(500));
+        call_node(payer, "gettransaction", json!([hash]))["confirmations"].as_i64() > Some(0)
+    });
+}
+
+#[test]
+#[ignore = "a submission proves no MWEB input, so it removes no retained spender of one"]
+fn open_defect_relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
+    let (_signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    abandon_relayed_payment(&cluster, "mweb");
+    let hash = send_follower_balance(&cluster, "mweb");
+    assert_within_timeout("the replacement is relayed", || is_in_mempool(miner, &hash));
+    stop_processes(vec![follower]);
+    drop(miner_process);
+
+    let _miner = cluster.start_node(miner);
+    assert_within_timeout("the replacement is restored", || is_in_mempool(miner, &hash));
+}
+
+/// Forwards connections to `node_address`, and returns its own address. Runs `callback` before it
+/// forwards the first `getrawtransaction` call that is not in a batch.
+fn start_rpc_proxy(node_address: String, callback: impl FnOnce() + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, callback) =
+        (listener.local_addr().unwrap(), Arc::new(Mutex::new(Some(callback))));
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Ok(mut node) = TcpStream::connect(&node_address) else { continue };
+            let (mut source, mut sink) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || {
+                io::copy(&mut source, &mut sink).and(sink.shutdown(Shutdown::Both))
+            });
+            let (callback, mut buffer) = (callback.clone(), vec![0; 1 << 16]);
+            thread::spawn(move || {
+                while let Ok(length @ 1..) = client.read(&mut buffer) {
+                    let request = String::from_utf8_lossy(&buffer[..length]);
+                    let is_match = request.contains("getrawtransaction") && request.ends_with('}');
+                    let due_callback = callback.lock().unwrap().take_if(|_| is_match);
+                    if let Some(callback) = due_callback {
+                        callback();
+                    }
+                    node.write_all(&buffer[..length])?;
+                }
+                node.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    address.to_string()
+}
+
+#[test]
+#[ignore = "a client's call removes retained conflicts even if the node accepted them later"]
+fn open_defect_delayed_send_of_a_payment_does_not_remove_its_replacement() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let ((pause_sender, pause_receiver), (resume_sender, resume_receiver)) =
+        (mpsc::channel(), mpsc::channel());
+    let node_address = node.get_rpc_address().to_string();
+    let proxy_address = start_rpc_proxy(node_address.clone(), move || {
+        pause_sender.send(()).unwrap();
+        resume_receiver.recv().unwrap()
+    });
+    let path = cluster.launcher.network_directory.join("nodes/node-0/config.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&node_address, &proxy_address))
+        .unwrap();
+    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    let [payment, replacement] = [(); 2].map(|()| create_payment(node));
+    let unrelated_payment = create_unrelated_payment(&cluster);
+
+    call_node(node, "setmocktime", json!([1]));
+    let hash = thread::scope(|scope| {
+        scope.spawn(|| send_through_pawl(&cluster, payment.as_str().unwrap()));
+        pause_receiver.recv_timeout(Duration::from_secs(20)).unwrap();
+        call_node(node, "setmocktime", json!([0]));
+        call_node(node, "sendrawtransaction", json!([unrelated_payment]));
+        let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
+        // A later read of the announced replacement would retain it again.
+        thread::sleep(Duration::from_secs(3));
+        resume_sender.send(()).unwrap();
+        hash
+    });
+    drop((signer, process));
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    assert_within_timeout("the replacement is restored", || is_in_mempool(node, &hash));
 }
 
 #[test]
