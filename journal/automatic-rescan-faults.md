@@ -19,5 +19,7 @@ A second tester broke three of these fixes:
 | Old sweeps of a halted chain were still credited, since the heights of removals end with their chain. | Halted chains are rescanned only on request, as in 0.3.0. | `listing_a_wallet_credits_no_sweep_of_the_halted_chain` |
 | The bound for 0.1.0 also hid what `--rescan-from` had added to the range. | A requested rescan lowers it. | `automatic_rescan_covers_what_a_requested_one_has_added_to_the_range` |
 
+A third tester showed that such a sender can equally be a sweep, or have been pruned twice. The automatic rescan now writes no row for it, and names it in the log.
+
 **Still open.** If an instance that lacks an address has credited its sweep, the rescan adds the deposit, and only warns of the sweep. It also writes a lost credit as internal if both its addresses were added again.
 Beside a pruned node, an unreachable one delays the rescan until it answers.

@@ -98,6 +98,15 @@ impl WatchList {
             || period.is_some_and(|[addition, removal]| applies(addition) && !applies(removal))
     }
 
+    /// Returns whether `transfer` is from a pruned address that is not known to have been watched then.
+    pub fn has_uncertain_sender(&self, transfer: &Deposit, state: &State) -> bool {
+        let height = transfer.checkpoint_height;
+        has_sender(transfer, |it| self.removals.contains_key(it))
+            && !has_sender(transfer, |it| {
+                self.contains(it) || self.was_watched_at(it, height, state)
+            })
+    }
+
     pub fn count_addresses(&self) -> usize {
         self.addresses.len()
     }

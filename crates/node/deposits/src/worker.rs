@@ -483,6 +483,11 @@ impl Worker {
         let is_covered = |transfer: &Deposit| {
             first_change_id.zip(self.watch_list.as_ref()).is_none_or(|(change_id, list)| {
                 let is_added = |address: &Address| list.is_added_since(address, change_id);
+                if is_added(&transfer.receipt.recipient) && list.has_uncertain_sender(transfer, &stored) {
+                    let transaction_hash = transfer.receipt.transaction_hash;
+                    tracing::warn!(%transaction_hash, "a transfer from a pruned address may be a sweep, and gets no row; --rescan credits it");
+                    return false;
+                }
                 is_added(&transfer.receipt.recipient) || has_sender(transfer, is_added)
             })
         };

@@ -418,7 +418,9 @@ fn sender_that_was_listed_only_after_a_deposit_and_is_pruned_does_not_hide_it() 
         setup.watch_recipients(recipients);
         run_pruning(&setup, &database, 1);
     }
-    assert_eq!(database.read_credits(), [deposit]);
+    // It may also be a sweep, so only a requested rescan credits it.
+    assert_eq!(database.read_credits(), []);
+    assert_eq!(setup.run_rescan(&database, 1).unwrap(), [deposit]);
 }
 
 #[test]
