@@ -13,7 +13,8 @@ A peer that delivered slowly, but often enough, also kept the other links deferr
 Each trusted link and relay peer that has a download, also a deferred one, is asked for the bodies beyond that download's next response. No two of them are asked for the same body.
 A link's window starts at 512 KiB, doubles with each timely response up to 6 MiB, and halves with each late or useless one. The sizes of the bodies are estimated from the stored blocks before them.
 
-No download waits for such a request, so the change adds no wait that a peer could prolong. The messages are those of 0.3.0.
+At first no download waited for such a request, so its own request repeated bodies in transit: 1.21 to 1.39 copies of each byte. An independent tester (a model) showed that a node behind a link of 1.3 MB/s then stayed behind, where 0.3.0 caught up.
+Now a download waits for its own link's request for as long as for its own, and for another link's until it is overdue. So a peer can prolong only the download from itself. The messages are those of 0.3.0.
 
 Two attempts were not kept:
 
@@ -26,11 +27,11 @@ Two attempts were not kept:
 
 | Case | MiB per round trip, before | After | Copies of a byte |
 |---|---:|---:|---:|
-| Bodies of 45 kB, 1.5 s | 1.0 | 3.41 | 1.21 |
-| Bodies of 1.1 MB, 200 ms | 1.0 | 2.82 | 1.25 |
-| Beside a member that delivers slowly | 1.18 | 3.42 | 1.39 |
+| Bodies of 45 kB, 1.5 s | 1.0 | 3.78 | 1.00 |
+| Bodies of 1.1 MB, 200 ms | 1.0 | 3.37 | 1.00 |
+| Beside a member that delivers slowly | 1.18 | 3.46 | 1.00 |
 
 The tester's follower caught up in 35 to 50 s in four runs, one of them from a signer that ran 0.3.0.
 
-The copies are the cost: a download's own request repeats bodies that are in transit, and requests ahead use no short ids. A node that catches up also caches about 16 MiB.
+Requests ahead use no short ids. A node that catches up also caches about 16 MiB.
 A link still carries at most 7 MiB per round trip, because a peer closes a link whose send queue exceeds 16 MiB. The run on 16 machines was not repeated.

@@ -14,7 +14,7 @@ use super::{
 use crate::{DagMessage, Mirror, Request};
 
 /// A response with bodies is large, and is far more often late than lost.
-const BODIES_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
+pub(super) const BODIES_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
 /// A download defers only the offers within this many heights of its own target.
 pub(super) const OVERLAP_HEIGHT_RANGE: u64 = 32;
 
@@ -40,7 +40,7 @@ pub(super) enum Target {
 pub(super) enum Stage {
     /// Headers that end above this height.
     Headers { above_height: u64 },
-    /// Another link's delivery of the first missing body, or the time at which this one is overdue.
+    /// Another request's delivery of the first missing body, or the time at which this link is overdue.
     Deferral(CheckedHeaders),
     Bodies {
         headers: CheckedHeaders,

@@ -14,7 +14,7 @@ use pawl_store::StoreResult;
 use tracing::debug;
 
 use super::{
-    download::{Download, DownloadTable, ReceivedBlocks, Stage, Target},
+    download::{BODIES_RETRANSMIT_DELAY, Download, DownloadTable, ReceivedBlocks, Stage, Target},
     headers::{CheckedHeaders, compute_response_share},
     offers::OfferTable,
     response::{Progress, check_rebuilt_bodies, check_response, has_body, receive_bodies},
@@ -455,14 +455,25 @@ impl Downloader {
             headers.verifying_since = Some(now);
             return Ok(Progress::Deferred(headers));
         }
-        let requested_at = self.find_request_time(context, connection, first_hash);
+        // A second copy would take the bandwidth that a node needs to catch up.
+        if let Some((owner, requested_at)) = mirror.prefetched.find_request(first_hash)
+            && owner == connection
+            && !self.wakeups.has_reached(now, connection, requested_at + BODIES_RETRANSMIT_DELAY)
+        {
+            return Ok(Progress::Deferred(headers));
+        }
+        let requested_at = self.find_request_time(context, mirror, connection, first_hash);
         let overdue_at = requested_at
             .map(|it| self.downloads.get_overdue_time(connection, it.min(headers.waiting_since)));
         if overdue_at.is_some_and(|time| !self.wakeups.has_reached(now, connection, time)) {
             return Ok(Progress::Deferred(headers));
         }
         let with_bodies = headers.missing.iter().filter(|(_, header)| has_body(header));
-        let hashes = Vec::from_iter(with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash));
+        let hashes = with_bodies.take(MAX_BODIES).map(|(hash, _)| *hash);
+        let hashes =
+            Vec::from_iter(hashes.take_while(|it| {
+                it == first_hash || !mirror.prefetched.is_expected(connection, it)
+            }));
         let request = if mirror.transaction_rate.was_recently_high()
             && !headers.has_wrong_short_ids
             && self.admits_partial_bodies(context, connection)
@@ -479,6 +490,7 @@ impl Downloader {
     fn find_request_time(
         &self,
         context: &Context,
+        mirror: &Mirror,
         connection: ConnectionId,
         hash: &Hash,
     ) -> Option<Duration> {
@@ -491,7 +503,10 @@ impl Downloader {
                 && matches!(&fetch.state.stage, Stage::Bodies { hashes, .. }
                     if hashes.first() == Some(hash))
         });
-        fetches.map(|fetch| fetch.requested_at).max()
+        let prefetch = (mirror.prefetched.find_request(hash)).filter(|(owner, _)| {
+            *owner != connection && context.peers.is_trusted(*owner) >= is_trusted
+        });
+        fetches.map(|fetch| fetch.requested_at).chain(prefetch.map(|it| it.1)).max()
     }
 }
 

@@ -4,7 +4,7 @@
 //! minute, a miner could keep this node from the tip with blocks of a hundred transactions. At 200 ms, a
 //! node that trails a chain with 35,000 transactions a second would never catch up.
 //!
-//! No download waits for these requests. It takes the bodies that are cached, and requests the others.
+//! A download takes the bodies that are cached. It waits for a request for a backlog as for that of a download.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -49,17 +49,35 @@ struct CachedBody {
     expires_at: Duration,
 }
 
-/// Bodies that match their headers, by block hash. Their signatures are not verified.
 #[derive(Default)]
-pub(crate) struct PrefetchedBodies(HashMap<Hash, CachedBody>);
+pub(crate) struct PrefetchedBodies {
+    /// Bodies that match their headers, by block hash. Their signatures are not verified.
+    cached: HashMap<Hash, CachedBody>,
+    /// The link and the time of each body's outstanding request for a backlog.
+    owed: HashMap<Hash, (ConnectionId, Duration)>,
+}
 
 impl PrefetchedBodies {
     pub fn find_body(&self, hash: &Hash) -> Option<Vec<Transaction>> {
-        self.0.get(hash).map(|body| body.transactions.clone())
+        self.cached.get(hash).map(|body| body.transactions.clone())
+    }
+
+    pub fn find_request(&self, hash: &Hash) -> Option<(ConnectionId, Duration)> {
+        self.owed.get(hash).copied()
+    }
+
+    /// Returns whether the body of `hash` is cached, or `connection` owes it.
+    pub fn is_expected(&self, connection: ConnectionId, hash: &Hash) -> bool {
+        self.cached.contains_key(hash)
+            || self.find_request(hash).is_some_and(|it| it.0 == connection)
     }
 
     fn count_bytes(&self, is_counted: impl Fn(ConnectionId) -> bool) -> usize {
-        self.0.values().filter(|body| is_counted(body.source)).map(|body| body.byte_count).sum()
+        self.cached
+            .values()
+            .filter(|body| is_counted(body.source))
+            .map(|body| body.byte_count)
+            .sum()
     }
 }
 
@@ -119,6 +137,9 @@ impl Prefetcher {
     ) {
         let Some(link) = self.links.get_mut(&source) else { return };
         let Some(request) = link.requests.remove(&id) else { return };
+        for (hash, _) in &request.blocks {
+            bodies.owed.remove(hash);
+        }
         let received = if let Response::Bodies(bodies) = response { bodies } else { Vec::new() };
         let is_shared = link.is_distant() && !is_relay_peer(context, source);
         let shares_window = |other| other == source || is_shared && !is_relay_peer(context, other);
@@ -134,7 +155,7 @@ impl Prefetcher {
             let byte_count = transactions.iter().map(Transaction::get_byte_count).sum();
             link.response_bytes += byte_count;
             body_count += 1;
-            bodies.0.insert(hash, CachedBody { transactions, source, byte_count, expires_at });
+            bodies.cached.insert(hash, CachedBody { transactions, source, byte_count, expires_at });
         }
         link.backlog_window.received_body_bytes = link.response_bytes / body_count.max(1);
         // A response without a matching body counts as late, so that it is not requested in a loop.
@@ -156,15 +177,18 @@ impl Prefetcher {
         if !mem::take(&mut self.has_new_response) && !is_due {
             return Ok(());
         }
-        for hash in Vec::from_iter(mirror.prefetched.0.keys().copied()) {
-            let CachedBody { source, expires_at, .. } = mirror.prefetched.0[&hash];
+        for hash in Vec::from_iter(mirror.prefetched.cached.keys().copied()) {
+            let CachedBody { source, expires_at, .. } = mirror.prefetched.cached[&hash];
             if expires_at <= now || !self.links.contains_key(&source) || mirror.has_block(&hash)? {
-                mirror.prefetched.0.remove(&hash);
+                mirror.prefetched.cached.remove(&hash);
             }
         }
         for link in self.links.values_mut() {
             link.requests.retain(|_, request| now < request.requested_at + REQUEST_TIMEOUT);
         }
+        mirror.prefetched.owed.retain(|_, (connection, requested_at)| {
+            self.links.contains_key(connection) && now < *requested_at + REQUEST_TIMEOUT
+        });
         if is_due {
             self.next_pass_at = now + REQUEST_INTERVAL;
             self.request_distant_bodies(context, mirror, offers, downloads)?;
@@ -221,7 +245,7 @@ impl Prefetcher {
     fn request_backlogs(
         &mut self,
         context: &mut Context,
-        mirror: &Mirror,
+        mirror: &mut Mirror,
         downloads: &mut DownloadTable,
     ) -> StoreResult<()> {
         // The requests to other links neither count against the limit nor keep a body from these.
@@ -248,6 +272,10 @@ impl Prefetcher {
                 let blocks = select_blocks(mirror, backlog, &mut requested, limit)?;
                 free_bytes =
                     free_bytes.saturating_sub(link.backlog_window.estimate_bytes(blocks.len()));
+                mirror
+                    .prefetched
+                    .owed
+                    .extend(blocks.iter().map(|it| (it.0, (connection, context.now))));
                 for blocks in blocks.chunks(plan.body_count) {
                     link.send_request(
                         context,
@@ -279,7 +307,7 @@ fn select_blocks<'a>(
         && let Some((hash, header)) = candidates.next()
     {
         if has_body(header)
-            && !mirror.prefetched.0.contains_key(&hash)
+            && !mirror.prefetched.cached.contains_key(&hash)
             && !mirror.has_block(&hash)?
             && requested.insert(hash)
         {

@@ -72,7 +72,7 @@ fn assert_pipelined_download(members: &[Member], body_length: usize) {
     let (response_rate, copy_count) = measure_download(members, body_length);
     println!("{response_rate:.2} MiB per round trip, {copy_count:.2} copies of each byte");
     assert!(response_rate > 2.5, "the node stored {response_rate:.2} MiB per round trip");
-    assert!(copy_count < 1.5, "the node received each byte {copy_count:.2} times");
+    assert!(copy_count < 1.05, "the node received each byte {copy_count:.2} times");
 }
 
 #[test]
