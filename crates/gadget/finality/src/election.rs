@@ -118,7 +118,7 @@ pub(crate) fn restore_committee(record: CommitteeRecord) -> StoreResult<Arc<Comm
 }
 
 /// What the last checkpoint of a term tells the ledger.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Handoff {
     /// The members of the term that starts.
     pub seated_keys: Vec<PublicKey>,
@@ -128,8 +128,13 @@ pub struct Handoff {
     pub version: u16,
     pub parameters: Parameters,
     pub time_ms: u64,
-    /// The total of the stake table from which the members of the term that starts were drawn.
-    pub drawn_total: u128,
+    /// The stake table from which the members of the term that starts were drawn.
+    pub drawn_table: StakeTable,
+    /// The `seat_count` of the term that ends.
+    pub previous_seat_count: Seats,
+    /// The version and the members of term 0.
+    pub genesis_version: u16,
+    pub genesis_keys: Vec<PublicKey>,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -173,6 +178,7 @@ impl TermStartState {
 pub struct Election {
     store: Arc<dyn Store>,
     context: HeightContext,
+    genesis_committee: Arc<Committee>,
     /// Ends with `context.parent`.
     accumulator: Accumulator,
     upcoming_committee: Option<Arc<Committee>>,
@@ -207,7 +213,7 @@ impl Election {
             Some((current, upcoming)) => {
                 (restore_committee(current)?, upcoming.map(restore_committee).transpose()?)
             }
-            None => (genesis_committee, None),
+            None => (genesis_committee.clone(), None),
         };
         let next_term = committee.get_record().term + 1;
         let context = HeightContext {
@@ -223,8 +229,14 @@ impl Election {
             credited_members,
         };
         let accumulator = Accumulator::open(&*store, context.parent.height, &context.parent_hash)?;
-        let mut election =
-            Self { store, context, accumulator, upcoming_committee, pending_stake: None };
+        let mut election = Self {
+            store,
+            context,
+            genesis_committee,
+            accumulator,
+            upcoming_committee,
+            pending_stake: None,
+        };
         election.pending_stake = election.get_stake_table(next_term)?;
         // A release that did not know the announced version has stored a draft of its own version.
         if let Some(rules) = &election.context.pending_announcement
@@ -275,13 +287,17 @@ impl Election {
             .map(|(_, member)| member.public_key)
             .collect();
         let parameters = next.parameters.unwrap_or(self.context.parameters);
+        let genesis_record = self.genesis_committee.get_record();
         Some(Handoff {
             seated_keys,
             absent_keys,
             version: next.version,
             parameters,
             time_ms: next.time_ms,
-            drawn_total: self.pending_stake.as_ref().map_or(0, StakeTable::sum_amounts),
+            drawn_table: self.pending_stake.clone().unwrap_or_default(),
+            previous_seat_count: self.context.parameters.seat_count,
+            genesis_version: genesis_record.version,
+            genesis_keys: genesis_record.members.iter().map(|member| member.public_key).collect(),
         })
     }
 

@@ -195,19 +195,9 @@ fn suspend_within_cap(
     // Stake that never had a seat may be outside the table (rule C19), and must not raise the cap.
     candidates.retain(|stake| handoff.version < 3 || stake.last_seated_term.is_some());
     let bonded_total: u128 = candidates.iter().map(|stake| u128::from(stake.amount.0)).sum();
-    let compute_cap =
-        |total| total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100;
-    let cap: u128 = compute_cap(bonded_total);
-    let earlier_total: u128 = candidates.iter().map(|it| u128::from(it.suspended_amount.0)).sum();
-    // The cap shrinks when other stake leaves. An excess from a recovery or from version 1 stays,
-    // because those absent keys could otherwise hold enough seats to halt finality.
-    if handoff.version >= 4 && earlier_total <= compute_cap(handoff.drawn_total + earlier_total) {
-        let mut remainder = u64::try_from(cap).unwrap_or(u64::MAX);
-        candidates.sort_by_key(|stake| (stake.suspended_term, Reverse(stake.amount)));
-        for stake in &mut candidates {
-            stake.reduce_suspension(remainder);
-            remainder -= stake.suspended_amount.0;
-        }
+    let cap = compute_cap(bonded_total, handoff);
+    if handoff.version >= 4 {
+        cut_suspensions(&mut candidates, cap, handoff);
     }
     let suspended_total = candidates.iter().map(|stake| stake.suspended_amount.0).sum();
     let mut budget = u64::try_from(cap).unwrap_or(u64::MAX).saturating_sub(suspended_total);
@@ -229,4 +219,31 @@ fn suspend_within_cap(
         (stake.public_key, omitted_amount)
     };
     candidates.into_iter().map(allocate_budget).collect()
+}
+
+fn compute_cap(total: u128, handoff: &Handoff) -> u128 {
+    total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100
+}
+
+/// Lowers the suspended amounts to `cap`, which shrinks when other stake leaves. What a recovery or
+/// version 1 suspended stays, because those keys could hold enough seats to halt finality.
+fn cut_suspensions(stakes: &mut [&mut Stake], cap: u128, handoff: &Handoff) {
+    let suspended_total: u128 = stakes.iter().map(|it| u128::from(it.suspended_amount.0)).sum();
+    // A stake does not record the version that suspended it.
+    let previous_cap = compute_cap(handoff.drawn_table.sum_amounts() + suspended_total, handoff);
+    if handoff.genesis_version == 1 && suspended_total > previous_cap {
+        return;
+    }
+    // Only a member can be absent.
+    let is_from_recovery = |stake: &Stake| {
+        stake.suspended_term == Some(0) && !handoff.genesis_keys.contains(&stake.public_key)
+    };
+    let mut remainder = u64::try_from(cap).unwrap_or(u64::MAX);
+    stakes.sort_by_cached_key(|it| (!is_from_recovery(it), it.suspended_term, Reverse(it.amount)));
+    for stake in stakes {
+        if !is_from_recovery(stake) {
+            stake.reduce_suspension(remainder);
+        }
+        remainder = remainder.saturating_sub(stake.suspended_amount.0);
+    }
 }

@@ -12,10 +12,12 @@ use pawl_certificate::{
 };
 use pawl_finality::{
     election::Handoff,
+    sortition::remove_small_new_keys,
     stake::{Stake, start_term},
 };
 use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use crate::{BitcoinGenesis, BlockTransaction, StakeLock, convert_hash, stake_script::parse_lock};
 
@@ -258,12 +260,6 @@ impl Stakes {
 
     /// Applies `handoff`, and returns the stake that the next draw reads.
     pub fn start_term(&mut self, handoff: &Handoff, batch: &mut Batch) -> StakeTable {
-        let previous_total = self
-            .stakes
-            .values()
-            .filter(|it| !it.is_forfeited)
-            .map(|it| u128::from(it.amount.0))
-            .sum();
         let min_time_ms = handoff.time_ms.saturating_add(handoff.parameters.stake.lock_time_ms);
         let expiring = self.outputs.iter().filter(|(_, it)| !it.lock.is_locked_until(min_time_ms));
         for outpoint in Vec::from_iter(expiring.map(|(outpoint, _)| *outpoint)) {
@@ -274,7 +270,7 @@ impl Stakes {
         let top_ups =
             BTreeSet::from_iter(self.top_ups.keys().copied().filter(|it| self.is_top_up(it)));
         let previous_stakes = self.stakes.clone();
-        let stake_table = start_term(&mut self.stakes, self.term, handoff).stake_table;
+        let mut stake_table = start_term(&mut self.stakes, self.term, handoff).stake_table;
         let mut released_amounts = BTreeMap::new();
         for (key, previous) in previous_stakes {
             let stake = self.stakes.get(&key);
@@ -304,9 +300,13 @@ impl Stakes {
         if self.version < 4 {
             return stake_table;
         }
+        remove_small_new_keys(&mut stake_table, &handoff.drawn_table, handoff.previous_seat_count);
         let total = stake_table.sum_amounts();
-        // The locks may have ended before version 4.
-        let previous_total = self.genesis_total.max(previous_total);
+        let previous_total = match handoff.drawn_table.sum_amounts() {
+            // The locks have ended before version 4, and the seats have kept their holders.
+            0 => self.genesis_total,
+            drawn_total => drawn_total,
+        };
         let (peak_total, peak_time_ms) =
             self.peak_total.get_or_insert((previous_total, handoff.time_ms));
         let is_drawn = total * u128::from(handoff.parameters.seat_count) >= *peak_total;
@@ -317,35 +317,83 @@ impl Stakes {
             (*peak_total, *peak_time_ms) = (total, handoff.time_ms);
         }
         batch.put(Table::Metadata, PEAK_TOTAL_KEY, &(*peak_total, *peak_time_ms));
-        // With an empty table, the seats keep their holders (rule C5).
-        if is_drawn { stake_table } else { StakeTable { entries: Vec::new() } }
+        if !is_drawn {
+            // Rule C5.
+            warn!(
+                total,
+                peak_total = *peak_total,
+                "the stake is below one seat's share of its peak, so the seats keep their holders"
+            );
+            stake_table.entries.clear();
+        }
+        stake_table
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use pawl_certificate::Bls;
+    use pawl_certificate::{Bls, StakeEntry};
     use pawl_store::MemoryStore;
 
     use super::*;
 
-    #[test]
-    fn trivial_stake_that_outlasted_the_others_in_version_3_is_not_drawn() {
-        let mut genesis = BitcoinGenesis { version: 3, ..crate::genesis::tests::create_genesis() };
-        genesis.stakes[0].amount.0 *= 1000;
+    /// Returns the amounts in the first table of version 4. The genesis has a lock of 3,000 units that
+    /// has ended. Each pair of `amounts` is another key's stake, and its amount in the previous table.
+    fn list_drawn_amounts(ended_drawn_amount: u64, amounts: &[(u64, u64)]) -> Vec<u64> {
+        let mut genesis = BitcoinGenesis { version: 4, ..crate::genesis::tests::create_genesis() };
+        let lock = StakeLock { lock_time: u32::MAX, ..genesis.stakes[0].lock };
+        genesis.stakes.truncate(1);
+        genesis.stakes[0].amount = Amount(3000);
         genesis.stakes[0].lock.lock_time = (genesis.time_ms / 1000) as u32;
         let (store, scheme) = (MemoryStore::default(), Arc::new(Bls::default()));
         let mut stakes = Stakes::open(&store, scheme, &genesis, std::iter::empty()).unwrap();
-        let (seated_keys, absent_keys, drawn_total) = Default::default();
-        let BitcoinGenesis { parameters, time_ms, .. } = genesis;
-        let handoff =
-            Handoff { seated_keys, absent_keys, version: 4, parameters, time_ms, drawn_total };
-        for expected_count in [1, 0] {
-            assert_eq!(
-                stakes.start_term(&handoff, &mut Batch::default()).entries.len(),
-                expected_count
-            );
-            stakes.version = 4;
+        let mut drawn_amounts =
+            BTreeMap::from([(genesis.stakes[0].registration.public_key, ended_drawn_amount)]);
+        for (output_index, &(amount, drawn_amount)) in (100..).zip(amounts) {
+            let (mut public_key, amount) =
+                (genesis.stakes[0].registration.public_key, Amount(amount));
+            public_key.0.fill(output_index as u8);
+            let transaction_hash = Hash::ZERO;
+            let output = StakeOutput {
+                transaction_hash,
+                output_index,
+                public_key,
+                amount,
+                staked_amount: amount,
+                lock,
+            };
+            stakes.add_output(output, &mut Batch::default());
+            drawn_amounts.insert(public_key, drawn_amount);
         }
+        let entries = (drawn_amounts.into_iter().filter(|(_, amount)| *amount > 0))
+            .map(|(public_key, amount)| StakeEntry { public_key, amount: Amount(amount) });
+        let handoff = Handoff {
+            version: 4,
+            parameters: Parameters { seat_count: 300, ..genesis.parameters },
+            previous_seat_count: 300,
+            time_ms: genesis.time_ms,
+            drawn_table: StakeTable { entries: entries.collect() },
+            ..Handoff::default()
+        };
+        let table = stakes.start_term(&handoff, &mut Batch::default());
+        table.entries.iter().map(|entry| entry.amount.0).collect()
+    }
+
+    #[test]
+    fn trivial_stake_is_not_drawn_if_all_locks_have_ended_in_version_3() {
+        assert_eq!(list_drawn_amounts(0, &[(9, 0)]), [0u64; 0]);
+        assert_eq!(list_drawn_amounts(0, &[(10, 0)]), [10]);
+    }
+
+    /// An empty table would leave all seats with the first key.
+    #[test]
+    fn draws_continue_if_a_small_stake_has_won_the_seats_in_version_3() {
+        assert_eq!(list_drawn_amounts(0, &[(5, 5), (1, 0)]), [5, 1]);
+    }
+
+    #[test]
+    fn lock_that_the_table_omits_does_not_count_against_the_peak() {
+        assert_eq!(list_drawn_amounts(3000, &[(3, 3), (9, 0)]), [0u64; 0]);
+        assert_eq!(list_drawn_amounts(3000, &[(3, 3), (9, 9)]), [3, 9]);
     }
 }

@@ -114,7 +114,7 @@ pub fn create_genesis() -> Genesis {
 
 pub fn create_handoff(seated_keys: Vec<PublicKey>, absent_keys: Vec<PublicKey>) -> Handoff {
     let parameters = Parameters { evidence_terms: EVIDENCE_TERMS, ..Parameters::default() };
-    Handoff { seated_keys, absent_keys, version: 1, parameters, time_ms: 0, drawn_total: 0 }
+    Handoff { seated_keys, absent_keys, version: 1, parameters, ..Handoff::default() }
 }
 
 pub fn create_lock(key_index: u8, owner: u64, amount: u64) -> Action {

@@ -65,7 +65,7 @@ fn stake_that_the_table_omits_does_not_raise_the_suspension_cap() {
             version: 3,
             parameters: PARAMETERS,
             time_ms: term,
-            drawn_total: 0,
+            ..Handoff::default()
         };
         let previous =
             mem::replace(&mut table, start_term(&mut stakes, term, &handoff).stake_table);

@@ -22,14 +22,12 @@ impl Registry {
         let entries = create_table(amounts).entries.into_iter();
         let stakes =
             entries.map(|it| (it.public_key, Stake::new(it.public_key, Address::ZERO, it.amount)));
-        let (seated_keys, absent_keys, time_ms) = Default::default();
         let mut handoff = Handoff {
-            seated_keys,
-            absent_keys,
             version,
             parameters: PARAMETERS,
-            time_ms,
-            drawn_total: 0,
+            genesis_version: version,
+            genesis_keys: (0..amounts.len()).map(get_key).collect(),
+            ..Handoff::default()
         };
         handoff.parameters.evidence_terms = evidence_terms;
         Self { stakes: stakes.collect(), term: 0, handoff }
@@ -40,7 +38,7 @@ impl Registry {
         self.handoff.time_ms += duration_ms;
         self.handoff.absent_keys = absent_indexes.map(get_key).collect();
         let start = start_term(&mut self.stakes, self.term, &self.handoff);
-        self.handoff.drawn_total = start.stake_table.sum_amounts();
+        self.handoff.drawn_table = start.stake_table.clone();
         start
     }
 
@@ -159,10 +157,9 @@ fn version_4_keeps_a_suspension_that_began_without_a_cap() {
     }
 }
 
-#[test]
-#[ignore = "a stake does not record whether a recovery or an absence suspended it"]
-fn open_defect_excess_suspension_from_version_3_is_cut() {
-    let mut registry = Registry::new(3, 336, &[100, 300, 600]);
+fn check_excess_from_version_3_is_cut(genesis_version: u16) {
+    let mut registry = Registry::new(genesis_version, 336, &[100, 300, 600]);
+    registry.handoff.version = 3;
     registry.handoff.seated_keys = (0..3).map(get_key).collect();
     registry.end_term(1, 0..1);
     registry.get_stake(2).unlocked_term = Some(1);
@@ -172,12 +169,27 @@ fn open_defect_excess_suspension_from_version_3_is_cut() {
 }
 
 #[test]
-#[ignore = "the cap applies to a lost key once enough other stake has joined"]
-fn open_defect_lost_key_stays_suspended_after_a_large_stake_has_joined_and_left() {
-    let mut registry = Registry::new(1, 336, &[500, 500, 4000]);
-    registry.handoff.seated_keys = (0..3).map(get_key).collect();
-    registry.end_term(1, 0..1);
+fn excess_suspension_from_version_3_is_cut() {
+    check_excess_from_version_3_is_cut(3);
+}
+
+#[test]
+#[ignore = "a stake does not record the version that suspended it"]
+fn open_defect_excess_suspension_from_version_3_is_cut_on_a_chain_of_version_1() {
+    check_excess_from_version_3_is_cut(1);
+}
+
+#[test]
+fn lost_key_stays_suspended_after_a_large_stake_has_joined_and_left() {
+    let mut registry = Registry::new(3, 336, &[500, 500, 100, 9000]);
+    // A recovery has suspended key 0. Key 2 is absent in term 0.
+    registry.handoff.genesis_keys = (1..4).map(get_key).collect();
+    registry.handoff.seated_keys = registry.handoff.genesis_keys.clone();
+    let stake = registry.get_stake(0);
+    (stake.suspended_term, stake.last_seated_term) = (Some(0), Some(0));
+    stake.suspended_amount = stake.amount;
+    assert_eq!(list_amounts(registry.end_term(1, 2..3)), [0, 500, 0, 9000]);
     registry.handoff.version = 4;
-    registry.get_stake(2).unlocked_term = Some(1);
-    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [0, 500]);
+    registry.get_stake(3).unlocked_term = Some(1);
+    assert_eq!(list_amounts(registry.end_term(1, 2..3)), [0, 500, 100]);
 }

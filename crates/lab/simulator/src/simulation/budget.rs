@@ -124,7 +124,7 @@ impl Simulation {
         let engine =
             self.nodes[node].get_engine().filter(|_| self.config.max_faulty_seats.is_some());
         if let Some((name, description)) =
-            engine.and_then(|it| self.stake_checker.check_handoff(it))
+            engine.and_then(|it| self.stake_checker.check_handoff(it, self.genesis.version))
         {
             self.report_error(name, node, description);
         }

@@ -15,7 +15,11 @@ pub(super) struct StakeChecker {
 
 impl StakeChecker {
     /// If `engine` has just executed a handoff, returns the name and description of a failed check.
-    pub fn check_handoff(&mut self, engine: &Engine) -> Option<(&'static str, String)> {
+    pub fn check_handoff(
+        &mut self,
+        engine: &Engine,
+        genesis_version: u16,
+    ) -> Option<(&'static str, String)> {
         let election = engine.get_election();
         let context = election.get_context();
         let (record, limits) = (context.committee.get_record(), context.parameters.stake);
@@ -61,8 +65,8 @@ impl StakeChecker {
             (stakes.iter().filter(|it| it.unlocked_term.is_none() && !it.is_forfeited))
                 .map(|it| u128::from(it.suspended_amount.0))
                 .sum();
-        // Only a change can have brought an excess from an earlier version.
-        let is_excess_inherited = context.parameters.revision > 0
+        // Version 1 suspends without a cap.
+        let is_excess_inherited = genesis_version == 1
             && suspended_total * 100
                 > (table.sum_amounts() + suspended_total)
                     * u128::from(limits.max_suspended_percent);

@@ -164,9 +164,19 @@ fn end_of_a_suspension_leaves_later_locks_whole() {
 
 #[test]
 fn other_keys_take_the_seats_of_a_dominant_lock_that_has_ended() {
+    check_seats_after_dominant_lock(10_000);
+}
+
+#[test]
+#[ignore = "the other keys hold less than one seat's share of the peak"]
+fn open_defect_other_keys_take_the_seats_of_a_lock_with_nearly_all_stake_that_has_ended() {
+    check_seats_after_dominant_lock(1_000_000);
+}
+
+fn check_seats_after_dominant_lock(amount: u64) {
     let mut config = create_stake_config();
     config.base.genesis_version = 4;
-    (config.base.nodes[4].stake, config.machines[4].lock_end) = (10_000, Some(seconds(140)));
+    (config.base.nodes[4].stake, config.machines[4].lock_end) = (amount, Some(seconds(140)));
     let mut simulation = BitcoinSimulation::new(config);
     simulation.run_for(seconds(100));
     assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3]);
