@@ -11,6 +11,6 @@ An independent tester (a model) found it. `--prune-addresses` after a restore om
 - With `--rescan`, every foreign transfer was credited.
 - One node that overstated its height prevented the pruning.
 
-Those take plain use, so the change was undone. A restore loses the height of the pruning, and only the operator knows it. The manual says to advance to that height first. The bug is open.
+Those take plain use, so the change was undone. [sweep-classification.md](sweep-classification.md) has the fix.
 
-**Test.** `open_defect_pruning_skips_no_deposit_that_is_already_final`.
+**Test.** `pruning_skips_no_deposit_that_is_already_final`.

@@ -3,8 +3,10 @@
 mod address_file;
 mod automatic_rescan;
 mod backdated_senders;
+mod classification;
 mod database;
 mod failure;
+mod history_scan;
 mod metrics;
 mod metrics_server;
 mod network_check;
@@ -12,6 +14,7 @@ mod nodes;
 mod postgres;
 mod postgres_connection;
 mod postgres_url;
+mod pruning;
 mod recovery;
 mod repair;
 mod row_audit;

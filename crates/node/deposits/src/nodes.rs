@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pawl_api::{
-    RecoveryInfo,
+    FinalityState, RecoveryInfo,
     methods::{GetCheckpoints, GetRecovery, GetStatus, Method},
     work_chain::{GetWorkChain, WorkChainInfo},
 };
@@ -139,6 +139,14 @@ impl Nodes {
         let statuses = self
             .call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, |status| status.chain_id == chain_id)?;
         Ok(statuses.iter().flatten().map(|status| status.confirmation_delay_ms).max())
+    }
+
+    /// Returns the greatest checkpoint height that a current node of `chain_id` reports. It is not verified.
+    pub fn fetch_checkpoint_height(&self, chain_id: Hash) -> Result<u64, NoAnswer> {
+        let statuses = self.call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, |status| {
+            status.chain_id == chain_id && status.finality != FinalityState::Syncing
+        })?;
+        Ok(statuses.iter().flatten().map(|status| status.checkpoint_height).max().unwrap_or(0))
     }
 
     /// Returns the network that each answering node reports, or `None` for the built-in chain.

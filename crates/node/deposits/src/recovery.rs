@@ -1,7 +1,6 @@
 //! Moves a database from a halted chain to its recovered successor. Rule V8.
 
 use std::{
-    collections::HashMap,
     io::{self, Write},
     mem,
     path::PathBuf,
@@ -9,16 +8,17 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::{Address, Hash};
+use pawl_certificate::Hash;
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 
 use crate::{
-    ServiceConfig,
     automatic_rescan::take_unscanned_additions,
+    classification::ScanKind,
     database::CREDITS_TABLE,
+    history_scan::HistoryScan,
     state::State,
     store::{Store, TransferRow},
-    watch_list::{WatchList, has_sender},
+    watch_list::WatchList,
 };
 
 /// Rows that are compared in one pass over the history: about 100 MB.
@@ -36,36 +36,16 @@ pub struct RecoveryConfig {
     pub history_start: Option<(Hash, u64)>,
 }
 
-/// Checks the transfers of `history` after the cursor against the backdated additions.
-pub(crate) fn check_backdated_senders(
-    config: &ServiceConfig,
-    history: &RecoveryHistory,
-    watch_list: Option<&WatchList>,
-    state: &mut State,
-) -> Result<()> {
-    let Some((additions, list)) = state.backdated_additions.as_mut().zip(watch_list) else {
-        return Ok(());
-    };
-    let (chain_id, first_height) = (state.cursor.chain_id, state.cursor.checkpoint_height + 1);
-    for transfers in history.read_deposits_from(chain_id, first_height)? {
-        let transfers = transfers.context("--recovery-history")?;
-        additions.check_transfers(transfers, list, config.accepted_internal_transfer_height)?;
-    }
-    // Heights start again on the recovered chain.
-    additions.last_height = None;
-    Ok(())
-}
-
 /// Credits the rest of the recovered history, and moves `state` to `new_cursor`, within the caller's
 /// transaction.
 pub(crate) fn apply_recovery(
     config: &RecoveryConfig,
-    history: &RecoveryHistory,
+    scan: &HistoryScan,
     new_cursor: StreamCursor,
     store: &mut Store,
-    watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
+    let history = scan.history;
     if take_unscanned_additions(state).is_some() {
         tracing::warn!(
             "the recovery cancels the rescan for added addresses; run --rescan for them"
@@ -86,64 +66,72 @@ pub(crate) fn apply_recovery(
     };
     let (chain_id, row_count) = (state.cursor.chain_id, state.count_rows());
     state.history_start.get_or_insert((chain_id, state.first_height));
-    // The heights of removals and of `all_addresses_end_height` end with their chain.
-    let missing_rows = &mut state.missing_rows;
-    missing_rows.previous_chains += mem::take(&mut missing_rows.current_chain);
-    missing_rows.rewritten_count = 0;
-    (state.all_addresses_end_height, state.previous_chain_last_change_id) =
-        (0, state.address_log.last_id);
-    state.address_list_ranges.clear();
-    credit_history(
-        history,
-        (chain_id, first_height.max(state.first_height)),
-        store,
-        watch_list,
-        state,
-    )?;
-    store.delete_conflicts()?;
+    state.record_halted_chain();
+    let start = (chain_id, first_height.max(state.first_height));
+    credit_history(scan, start, state.cursor.checkpoint_height, store, state)?;
     tracing::info!(
         recovery_height = history.get_point().checkpoint_height,
         row_count = state.count_rows() - row_count,
         chain_id = %new_cursor.chain_id,
         "moving to the recovered chain"
     );
+    move_cursor(new_cursor, store, state)
+}
+
+/// Ends all of `state` that refers to the heights of its chain, and continues at `new_cursor`.
+fn move_cursor(new_cursor: StreamCursor, store: &mut Store, state: &mut State) -> Result<()> {
+    let missing_rows = &mut state.missing_rows;
+    missing_rows.previous_chains += mem::take(&mut missing_rows.current_chain);
+    missing_rows.rewritten_count = 0;
+    (state.all_addresses_end_height, state.previous_chain_last_change_id) =
+        (0, state.address_log.last_id);
+    state.address_list_ranges.clear();
+    if let Some(additions) = &mut state.backdated_additions {
+        additions.last_height = None;
+    }
     // A recovery can replace the confirmation delay.
     let min_confirmation_delay_ms =
         state.get_min_confirmation_delay_ms().max(new_cursor.min_confirmation_delay_ms);
     state.cursor = StreamCursor { min_confirmation_delay_ms, ..new_cursor };
     (state.first_height, state.first_listed_height, state.rescan) = (1, 0, None);
-    Ok(())
+    store.delete_conflicts()
 }
 
-/// Credits `history` from the chain and height `start`. The database has no row of a later chain.
+/// Credits the history from the chain and height `start`. The database has scanned that chain up to
+/// `scanned_height`, and has no row of a later chain.
 pub(crate) fn credit_history(
-    history: &RecoveryHistory,
-    (chain_id, first_height): (Hash, u64),
+    scan: &HistoryScan,
+    start: (Hash, u64),
+    scanned_height: u64,
     store: &mut Store,
-    watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
-    for transfers in history.read_deposits_from(chain_id, first_height)? {
-        store.insert_watched_transfers(
-            transfers.context("--recovery-history")?,
-            watch_list,
-            state,
-        )?;
-    }
-    state.previous_chain_last_credit_id = state.credits.last_id;
-    state.previous_chain_last_internal_id = state.internal_transfers.last_id;
-    state.previous_chain_row_count = state.count_rows();
+    let rescan_kind = select_rescan_kind(state);
+    let get_kind = |chain_id, height| match chain_id == start.0 && height <= scanned_height {
+        true => rescan_kind,
+        false => ScanKind::First,
+    };
+    scan.insert_transfers(start, get_kind, store, state)?;
+    state.mark_rows_as_halted();
     Ok(())
 }
 
-/// Reads again all of `history` that the database has scanned, for late addresses and missing rows.
+fn select_rescan_kind(state: &State) -> ScanKind {
+    if state.missing_rows.compute_total() > 0 {
+        ScanKind::Repair
+    } else {
+        ScanKind::RequestedRescan
+    }
+}
+
+/// Reads again all of the history that the database has scanned, for late addresses and missing rows.
 pub(crate) fn rescan_history(
     config: &RecoveryConfig,
-    history: &RecoveryHistory,
+    scan: &HistoryScan,
     store: &mut Store,
-    watch_list: Option<&WatchList>,
     state: &mut State,
 ) -> Result<()> {
+    let HistoryScan { history, watch_list, .. } = *scan;
     state.has_unscanned_history = false;
     if !state.is_history_start_known && config.history_start.is_some() {
         (state.history_start, state.is_history_start_known) = (config.history_start, true);
@@ -151,34 +139,14 @@ pub(crate) fn rescan_history(
     if !state.is_history_start_known {
         history.check_first_chain(config.first_chain_id).context("--recovery-history")?;
     }
-    let Some((chain_id, first_height)) = find_history_start(history, store, watch_list, state)?
-    else {
+    let Some(start) = find_history_start(history, store, watch_list, state)? else {
         tracing::warn!("the database has scanned no halted chain, so the rescan omits the history");
         return Ok(());
     };
-    let (row_count, mut missing_rows) = (state.count_rows(), mem::take(&mut state.missing_rows));
-    let first_heights = load_first_watched_heights(store, state)?;
-    let was_watched = |address: &Address, transfer: &Deposit| {
-        first_heights.get(address).is_some_and(|height| *height <= transfer.checkpoint_height)
-    };
-    let had_row = |transfer: &Deposit| {
-        let recipient = &transfer.receipt.recipient;
-        missing_rows.previous_chains > 0
-            && (first_heights.is_empty() || was_watched(recipient, transfer))
-            && watch_list.is_none_or(|list| list.contains(recipient))
-    };
-    let mut restored_count = 0;
-    for transfers in history.read_deposits_from(chain_id, first_height)? {
-        // A late deposit must not offset a missing row that the history cannot restore.
-        let (watched, late): (Vec<_>, Vec<_>) =
-            transfers.context("--recovery-history")?.into_iter().partition(had_row);
-        let previous_count = state.count_rows();
-        let tables =
-            watched.into_iter().partition(|it| has_sender(it, |sender| was_watched(sender, it)));
-        store.insert_into_both_tables(tables, state)?;
-        restored_count += state.count_rows() - previous_count;
-        store.insert_watched_transfers(late, watch_list, state)?;
-    }
+    let (row_count, mut missing_rows) = (state.count_rows(), state.missing_rows);
+    let kind = select_rescan_kind(state);
+    // A late deposit must not offset a missing row that the history cannot restore.
+    let restored_count = scan.insert_transfers(start, |_, _| kind, store, state)?;
     let new_count = state.count_rows() - row_count;
     let restored_count = restored_count.min(missing_rows.previous_chains);
     missing_rows.previous_chains -= restored_count;
@@ -228,25 +196,6 @@ fn find_history_start(
         );
     }
     Ok(Some((chain_ids[0], 1)))
-}
-
-/// Returns the height from which each address was watched on the halted chains.
-fn load_first_watched_heights(store: &mut Store, state: &State) -> Result<HashMap<Address, u64>> {
-    let (mut heights, mut last_id, mut initial_height) = (HashMap::new(), 0, None);
-    while let changes @ [.., last] = &store.load_address_changes(last_id)?[..] {
-        last_id = last.id;
-        for change in changes.iter().filter(|it| it.id <= state.previous_chain_last_change_id) {
-            // The first list also applied before schema version 2 began the log.
-            let is_initial =
-                *initial_height.get_or_insert(change.first_height) == change.first_height;
-            heights.entry(change.address).or_insert(if is_initial {
-                0
-            } else {
-                change.first_height
-            });
-        }
-    }
-    Ok(heights)
 }
 
 /// Prints each row of the halted chain whose transaction `history` lacks, and returns their number.

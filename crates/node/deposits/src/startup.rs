@@ -9,7 +9,8 @@ use crate::{
     RescanRequest, ServiceConfig,
     automatic_rescan::{record_additions, take_unscanned_additions},
     database::CREDITS_TABLE,
-    recovery::{apply_recovery, check_backdated_senders, credit_history, rescan_history},
+    history_scan::HistoryScan,
+    recovery::{apply_recovery, credit_history, rescan_history},
     repair::{recount_rows, require_no_missing_rows},
     state::{MissingRows, Rescan, State, StoredState},
     store::{RESTORE_ADVICE, Store},
@@ -26,6 +27,8 @@ struct Startup<'a> {
     history: Option<RecoveryHistory>,
     /// The positions before the committee record that nodes have proven.
     earlier_cursors: Vec<StreamCursor>,
+    /// With `--prune-addresses`, the last checkpoint that is scanned for the pruned addresses.
+    pruning_height: Option<u64>,
 }
 
 /// Returns the committed state. `fetch_cursor` returns the position before a height that precedes
@@ -34,6 +37,7 @@ pub(crate) fn initialize_database(
     config: &ServiceConfig,
     store: &mut Store,
     watch_list: Option<&mut WatchList>,
+    pruning_height: Option<u64>,
     fetch_cursor: impl Fn(u64) -> StreamCursor,
 ) -> Result<State> {
     let history = config.recovery.as_ref().map(|recovery| {
@@ -41,8 +45,12 @@ pub(crate) fn initialize_database(
         RecoveryHistory::open(path, config.initial_cursor.chain_id)
             .with_context(|| format!("--recovery-history {}", path.display()))
     });
-    let mut startup =
-        Startup { config, history: history.transpose()?, earlier_cursors: Vec::new() };
+    let mut startup = Startup {
+        config,
+        history: history.transpose()?,
+        earlier_cursors: Vec::new(),
+        pruning_height,
+    };
     let plan = loop {
         store.begin_transaction()?;
         store.create_tables(config.initial_cursor.chain_id)?;
@@ -227,20 +235,26 @@ impl Startup<'_> {
                     .address_list_ranges
                     .extend((state.address_log.last_id > 0).then_some(heights));
             }
-            Some(list) => update_watch_list(config, store, list, &mut state, is_version_1)?,
+            Some(list) => {
+                update_watch_list(config, store, list, &mut state, is_version_1)?;
+                if let Some(height) = self.pruning_height {
+                    list.schedule_pruning(height);
+                }
+                list.report_unlisted_addresses();
+            }
         }
         if let Some((recovery, history)) = config.recovery.as_ref().zip(self.history.as_ref()) {
             store.disable_idle_timeout()?;
-            let watch_list = watch_list.as_deref();
+            let accepted_height = config.accepted_internal_transfer_height;
+            let scan = HistoryScan { history, watch_list: watch_list.as_deref(), accepted_height };
             if let Some(cursor) = recovered_cursor {
-                check_backdated_senders(config, history, watch_list, &mut state)?;
-                apply_recovery(recovery, history, cursor, store, watch_list, &mut state)?;
+                apply_recovery(recovery, &scan, cursor, store, &mut state)?;
             } else if state.first_height == 1 && state.is_unused() {
                 history.check_first_chain(recovery.first_chain_id).context("--recovery-history")?;
                 state.is_history_start_known = true;
                 let first_chain_id = history.list_links()[0].point.chain_id;
                 state.history_start = Some((first_chain_id, 1));
-                credit_history(history, (first_chain_id, 1), store, watch_list, &mut state)?;
+                credit_history(&scan, (first_chain_id, 1), 0, store, &mut state)?;
             }
             // The nodes have hidden a recovery from the database.
             let full_start = Some((history.list_links()[0].point.chain_id, 1));
@@ -249,8 +263,11 @@ impl Startup<'_> {
                 (state.history_start, state.has_unscanned_history) = (full_start, true);
             }
             if config.is_repair() || state.has_unscanned_history {
-                rescan_history(recovery, history, store, watch_list, &mut state)?;
+                rescan_history(recovery, &scan, store, &mut state)?;
             }
+        }
+        if let Some(list) = watch_list {
+            list.remove_unlisted_addresses(store, &mut state, 0)?;
         }
         if let Some(delay) = config.min_confirmation_delay {
             state.cursor = state.cursor.apply_min_confirmation_delay(delay);
@@ -290,12 +307,9 @@ fn update_watch_list(
         // Version 1 watched these addresses without a log.
         (state.first_unscanned_change_id, state.backdated_additions) = (None, None);
     }
-    if config.should_prune_addresses {
-        list.remove_unlisted_addresses(store, state)?;
-    } else if is_version_1 {
+    if is_version_1 && !config.should_prune_addresses {
         require_credited_addresses(store, list)?;
     }
-    list.report_unlisted_addresses();
     Ok(())
 }
 

@@ -33,7 +33,10 @@ pub(crate) struct State {
     pub previous_chain_last_credit_id: i64,
     #[serde(default)]
     pub previous_chain_last_internal_id: i64,
-    /// The number of rows up to those two.
+    /// The later ids, of each of the two tables, that rescans of halted chains have written.
+    #[serde(default)]
+    pub history_id_ranges: [Vec<Range<i64>>; 2],
+    /// The number of rows up to the two last ids.
     #[serde(default)]
     pub previous_chain_row_count: u64,
     /// The first halted chain that was scanned into the database, and its `first_height`.
@@ -58,6 +61,9 @@ pub(crate) struct State {
     /// The heights of the address changes up to this row refer to halted chains.
     #[serde(default)]
     pub previous_chain_last_change_id: i64,
+    /// The address changes of each chain that the database has left, oldest first. Release 0.3.0 stored none.
+    #[serde(default)]
+    pub halted_chains: Vec<(Hash, ChangeIds)>,
     /// The greatest confirmation delay that a node reported in protocol version 1, whose records lack it.
     #[serde(default)]
     pub reported_confirmation_delay_ms: u64,
@@ -93,6 +99,7 @@ impl State {
             rescan_request_count: 0,
             previous_chain_last_credit_id: 0,
             previous_chain_last_internal_id: 0,
+            history_id_ranges: Default::default(),
             previous_chain_row_count: 0,
             history_start: None,
             missing_rows: MissingRows::default(),
@@ -101,6 +108,7 @@ impl State {
             address_set_digest: None,
             should_cover_history: false,
             previous_chain_last_change_id: 0,
+            halted_chains: Vec::new(),
             reported_confirmation_delay_ms: 0,
             first_unscanned_change_id: None,
             first_listed_height: 0,
@@ -115,6 +123,32 @@ impl State {
     pub fn get_min_confirmation_delay_ms(&self) -> Option<u64> {
         let reported_ms = Some(self.reported_confirmation_delay_ms).filter(|it| *it > 0);
         self.cursor.min_confirmation_delay_ms.or(reported_ms)
+    }
+
+    pub fn get_current_change_ids(&self) -> ChangeIds {
+        ChangeIds { previous_id: self.previous_chain_last_change_id, last_id: i64::MAX }
+    }
+
+    /// Assigns the newest rows and address changes to the chain of the cursor, which has halted.
+    pub fn record_halted_chain(&mut self) {
+        let ids = ChangeIds { last_id: self.address_log.last_id, ..self.get_current_change_ids() };
+        self.halted_chains.push((self.cursor.chain_id, ids));
+        self.mark_rows_as_halted();
+    }
+
+    /// Records that every row of a transfer is from a halted chain.
+    pub fn mark_rows_as_halted(&mut self) {
+        self.previous_chain_last_credit_id = self.credits.last_id;
+        self.previous_chain_last_internal_id = self.internal_transfers.last_id;
+        self.previous_chain_row_count = self.count_rows();
+        self.history_id_ranges = Default::default();
+    }
+
+    /// Returns the last row of the address log that belongs to the chain of the row `change_id`.
+    pub fn find_last_change_id(&self, change_id: i64) -> i64 {
+        let last_ids = self.halted_chains.iter().map(|(_, ids)| ids.last_id);
+        let mut last_ids = last_ids.chain([self.previous_chain_last_change_id]);
+        last_ids.find(|last_id| *last_id >= change_id).unwrap_or(i64::MAX)
     }
 
     /// Returns whether a halted chain was scanned into the database.
@@ -214,6 +248,13 @@ impl AddressLogPosition {
         let value = (self.digest, change.address, change.is_added);
         *self = Self { last_id: change.id, digest: hash_value("pawl/address-log", &value) };
     }
+}
+
+/// The rows of `pawl_address_changes` after `previous_id` and up to `last_id`, whose heights refer to one chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChangeIds {
+    pub previous_id: i64,
+    pub last_id: i64,
 }
 
 pub(crate) struct AddressChange {

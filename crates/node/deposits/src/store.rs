@@ -9,11 +9,10 @@ use pawl_certificate::{Address, Certificate, Hash};
 use crate::{
     ServiceConfig,
     database::{
-        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, get_transfer_key,
-        open_database,
+        CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, format_certified_time,
+        get_transfer_key, open_database,
     },
     state::{AddressChange, SCHEMA_VERSION, State, StoredState, TableSummary},
-    watch_list::{WatchList, has_sender},
     watchdog::{OPERATION_TIMEOUT, Watchdog},
 };
 
@@ -196,53 +195,53 @@ impl Store {
         self.query_rows(&query, &[])?.into_iter().map(parse_row).collect()
     }
 
-    /// Inserts those of `transfers` whose recipient is watched, and returns the new credits.
-    pub fn insert_watched_transfers(
+    /// Returns whether a row of an earlier transaction than that of `transfer` pays `address`.
+    pub fn has_earlier_row(
         &mut self,
-        transfers: impl IntoIterator<Item = Deposit>,
-        watch_list: Option<&WatchList>,
-        state: &mut State,
-    ) -> Result<Vec<Deposit>> {
-        // A missing row may belong to an address that is no longer watched.
-        let is_repair = state.missing_rows.current_chain > 0;
-        let is_listed = |address: &Address, transfer: &Deposit| {
-            let height = transfer.checkpoint_height;
-            let list = watch_list.filter(|_| !is_repair || state.had_address_list_at(height))?;
-            Some(
-                list.contains(address)
-                    || (is_repair && list.is_removed_after(address, height, state)),
-            )
-        };
-        let is_internal = |transfer: &Deposit| {
-            let (recipient, height) = (&transfer.receipt.recipient, transfer.checkpoint_height);
-            match watch_list.filter(|_| is_repair && state.had_address_list_at(height)) {
-                // A missing row returns to the table that it was in.
-                Some(list) if list.was_watched_at(recipient, height, state) => {
-                    has_sender(transfer, |sender| list.was_watched_at(sender, height, state))
-                }
-                _ => has_sender(transfer, |sender| {
-                    is_listed(sender, transfer) == Some(true)
-                        || watch_list.is_some_and(|list| {
-                            !is_repair && list.was_watched_at(sender, height, state)
-                        })
-                }),
+        address: &Address,
+        transfer: &Deposit,
+        is_halted: bool,
+        state: &State,
+    ) -> Result<bool> {
+        for table in TRANSFER_TABLES {
+            let condition = format_order_condition(table, true, transfer, is_halted, state);
+            let query = format!(
+                "SELECT transaction_hash FROM {table} WHERE recipient = '{address}' AND {condition} LIMIT 1"
+            );
+            if self.query_value(&query)?.is_some() {
+                return Ok(true);
             }
-        };
-        let tables = (transfers.into_iter())
-            .filter(|transfer| is_listed(&transfer.receipt.recipient, transfer) != Some(false))
-            .partition(is_internal);
-        self.insert_into_both_tables(tables, state)
+        }
+        Ok(false)
     }
 
-    /// Returns the new credits.
-    pub fn insert_into_both_tables(
+    /// Returns those of `addresses` that are the sender of a credit.
+    pub fn find_credited_senders(&mut self, addresses: &[Address]) -> Result<Vec<Address>> {
+        let mut senders = Vec::new();
+        for chunk in addresses.chunks(CHUNK_ROW_COUNT) {
+            let values = Vec::from_iter(chunk.iter().map(|it| format!("'{it}'"))).join(",");
+            let query =
+                format!("SELECT DISTINCT sender FROM pawl_credits WHERE sender IN ({values})");
+            senders.extend(self.scan_database(|database| database.query_rows(&query, &[]))?);
+        }
+        senders.iter().map(|row| parse_address(&row[0])).collect()
+    }
+
+    /// Returns the transaction and height of the highest later credit from the recipient of `transfer`.
+    pub fn find_later_credit(
         &mut self,
-        (internal_transfers, deposits): (Vec<Deposit>, Vec<Deposit>),
-        state: &mut State,
-    ) -> Result<Vec<Deposit>> {
-        let credits = self.insert_transfers(CREDITS_TABLE, deposits, state)?;
-        self.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, state)?;
-        Ok(credits)
+        transfer: &Deposit,
+        is_halted: bool,
+        state: &State,
+    ) -> Result<Option<(String, u64)>> {
+        let sender = transfer.receipt.recipient;
+        let condition = format_order_condition(CREDITS_TABLE, false, transfer, is_halted, state);
+        let query = format!(
+            "SELECT transaction_hash, CAST(checkpoint_height AS text) AS height_text FROM pawl_credits
+             WHERE sender = '{sender}' AND {condition} ORDER BY checkpoint_height DESC LIMIT 1"
+        );
+        let row = self.scan_database(|database| database.query_rows(&query, &[]))?.pop();
+        row.map(|row| Ok((row[0].clone(), row[1].parse()?))).transpose()
     }
 
     /// Fails unless each table of transfers has the last row that `state` names.
@@ -310,7 +309,7 @@ impl Store {
     }
 
     /// Inserts into `table` the `transfers` that neither table of transfers has, and returns them.
-    fn insert_transfers(
+    pub fn insert_transfers(
         &mut self,
         table: &str,
         mut transfers: Vec<Deposit>,
@@ -437,6 +436,33 @@ impl Store {
 pub(crate) fn create_conflict_error(reason: &str) -> anyhow::Error {
     anyhow::anyhow!(
         "a conflict has stopped crediting for as long as pawl_conflicts has a row: {reason}"
+    )
+}
+
+/// Returns an SQL condition for the rows of other transactions in `table` that precede `transfer` if
+/// `is_earlier`, and otherwise follow it. `is_halted` says whether `transfer` is on a halted chain.
+fn format_order_condition(
+    table: &str,
+    is_earlier: bool,
+    transfer: &Deposit,
+    is_halted: bool,
+    state: &State,
+) -> String {
+    let table_index = usize::from(table != CREDITS_TABLE);
+    let mut is_row_halted = format!("id <= {}", state.list_previous_chain_ids()[table_index].1);
+    for ids in &state.history_id_ranges[table_index] {
+        is_row_halted += &format!(" OR id >= {} AND id < {}", ids.start, ids.end);
+    }
+    let Deposit { checkpoint_height, index, receipt, .. } = transfer;
+    let time = format_certified_time(transfer).map_or("NULL".into(), |time| format!("'{time}'"));
+    // Heights start again on each chain. Protocol version 1 has no certified time.
+    format!(
+        "transaction_hash <> '{}' AND {is_earlier} = CASE
+             WHEN ({is_row_halted}) AND NOT {is_halted} THEN true
+             WHEN certified_at <> {time} THEN certified_at < {time}
+             WHEN {is_halted} AND NOT ({is_row_halted}) THEN false
+             ELSE (checkpoint_height, receipt_index) < ({checkpoint_height}, {index}) END",
+        receipt.transaction_hash
     )
 }
 

@@ -10,7 +10,8 @@ use crate::{
     address_file::AddressFile,
     automatic_rescan::record_additions,
     backdated_senders::BackdatedAdditions,
-    state::{AddressLogPosition, State},
+    pruning::PendingPruning,
+    state::{AddressLogPosition, ChangeIds, State},
     store::{RESTORE_ADVICE, Store},
 };
 
@@ -29,7 +30,21 @@ fn get_unix_time_ms() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// A row of the log, and the height from which it applies.
+/// A checkpoint, relative to the log.
+#[derive(Clone, Copy)]
+pub(crate) struct LogPosition {
+    pub change_ids: ChangeIds,
+    pub height: u64,
+}
+
+impl LogPosition {
+    /// Follows every row.
+    pub const END: Self =
+        Self { change_ids: ChangeIds { previous_id: i64::MAX, last_id: i64::MAX }, height: 0 };
+}
+
+/// A row of the log, and the height from which it applies. That is 0 for the first list, which also
+/// applies to all that was scanned before the log began.
 #[derive(Clone, Copy, Default)]
 struct LogEntry {
     id: i64,
@@ -37,9 +52,10 @@ struct LogEntry {
 }
 
 impl LogEntry {
-    /// Returns whether it applies at the checkpoint at `height` of the chain of `state`.
-    fn applies_at(&self, height: u64, state: &State) -> bool {
-        self.id <= state.previous_chain_last_change_id || self.first_height <= height
+    fn applies_at(&self, LogPosition { change_ids, height }: LogPosition) -> bool {
+        self.first_height == 0
+            || self.id <= change_ids.previous_id
+            || (self.id <= change_ids.last_id && self.first_height <= height)
     }
 }
 
@@ -48,8 +64,9 @@ pub(crate) struct WatchList {
     pub file: AddressFile,
     /// The result of the log up to `position`, with the addition of each address.
     addresses: HashMap<Address, LogEntry>,
-    /// The last addition and removal of each removed address.
-    removals: HashMap<Address, [LogEntry; 2]>,
+    /// Each addition that a removal has followed, with that removal, oldest first.
+    removals: HashMap<Address, Vec<[LogEntry; 2]>>,
+    pending_pruning: Option<PendingPruning>,
     position: AddressLogPosition,
     /// The digest of the keys of `addresses`.
     set_digest: Hash,
@@ -59,6 +76,8 @@ pub(crate) struct WatchList {
     restore_time_ms: u64,
     /// The height from which the first row of the log applies.
     first_height: u64,
+    /// Whether each row up to `position` is an addition at `first_height`.
+    is_in_first_list: bool,
 }
 
 impl WatchList {
@@ -73,6 +92,8 @@ impl WatchList {
             unlisted_count: 0,
             restore_time_ms: get_unix_time_ms(),
             first_height: 0,
+            is_in_first_list: true,
+            pending_pruning: None,
         }
     }
 
@@ -85,26 +106,60 @@ impl WatchList {
         self.addresses.get(address).is_some_and(|addition| addition.id >= change_id)
     }
 
-    /// Returns whether `address` was removed only after the checkpoint at `height` of the chain of `state`.
-    pub fn is_removed_after(&self, address: &Address, height: u64, state: &State) -> bool {
-        self.removals.get(address).is_some_and(|[_, removal]| !removal.applies_at(height, state))
+    /// Yields each addition of `address` and the removal that followed it, oldest first.
+    fn iter_periods(
+        &self,
+        address: &Address,
+    ) -> impl Iterator<Item = (LogEntry, Option<LogEntry>)> {
+        let periods = self.removals.get(address).into_iter().flatten();
+        let current_period = self.addresses.get(address).map(|addition| (*addition, None));
+        periods.map(|[addition, removal]| (*addition, Some(*removal))).chain(current_period)
     }
 
-    /// Returns whether `address` was watched when that checkpoint was first scanned.
-    pub fn was_watched_at(&self, address: &Address, height: u64, state: &State) -> bool {
-        let applies = |entry: &LogEntry| entry.applies_at(height, state);
-        let period = self.removals.get(address);
-        self.addresses.get(address).is_some_and(applies)
-            || period.is_some_and(|[addition, removal]| applies(addition) && !applies(removal))
+    /// Returns the first addition of `address` whose removal does not apply at `position`.
+    fn find_addition(&self, address: &Address, position: LogPosition) -> Option<LogEntry> {
+        self.iter_periods(address)
+            .find(|(_, removal)| removal.is_none_or(|it| !it.applies_at(position)))
+            .map(|(addition, _)| addition)
     }
 
-    /// Returns whether `transfer` is from a pruned address that is not known to have been watched then.
-    pub fn has_uncertain_sender(&self, transfer: &Deposit, state: &State) -> bool {
-        let height = transfer.checkpoint_height;
-        has_sender(transfer, |it| self.removals.contains_key(it))
-            && !has_sender(transfer, |it| {
-                self.contains(it) || self.was_watched_at(it, height, state)
-            })
+    /// Returns whether `address` was watched at `position` or earlier.
+    pub fn was_added_by(&self, address: &Address, position: LogPosition) -> bool {
+        self.iter_periods(address).any(|(addition, _)| addition.applies_at(position))
+    }
+
+    /// Returns whether `address` was watched when the checkpoint at `position` was first scanned.
+    pub fn was_watched_at(&self, address: &Address, position: LogPosition) -> bool {
+        self.find_addition(address, position).is_some_and(|it| it.applies_at(position))
+    }
+
+    /// Returns the first position from `position` on at which `address` was watched.
+    pub fn find_first_coverage(
+        &self,
+        address: &Address,
+        position: LogPosition,
+        state: &State,
+    ) -> Option<LogPosition> {
+        let addition @ LogEntry { id, first_height } = self.find_addition(address, position)?;
+        let change_ids = ChangeIds { previous_id: id, last_id: state.find_last_change_id(id) };
+        Some(match addition.applies_at(position) {
+            true => position,
+            false => LogPosition { change_ids, height: first_height },
+        })
+    }
+
+    pub fn awaits_removal(&self, address: &Address) -> bool {
+        self.pending_pruning.as_ref().is_some_and(|it| it.addresses.contains(address))
+            && !self.file.contains(address)
+    }
+
+    /// Returns the height after which a pending pruning applies at the latest.
+    pub fn get_pruning_height(&self) -> Option<u64> {
+        self.pending_pruning.as_ref().map(|it| it.last_height)
+    }
+
+    pub fn get_restore_time_ms(&self) -> u64 {
+        self.restore_time_ms
     }
 
     pub fn count_addresses(&self) -> usize {
@@ -121,10 +176,13 @@ impl WatchList {
             }
             for change in changes {
                 if self.position.last_id == 0 {
-                    self.first_height = change.first_height;
+                    (self.first_height, self.is_in_first_list) = (change.first_height, true);
                 }
+                self.is_in_first_list &=
+                    change.is_added && change.first_height == self.first_height;
                 self.position.append_change(&change);
-                let entry = LogEntry { id: change.id, first_height: change.first_height };
+                let first_height = if self.is_in_first_list { 0 } else { change.first_height };
+                let entry = LogEntry { id: change.id, first_height };
                 if change.is_added != self.contains(&change.address) {
                     self.set_digest = toggle_address(self.set_digest, &change.address);
                 }
@@ -132,7 +190,7 @@ impl WatchList {
                     self.addresses.insert(change.address, entry);
                 } else {
                     let addition = self.addresses.remove(&change.address).unwrap_or_default();
-                    self.removals.insert(change.address, [addition, entry]);
+                    self.removals.entry(change.address).or_default().push([addition, entry]);
                     removed.extend(self.file.contains(&change.address).then_some(change.address));
                 }
             }
@@ -252,7 +310,9 @@ impl WatchList {
     /// Warns if the file lacks more watched addresses than before. Call it after an update.
     pub fn report_unlisted_addresses(&mut self) {
         let unlisted_count = self.addresses.len() - self.file.count_addresses();
-        if unlisted_count > mem::replace(&mut self.unlisted_count, unlisted_count) {
+        if unlisted_count > mem::replace(&mut self.unlisted_count, unlisted_count)
+            && self.pending_pruning.is_none()
+        {
             tracing::warn!(
                 unlisted_count,
                 "addresses that the file lacks stay watched; --prune-addresses removes them"
@@ -260,12 +320,30 @@ impl WatchList {
         }
     }
 
+    /// Schedules the removal of the addresses that the file lacks, after the checkpoint at `last_height`.
+    pub fn schedule_pruning(&mut self, last_height: u64) {
+        let unlisted = self.addresses.keys().filter(|address| !self.file.contains(address));
+        let (addresses, time_ms) = (unlisted.copied().collect(), get_unix_time_ms());
+        self.pending_pruning = Some(PendingPruning { addresses, last_height, time_ms })
+            .filter(|it| !it.addresses.is_empty());
+    }
+
+    /// Applies the scheduled pruning if it is due. `time_ms` is the cursor's certified time, or 0.
     pub fn remove_unlisted_addresses(
         &mut self,
         store: &mut Store,
         state: &mut State,
+        time_ms: u64,
     ) -> Result<()> {
-        let unlisted = self.addresses.keys().filter(|address| !self.file.contains(address));
-        self.append_changes(store, state, unlisted.copied().collect(), false)
+        let height = state.cursor.checkpoint_height;
+        let Some(pruning) = self.pending_pruning.take_if(|it| it.is_due(height, time_ms)) else {
+            return Ok(());
+        };
+        let mut addresses = Vec::from_iter(pruning.addresses);
+        addresses.retain(|address| self.contains(address) && !self.file.contains(address));
+        self.unlisted_count = self.unlisted_count.saturating_sub(addresses.len());
+        self.append_changes(store, state, addresses, false)?;
+        state.address_set_digest = Some(self.set_digest);
+        Ok(())
     }
 }

@@ -21,6 +21,7 @@ use crate::{
     Credit, ServiceConfig,
     address_file::AddressFile,
     automatic_rescan::apply_rescan_start,
+    classification::{Scan, ScanKind},
     failure::is_temporary_failure,
     metrics::Metrics,
     network_check::{NetworkCheck, UnconfirmedNetwork},
@@ -172,7 +173,17 @@ impl Worker {
                 fetch,
             )
         };
-        let state = initialize_database(&config, &mut store, watch_list.as_mut(), fetch_cursor)?;
+        let pruning_height = config.should_prune_addresses.then(|| {
+            let node_height = nodes.fetch_checkpoint_height(config.initial_cursor.chain_id);
+            node_height.unwrap_or(u64::MAX).min(config.until_height.unwrap_or(u64::MAX))
+        });
+        let state = initialize_database(
+            &config,
+            &mut store,
+            watch_list.as_mut(),
+            pruning_height,
+            fetch_cursor,
+        )?;
         let row_audit = RowAudit::start(&config, &mut store, &state)?;
         tracing::info!(
             after_checkpoint = state.cursor.checkpoint_height,
@@ -281,6 +292,11 @@ impl Worker {
         } else if !self.rescan_start_task.is_empty() {
             tracing::warn!("the rescan for added addresses is pending, and runs at the next start");
         }
+        if self.watch_list.as_ref().and_then(WatchList::get_pruning_height).is_some() {
+            tracing::warn!(
+                "no address was pruned, because the database is behind; repeat --prune-addresses"
+            );
+        }
         if is_interrupted {
             return Ok(());
         }
@@ -340,9 +356,12 @@ impl Worker {
 
     /// Cancel-safe.
     async fn receive_batch(&mut self) -> Result<Batch, StreamError> {
+        // `pruning_height` is at most `until_height`.
+        let pruning_height = self.watch_list.as_ref().and_then(WatchList::get_pruning_height);
+        let last_height = pruning_height.or(self.config.until_height);
         let live_stream = (!self.has_reached_end()).then_some(&mut self.stream);
         let (checkpoints, is_rescan) = tokio::select! {
-            result = receive_checkpoints(live_stream, self.config.until_height) => (result?, false),
+            result = receive_checkpoints(live_stream, last_height) => (result?, false),
             result = receive_checkpoints(self.rescan_stream.as_mut(), None) => (result?, true),
             Some(result) = self.rescan_start_task.join_next() => {
                 let rescan_start = Some(result.expect("the task does not panic"));
@@ -472,29 +491,48 @@ impl Worker {
         let first_index =
             checkpoints.partition_point(|it| it.cursor.checkpoint_height < first_height);
         let new_checkpoints = &checkpoints[first_index..];
-        if !batch.is_rescan {
-            if self.config.min_confirmation_delay.is_none() {
-                enforce_stored_min_delay(&stored, checkpoints, &mut state)?;
-            }
-            self.check_backdated_senders(new_checkpoints, &mut state)?;
+        if !batch.is_rescan && self.config.min_confirmation_delay.is_none() {
+            enforce_stored_min_delay(&stored, checkpoints, &mut state)?;
+        }
+        let last_new_checkpoint = new_checkpoints
+            .last()
+            .filter(|_| !batch.is_rescan)
+            .map(|it| &it.certificate.checkpoint);
+        if let Some(last) = last_new_checkpoint {
+            self.bound_backdated_additions(last.height, &mut state);
         }
         let first_change_id =
             stored.rescan.filter(|_| batch.is_rescan).and_then(|it| it.first_change_id);
         let is_covered = |transfer: &Deposit| {
             first_change_id.zip(self.watch_list.as_ref()).is_none_or(|(change_id, list)| {
                 let is_added = |address: &Address| list.is_added_since(address, change_id);
-                if is_added(&transfer.receipt.recipient) && list.has_uncertain_sender(transfer, &stored) {
-                    let transaction_hash = transfer.receipt.transaction_hash;
-                    tracing::warn!(%transaction_hash, "a transfer from a pruned address may be a sweep, and gets no row; --rescan credits it");
-                    return false;
-                }
                 is_added(&transfer.receipt.recipient) || has_sender(transfer, is_added)
             })
         };
         let transfers =
             new_checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits).filter(is_covered);
-        let deposits =
-            self.store.insert_watched_transfers(transfers, self.watch_list.as_ref(), &mut state)?;
+        let kind = match (batch.is_rescan, first_change_id) {
+            (false, _) => ScanKind::First,
+            (true, Some(_)) => ScanKind::AutomaticRescan,
+            (true, None) if state.missing_rows.current_chain > 0 => ScanKind::Repair,
+            (true, None) => ScanKind::RequestedRescan,
+        };
+        let scan = Scan {
+            kind,
+            watch_list: self.watch_list.as_ref(),
+            halted_change_ids: None,
+            accepted_height: self.config.accepted_internal_transfer_height,
+        };
+        let deposits = scan.insert_transfers(transfers, &mut self.store, &mut state)?.credits;
+        if let Some(last) = last_new_checkpoint {
+            state
+                .backdated_additions
+                .take_if(|it| !it.covers_checkpoint(last.height + 1, last.time_ms));
+        }
+        if let Some(list) = &mut self.watch_list {
+            let time_ms = checkpoints.last().map_or(0, |it| it.certificate.checkpoint.time_ms);
+            list.remove_unlisted_addresses(&mut self.store, &mut state, time_ms)?;
+        }
         let credits =
             deposits.into_iter().map(|it| self.create_credit(it)).collect::<Result<_>>()?;
         if batch.is_rescan {
@@ -526,35 +564,16 @@ impl Worker {
         Ok(credits)
     }
 
-    /// Checks the new `checkpoints` of the live stream, and ends the checks once they are recent.
-    fn check_backdated_senders(
-        &mut self,
-        checkpoints: &[VerifiedCheckpoint],
-        state: &mut State,
-    ) -> Result<()> {
-        let Some(last) = checkpoints.last().map(|it| &it.certificate.checkpoint) else {
-            return Ok(());
-        };
+    /// Sets the last height of new backdated additions. The live stream has delivered `stream_height`.
+    fn bound_backdated_additions(&mut self, stream_height: u64, state: &mut State) {
         let node_height = *self.initial_node_height.get_or_insert_with(|| {
             let answers =
                 self.stream.get_health().nodes.into_iter().filter_map(|it| it.outcome?.ok());
-            answers.map(|(_, height)| height).fold(last.height, u64::max)
+            answers.map(|(_, height)| height).fold(stream_height, u64::max)
         });
-        if let Some((additions, list)) =
-            state.backdated_additions.as_mut().zip(self.watch_list.as_ref())
-        {
+        if let Some(additions) = &mut state.backdated_additions {
             additions.last_height.get_or_insert(node_height);
-            let transfers = checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits);
-            additions.check_transfers(
-                transfers,
-                list,
-                self.config.accepted_internal_transfer_height,
-            )?;
-            if !additions.covers_checkpoint(last.height + 1, last.time_ms) {
-                state.backdated_additions = None;
-            }
         }
-        Ok(())
     }
 
     /// Restarts a stream that is ahead of its stored cursor, as after a restore, and starts or ends

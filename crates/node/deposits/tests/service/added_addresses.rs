@@ -105,3 +105,11 @@ fn a_transfer_that_follows_the_listing_of_its_sender_is_internal(database: TestD
     assert_eq!(setup.run_until(&database, 3).unwrap(), []);
     assert_eq!(database.read_transfers("pawl_internal_transfers"), receipts);
 }
+
+#[test]
+#[ignore = "a database whose service was down equals a restored one"]
+fn open_defect_wallet_that_was_listed_during_downtime_needs_no_decision() {
+    let database = TestDatabase::create_sqlite();
+    let (setup, _) = create_backdated_setup(&database, -3_600_000);
+    assert_eq!(setup.run_until(&database, 3).unwrap(), []);
+}

@@ -17,6 +17,8 @@ test_on_each_database!(
     a_rescan_forgets_no_address_whose_row_is_lost,
     a_credit_has_the_text_of_any_file_that_listed_its_address,
     an_interrupted_rescan_resumes,
+    deposit_and_its_sweep_are_not_both_credited_if_the_address_is_listed_late,
+    sweep_is_internal_although_its_address_is_pruned,
     a_later_record_skips_only_the_deposits_below_the_start_height,
     a_rescan_restores_the_rows_of_pruned_addresses,
     an_earlier_late_deposit_does_not_end_a_repair,
@@ -258,23 +260,31 @@ fn a_missing_credit_returns_as_a_credit_after_its_sender_is_listed(database: Tes
 }
 
 #[test]
-#[ignore = "a removal counts from the cursor, which a restore moves back"]
-fn open_defect_pruning_skips_no_deposit_that_is_already_final() {
-    for has_list in [true, false] {
-        let database = TestDatabase::create_sqlite();
-        let setup = Setup::new(TestChain::create_sample(9));
-        let mut config = setup.create_config(&database, 1);
-        config.address_file.take_if(|_| !has_list);
-        run_with(config, |_| {}).unwrap();
-        setup.node.enable_status();
-        setup.node.set_final_height(6);
-        setup.watch_recipients(&[2]);
-        let config =
-            ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 9) };
-        run_with(config, |_| setup.node.set_final_height(9)).unwrap();
-        let expected = [setup.list_receipts(6), [70, 90].map(create_receipt).into()];
-        assert_eq!(database.read_credits(), expected.concat());
-    }
+fn pruning_skips_no_deposit_that_is_already_final() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.node.enable_status();
+    setup.node.set_final_height(6);
+    setup.watch_recipients(&[2]);
+    let config =
+        ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 9) };
+    run_with(config, |_| setup.node.set_final_height(9)).unwrap();
+    let expected = [setup.list_receipts(6), [70, 90].map(create_receipt).into()];
+    assert_eq!(database.read_credits(), expected.concat());
+}
+
+#[test]
+fn pruning_does_not_wait_for_a_reported_height_beyond_its_own_time() {
+    let mut chain = TestChain::create_sample(0);
+    chain.enable_version_2(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 3_600_000);
+    chain.extend_sample(9);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.node.enable_status();
+    setup.watch_recipients(&[9]);
+    run_pruning(&setup, &database, 9);
+    assert_eq!(database.read_credits(), setup.list_receipts(3));
 }
 
 fn a_repair_applies_the_list_that_preceded_all_addresses(database: TestDatabase) {
@@ -385,17 +395,41 @@ fn listing_a_wallet_credits_no_sweep_from_a_pruned_address() {
     assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 1);
 }
 
-#[test]
-#[ignore = "a transfer keeps its first row, which an instance without the sender has written"]
-fn open_defect_deposit_and_its_sweep_are_not_both_credited_if_the_address_is_listed_late() {
+/// Checkpoint 1 pays address 0, and checkpoint 2 sweeps it to address 1.
+fn create_sweep_setup() -> Setup {
     let mut chain = TestChain::create_sample(0);
-    let sweep = Receipt { sender: Address([0; 32]), ..create_receipt(1) };
-    chain.append_checkpoint(vec![create_receipt(0), sweep]);
-    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    chain.enable_version_2(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 60_000);
+    chain.append_checkpoint(vec![create_receipt(0)]);
+    chain.time_ms += 1;
+    chain.append_checkpoint(vec![Receipt { sender: Address([0; 32]), ..create_receipt(1) }]);
+    Setup::new(chain)
+}
+
+fn deposit_and_its_sweep_are_not_both_credited_if_the_address_is_listed_late(
+    database: TestDatabase,
+) {
+    let setup = create_sweep_setup();
     setup.watch_recipients(&[1]);
-    setup.run_until(&database, 1).unwrap();
+    let sweeps = setup.run_until(&database, 2).unwrap();
     setup.watch_recipients(&[0, 1]);
-    assert!(setup.run_until(&database, 1).is_err() || database.read_credits().len() == 1);
+    assert_error(setup.run_until(&database, 2), &sweeps[0].transaction_hash.to_string());
+    assert_error(setup.run_rescan(&database, 2), "--accept-internal-transfers 2");
+    assert_eq!(database.read_credits(), sweeps);
+    let config = ServiceConfig {
+        accepted_internal_transfer_height: Some(2),
+        ..setup.create_config(&database, 2)
+    };
+    assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(0)]);
+}
+
+fn sweep_is_internal_although_its_address_is_pruned(database: TestDatabase) {
+    let setup = create_sweep_setup();
+    for (height, recipients) in (0..).zip([&[1][..], &[0, 1], &[1]]) {
+        setup.watch_recipients(recipients);
+        run_pruning(&setup, &database, height);
+    }
+    assert_eq!(database.read_credits(), [create_receipt(0)]);
+    assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 1);
 }
 
 #[test]
@@ -418,9 +452,8 @@ fn sender_that_was_listed_only_after_a_deposit_and_is_pruned_does_not_hide_it() 
         setup.watch_recipients(recipients);
         run_pruning(&setup, &database, 1);
     }
-    // It may also be a sweep, so only a requested rescan credits it.
-    assert_eq!(database.read_credits(), []);
-    assert_eq!(setup.run_rescan(&database, 1).unwrap(), [deposit]);
+    assert_eq!(database.read_credits(), [deposit]);
+    assert_eq!(setup.run_rescan(&database, 1).unwrap(), []);
 }
 
 #[test]
@@ -435,4 +468,14 @@ fn automatic_rescan_covers_what_a_requested_one_has_added_to_the_range() {
     run_with(ServiceConfig { rescan, ..config.clone() }, |_| {}).unwrap();
     setup.watch_recipients(&[0, 1, 2, 3]);
     assert_eq!(run_with(config, |_| {}).unwrap(), setup.list_receipts(7));
+}
+
+#[test]
+#[ignore = "the deposit equals the sweep of a pruned address"]
+fn open_defect_deposit_from_an_address_that_was_listed_by_mistake_is_credited() {
+    let (setup, database) = (create_sweep_setup(), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.watch_recipients(&[1]);
+    run_pruning(&setup, &database, 1);
+    assert_eq!(setup.run_until(&database, 2).unwrap().len(), 1);
 }

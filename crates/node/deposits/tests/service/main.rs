@@ -3,6 +3,7 @@
 mod added_addresses;
 mod addresses;
 mod alerts;
+mod classification_model;
 mod credits;
 mod migration;
 mod min_delay;

@@ -31,16 +31,16 @@ test_on_each_database!(
     a_rescan_asks_for_an_unknown_start_of_the_history,
 );
 
-struct RecoverySetup {
-    previous: Setup,
-    next: Setup,
+pub struct RecoverySetup {
+    pub previous: Setup,
+    pub next: Setup,
     lines: Vec<String>,
     file: NamedTempFile,
 }
 
 /// Appends the first `height` checkpoints of `halted` and their link to `lines`, and returns the
 /// recovered chain. Without `has_tree`, the link is one of release 0.2.0.
-fn recover_chain(
+pub fn recover_chain(
     halted: &TestChain,
     height: usize,
     has_tree: bool,
@@ -86,7 +86,7 @@ impl RecoverySetup {
         })
     }
 
-    fn with_history(
+    pub fn with_history(
         previous: TestChain,
         recover: impl FnOnce(&TestChain, &mut Vec<RecoveryLine>) -> TestChain,
     ) -> Self {
@@ -99,7 +99,7 @@ impl RecoverySetup {
         Self { previous: Setup::new(previous), next: Setup::new(next), lines, file }
     }
 
-    fn create_config(
+    pub fn create_config(
         &self,
         database: &TestDatabase,
         accepted_lost_credit_count: Option<u64>,

@@ -1,0 +1,221 @@
+//! Assigns each transfer to `pawl_credits`, to `pawl_internal_transfers`, or to neither.
+//!
+//! A transfer to a watched address is internal if its sender was watched at its checkpoint, or is the
+//! recipient of an earlier row. The second condition does not depend on when the address list changed,
+//! which a restore loses. If neither holds and the sender is listed, the operator decides.
+//!
+//! The invariant is that no credit follows a row that pays its sender, so no coins are credited twice.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail, ensure};
+use pawl_api::Deposit;
+use pawl_certificate::{Address, Hash, Receipt};
+
+use crate::{
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    state::{ChangeIds, State},
+    store::Store,
+    watch_list::{LogPosition, WatchList},
+};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ScanKind {
+    /// The checkpoints follow the cursor.
+    First,
+    AutomaticRescan,
+    RequestedRescan,
+    /// A requested rescan while rows are missing.
+    Repair,
+}
+
+pub(crate) struct Scan<'a> {
+    pub kind: ScanKind,
+    /// Without one, every transfer is a credit.
+    pub watch_list: Option<&'a WatchList>,
+    /// The address changes of the scanned chain, if that chain has halted.
+    pub halted_change_ids: Option<ChangeIds>,
+    /// The value of `--accept-internal-transfers`.
+    pub accepted_height: Option<u64>,
+}
+
+pub(crate) struct NewRows {
+    pub credits: Vec<Deposit>,
+    /// The rows of a repair whose recipient was watched at their checkpoint.
+    pub restored_count: u64,
+}
+
+/// The first transaction that pays each address, among the transfers that await insertion.
+type PendingRecipients = HashMap<Address, Hash>;
+
+impl Scan<'_> {
+    /// Inserts the rows that `transfers`, which are in ledger order, lack.
+    pub fn insert_transfers(
+        &self,
+        transfers: impl IntoIterator<Item = Deposit>,
+        store: &mut Store,
+        state: &mut State,
+    ) -> Result<NewRows> {
+        let Some(list) = self.watch_list else {
+            let credits =
+                store.insert_transfers(CREDITS_TABLE, Vec::from_iter(transfers), state)?;
+            return Ok(NewRows { restored_count: credits.len() as u64, credits });
+        };
+        let (mut credits, mut internal_transfers) = (Vec::new(), Vec::new());
+        let mut recipients = PendingRecipients::new();
+        for transfer in transfers {
+            let Receipt { recipient, transaction_hash, .. } = transfer.receipt;
+            if self.repairs_all_addresses(&transfer, state) {
+                credits.push(transfer);
+            } else if !self.covers_recipient(&transfer, list, state) {
+                continue;
+            } else if self.is_internal(&transfer, list, &recipients, store, state)? {
+                internal_transfers.push(transfer);
+            } else {
+                credits.push(transfer);
+            }
+            recipients.entry(recipient).or_insert(transaction_hash);
+        }
+        let credits = store.insert_transfers(CREDITS_TABLE, credits, state)?;
+        let internal_transfers =
+            store.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, state)?;
+        if self.kind == ScanKind::First {
+            return Ok(NewRows { credits, restored_count: 0 });
+        }
+        let (restored_rows, late_rows): (Vec<_>, Vec<_>) =
+            credits.iter().chain(&internal_transfers).partition(|row| {
+                self.repairs_all_addresses(row, state) || self.is_restored(row, list, state)
+            });
+        self.require_no_credited_sweep(&late_rows, store, state)?;
+        Ok(NewRows { restored_count: restored_rows.len() as u64, credits })
+    }
+
+    fn get_position(&self, transfer: &Deposit, state: &State) -> LogPosition {
+        let change_ids = self.halted_change_ids.unwrap_or(state.get_current_change_ids());
+        LogPosition { change_ids, height: transfer.checkpoint_height }
+    }
+
+    fn repairs_all_addresses(&self, transfer: &Deposit, state: &State) -> bool {
+        self.kind == ScanKind::Repair
+            && self.halted_change_ids.is_none()
+            && !state.had_address_list_at(transfer.checkpoint_height)
+    }
+
+    /// Returns whether this is a repair, and the first scan wrote a row for `transfer`.
+    fn is_restored(&self, transfer: &Deposit, list: &WatchList, state: &State) -> bool {
+        self.kind == ScanKind::Repair
+            && list.was_watched_at(&transfer.receipt.recipient, self.get_position(transfer, state))
+    }
+
+    /// A pending removal applies at once to a rescan.
+    fn is_listed(&self, address: &Address, list: &WatchList) -> bool {
+        list.contains(address) && (self.kind == ScanKind::First || !list.awaits_removal(address))
+    }
+
+    fn covers_recipient(&self, transfer: &Deposit, list: &WatchList, state: &State) -> bool {
+        let (recipient, position) =
+            (&transfer.receipt.recipient, self.get_position(transfer, state));
+        self.is_listed(recipient, list)
+            || (self.kind == ScanKind::Repair
+                && list.find_first_coverage(recipient, position, state).is_some())
+    }
+
+    fn is_internal(
+        &self,
+        transfer: &Deposit,
+        list: &WatchList,
+        recipients: &PendingRecipients,
+        store: &mut Store,
+        state: &State,
+    ) -> Result<bool> {
+        let Receipt { transaction_hash, sender, recipient, .. } = transfer.receipt;
+        let (height, time_ms) =
+            (transfer.checkpoint_height, transfer.certified_time_ms.unwrap_or(0));
+        let position = self.get_position(transfer, state);
+        let mut senders = pawl_bitcoin::list_senders(&transfer.receipt);
+        // A missing row returns to the table that it was in, whatever was listed afterwards.
+        let last_position =
+            if self.is_restored(transfer, list, state) { position } else { LogPosition::END };
+        senders.retain(|address| list.was_added_by(address, last_position));
+        // A restore may have lost the height of this change.
+        let is_backdated = |address: &Address| {
+            self.kind == ScanKind::First
+                && (list.awaits_removal(address)
+                    || state.backdated_additions.is_some_and(|additions| {
+                        additions.covers_checkpoint(height, time_ms)
+                            && list.is_added_since(address, additions.first_change_id)
+                    }))
+        };
+        let was_watched = |it: &Address| list.was_watched_at(it, position) && !is_backdated(it);
+        if senders.iter().any(|address| *address == recipient || was_watched(address)) {
+            return Ok(true);
+        }
+        for address in &senders {
+            if recipients.get(address).is_some_and(|hash| *hash != transaction_hash)
+                || store.has_earlier_row(
+                    address,
+                    transfer,
+                    self.halted_change_ids.is_some(),
+                    state,
+                )?
+            {
+                if !list.contains(address) {
+                    tracing::warn!(%transaction_hash, %sender, "a transfer is internal, because its pruned sender has an earlier row");
+                }
+                return Ok(true);
+            }
+        }
+        let needs_decision = match self.kind {
+            ScanKind::First => true,
+            ScanKind::AutomaticRescan => time_ms <= list.get_restore_time_ms(),
+            ScanKind::RequestedRescan => false,
+            ScanKind::Repair => {
+                let position =
+                    list.find_first_coverage(&recipient, position, state).unwrap_or(position);
+                return Ok(senders.iter().any(|address| list.was_watched_at(address, position)));
+            }
+        };
+        if !senders.iter().any(|address| self.is_listed(address, list)) {
+            return Ok(false);
+        }
+        ensure!(
+            !needs_decision
+                || Some(height) <= self.accepted_height
+                || store.has_transfer(transfer)?,
+            "transaction {transaction_hash} in checkpoint {height} is from {sender}, which has no earlier deposit and is \
+             not known to have been watched then, so it may have been a credit before a restore or failover. To record \
+             such transfers as internal, add --accept-internal-transfers {height}, or a later height. To credit \
+             this one, remove its sender from the file, and run with --prune-addresses --until-height {}, \
+             then with only --until-height {height}",
+            height - 1
+        );
+        Ok(true)
+    }
+
+    /// Fails if the recipient of one of `late_rows` is the sender of a later credit.
+    fn require_no_credited_sweep(
+        &self,
+        late_rows: &[&Deposit],
+        store: &mut Store,
+        state: &State,
+    ) -> Result<()> {
+        let first_rows: HashMap<_, _> =
+            late_rows.iter().rev().map(|row| (row.receipt.recipient, *row)).collect();
+        let (recipients, accepted_height) =
+            (Vec::from_iter(first_rows.keys().copied()), self.accepted_height.unwrap_or(0));
+        for address in store.find_credited_senders(&recipients)? {
+            let (row, is_halted) = (first_rows[&address], self.halted_change_ids.is_some());
+            if let Some((sweep_hash, height)) = store.find_later_credit(row, is_halted, state)?
+                && height > accepted_height
+            {
+                bail!(
+                    "transaction {} pays {address}, whose later transaction {sweep_hash} was credited while it was not \
+                     watched, so the same coins would be credited twice. Reverse the credits with that sender in your \
+                     books, then add --accept-internal-transfers {height}",
+                    row.receipt.transaction_hash
+                );
+            }
+        }
+        Ok(())
+    }
+}

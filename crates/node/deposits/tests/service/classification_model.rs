@@ -1,0 +1,254 @@
+//! Seeded histories of deposits, sweeps, additions, prunings, rescans, restores, repairs and a recovery.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+};
+
+use pawl_certificate::{Address, Hash, Receipt, hash_value};
+use pawl_deposits::{RescanRequest, ServiceConfig};
+use pawl_fixtures::*;
+
+use crate::{
+    Setup,
+    recovery::{RecoverySetup, recover_chain},
+    run_with,
+};
+
+/// The number of checkpoints of each chain.
+const CHAIN_LENGTH: u64 = 12;
+/// The exchange owns the addresses from 1 on. Address `n` is first used in step `3 * n - 2`.
+const OUTSIDE_ADDRESS: u8 = 0;
+
+struct Random(Hash);
+
+impl Random {
+    fn sample_below(&mut self, bound: u64) -> u64 {
+        self.0 = hash_value("test/model", &self.0);
+        u64::from(self.0.0[0]) % bound
+    }
+}
+
+fn count_used_addresses(step: u64) -> u64 {
+    step.div_ceil(3)
+}
+
+/// Returns the transfers of each step. An address of the exchange pays only after it was paid.
+fn generate_transfers(random: &mut Random) -> Vec<Vec<Receipt>> {
+    let mut senders = vec![OUTSIDE_ADDRESS];
+    let mut create_transfer = |step, id| {
+        let index = random.sample_below(2) * random.sample_below(senders.len() as u64);
+        let sender = Address([senders[index as usize]; 32]);
+        let recipient = 1 + random.sample_below(count_used_addresses(step)) as u8;
+        senders.push(recipient);
+        Receipt { sender, recipient: Address([recipient; 32]), ..create_receipt(id) }
+    };
+    let steps = 1..=2 * CHAIN_LENGTH;
+    steps.map(|step| [0, 1].map(|index| create_transfer(step, 2 * step + index)).into()).collect()
+}
+
+struct Model {
+    chains: RecoverySetup,
+    transfers: Vec<Vec<Receipt>>,
+    database: TestDatabase,
+    /// Both files list each address before its first use, and only one with a row is pruned.
+    is_listing_timely: bool,
+    /// The addresses in the file of each instance.
+    files: [BTreeSet<u8>; 2],
+    step: u64,
+    /// The senders whose credits the operator has reversed, after an error.
+    reversed_senders: BTreeSet<Address>,
+    stop_count: usize,
+}
+
+impl Model {
+    fn get_chain(&self) -> (&Setup, u64) {
+        match self.step.checked_sub(CHAIN_LENGTH) {
+            Some(height @ 1..) => (&self.chains.next, height),
+            _ => (&self.chains.previous, self.step),
+        }
+    }
+
+    /// Returns whether the row of each transaction is a credit.
+    fn read_rows(&self) -> BTreeMap<Hash, bool> {
+        let read_table = |(table, is_credit)| {
+            let rows = self.database.read_transfers(table).into_iter();
+            rows.map(move |row| (row.transaction_hash, is_credit))
+        };
+        let tables = [("pawl_credits", true), ("pawl_internal_transfers", false)];
+        tables.into_iter().flat_map(read_table).collect()
+    }
+
+    /// Runs the instance `index` up to the current step, and follows the advice of each error.
+    fn run_instance(&mut self, index: usize, should_prune_addresses: bool, is_rescan: bool) {
+        let (setup, height) = self.get_chain();
+        setup.node.set_final_height(height);
+        setup.watch_recipients(&Vec::from_iter(self.files[index].clone()));
+        let recovery = self.chains.create_config(&self.database, None).recovery;
+        let mut config = ServiceConfig {
+            should_prune_addresses,
+            rescan: is_rescan.then_some(RescanRequest::Complete),
+            recovery: recovery.filter(|_| self.step > CHAIN_LENGTH),
+            ..setup.create_config(&self.database, height)
+        };
+        println!(
+            "step {}: {:?}, pruning={should_prune_addresses}, rescan={is_rescan}",
+            self.step, self.files[index]
+        );
+        while let Err(error) = run_with(config.clone(), |_| {}) {
+            let error = format!("{error:#}");
+            let find_value = |prefix| error.split_once(prefix)?.1.split([',', ' ']).next();
+            // The service cannot tell a rewritten late row of a halted chain from a new one.
+            if let Some(count) = find_value("--accept-missing-rows ") {
+                assert!(
+                    error.contains("precede a recovery")
+                        && config.accepted_missing_row_count.is_none(),
+                    "{error}"
+                );
+                config.accepted_missing_row_count = count.parse().ok();
+                continue;
+            }
+            let height = find_value("--accept-internal-transfers ").expect(&error).parse().ok();
+            assert!(
+                !self.is_listing_timely && height > config.accepted_internal_transfer_height,
+                "{error}"
+            );
+            config.accepted_internal_transfer_height = height;
+            self.stop_count += 1;
+        }
+        // The option confirms the reversal of all credits from listed senders up to its height.
+        let query = format!(
+            "SELECT sender FROM pawl_credits JOIN pawl_address_changes ON sender = address WHERE checkpoint_height <= {}",
+            config.accepted_internal_transfer_height.unwrap_or(0)
+        );
+        let senders = self.database.query_rows(&query).concat();
+        self.reversed_senders.extend(senders.iter().map(|it| it.parse::<Address>().unwrap()));
+        self.assert_invariants(index, is_rescan);
+    }
+
+    fn assert_invariants(&self, index: usize, is_rescan: bool) {
+        let (rows, mut paid_addresses) = (self.read_rows(), BTreeSet::new());
+        for (step, transfers) in (1..=self.step).zip(&self.transfers) {
+            for transfer @ Receipt { sender, recipient, .. } in transfers {
+                let is_credit = rows.get(&transfer.transaction_hash).copied();
+                // Only a requested rescan covers the halted chain.
+                let is_scanned = is_rescan || self.step <= CHAIN_LENGTH || step > CHAIN_LENGTH;
+                if is_scanned && self.files[index].contains(&recipient.0[0]) {
+                    assert!(is_credit.is_some(), "no row in step {step}: {transfer:?}");
+                }
+                if sender.0[0] == OUTSIDE_ADDRESS {
+                    assert_ne!(is_credit, Some(false), "a deposit in step {step}: {transfer:?}");
+                } else if self.is_listing_timely
+                    || (paid_addresses.contains(sender) && !self.reversed_senders.contains(sender))
+                {
+                    assert_ne!(is_credit, Some(true), "a sweep in step {step}: {transfer:?}");
+                }
+                paid_addresses.extend(is_credit.map(|_| *recipient));
+            }
+        }
+    }
+
+    fn prune_address(&mut self, index: usize, byte: u8) {
+        let has_credit = self.database.read_credits().iter().any(|it| it.recipient.0[0] == byte);
+        if byte > 1 && (has_credit || !self.is_listing_timely) {
+            self.files.iter_mut().for_each(|file| file.retain(|it| *it != byte));
+            self.run_instance(index, true, false);
+        }
+    }
+
+    fn repair_rows(&mut self, index: usize, id_remainder: u64) {
+        self.run_instance(index, false, true);
+        let expected = self.read_rows();
+        let senders =
+            Vec::from_iter(self.reversed_senders.iter().map(|it| format!("'{it}'"))).join(",");
+        for table in ["pawl_credits", "pawl_internal_transfers"] {
+            self.database.execute_sql(&format!(
+                "DELETE FROM {table} WHERE id % 2 = {id_remainder} AND sender NOT IN ({senders})"
+            ));
+        }
+        println!("repair");
+        self.run_instance(index, false, true);
+        let rows = self.read_rows();
+        for transfer @ Receipt { transaction_hash, .. } in self.transfers.iter().flatten() {
+            if let Some(is_credit) = expected.get(transaction_hash) {
+                assert_eq!(rows.get(transaction_hash), Some(is_credit), "{transfer:?}");
+            }
+        }
+    }
+}
+
+/// Returns the number of errors that needed the operator's decision.
+fn run_history(seed: u64, is_listing_timely: bool) -> usize {
+    println!("seed {seed}");
+    let random = &mut Random(hash_value("test/seed", &seed));
+    let transfers = generate_transfers(random);
+    let (halted_transfers, later_transfers) = transfers.split_at(CHAIN_LENGTH as usize);
+    let mut halted_chain = TestChain::create_sample(0);
+    halted_transfers.iter().for_each(|it| halted_chain.append_checkpoint(it.clone()));
+    let chains = RecoverySetup::with_history(halted_chain, |halted_chain, lines| {
+        let mut chain = recover_chain(halted_chain, CHAIN_LENGTH as usize, true, lines);
+        later_transfers.iter().for_each(|it| chain.append_checkpoint(it.clone()));
+        chain
+    });
+    [&chains.previous, &chains.next].iter().for_each(|setup| setup.node.enable_status());
+    let mut model = Model {
+        chains,
+        transfers,
+        database: TestDatabase::create_sqlite(),
+        is_listing_timely,
+        files: [[1].into(), [1].into()],
+        step: 1,
+        reversed_senders: BTreeSet::new(),
+        stop_count: 0,
+    };
+    model.run_instance(0, false, false);
+    let (mut backup, mut backup_step) = (fs::read(&model.database.location).unwrap(), 1);
+    for step in 2..=2 * CHAIN_LENGTH {
+        model.step = step;
+        let (index, address_count) = (random.sample_below(2) as usize, count_used_addresses(step));
+        let byte = 1 + random.sample_below(address_count) as u8;
+        if !is_listing_timely {
+            model.files[index].insert(1 + random.sample_below(address_count + 1) as u8);
+        } else if step % 3 == 1 {
+            model.files.iter_mut().for_each(|file| file.extend([address_count as u8]));
+        }
+        match random.sample_below(9) {
+            0 | 1 => model.prune_address(index, byte),
+            2 => model.run_instance(index, false, true),
+            3 => model.repair_rows(index, random.sample_below(2)),
+            4 => {
+                model.run_instance(index, false, false);
+                (backup, backup_step) = (fs::read(&model.database.location).unwrap(), step);
+            }
+            5 => {
+                println!("restore of step {backup_step}");
+                fs::write(&model.database.location, &backup).unwrap();
+                if is_listing_timely {
+                    let lost_addresses =
+                        count_used_addresses(backup_step) as u8 + 1..=address_count as u8;
+                    model.files.iter_mut().for_each(|file| file.extend(lost_addresses.clone()));
+                }
+                model.run_instance(index, random.sample_below(2) == 0, false);
+            }
+            6 => {
+                model.files.iter_mut().for_each(|file| file.extend([byte]));
+                model.run_instance(index, false, false);
+            }
+            _ => {}
+        }
+    }
+    model.run_instance(0, false, true);
+    model.stop_count
+}
+
+const SEED_COUNT: u64 = 16;
+
+#[test]
+fn timely_listing_credits_exactly_the_deposits_and_never_stops() {
+    (0..SEED_COUNT).for_each(|seed| assert_eq!(run_history(seed, true), 0));
+}
+
+#[test]
+fn late_listing_stops_before_it_credits_coins_twice() {
+    assert!((0..SEED_COUNT).map(|seed| run_history(seed, false)).sum::<usize>() > 0);
+}
