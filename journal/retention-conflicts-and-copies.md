@@ -14,4 +14,4 @@ Submissions now add at most 8 entries per hash. Copies are still relayed, becaus
 
 **Cost.** An estimated 130 bytes of memory per entry, and up to 5,000 `gettxout` calls in one batch for a retained transaction that the mempool lacks.
 
-**Open**, each with a test in the README's known issues: a relayed replacement that conflicts only inside MWEB, a replacement that a miner's pawl misses while it is down, and a delayed `pawl_sendTransaction` that removes a newer replacement.
+Three paths remained, and [one rule](cancelled-payment-paid.md) has since replaced the first and the third repair, with their tests.

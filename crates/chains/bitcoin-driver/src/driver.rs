@@ -13,7 +13,8 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pawl_bitcoin::{
-    Network, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole, convert_hash,
+    Lane, Network, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,
+    convert_hash,
 };
 use pawl_certificate::BlockId;
 use serde::de::IgnoredAny;
@@ -28,7 +29,7 @@ use tracing::{error, info, warn};
 use crate::{
     CallError, PeerConnection, RpcClient, execute_request,
     invalidation::list_mweb_transactions,
-    mempool_reader::{MempoolReader, list_mempool},
+    mempool_reader::{MempoolReader, list_mempool, verify_submissions},
     node_check::{
         check_chain, check_own_peer, check_settings, check_tip_serialization, list_other_peers,
     },
@@ -313,14 +314,25 @@ impl NodeLink {
     ) -> Result<Infallible, CallError> {
         let (NodeEndpoint { role, client, .. }, mempool) =
             (&self.endpoint, MempoolReader::default());
+        let has_chain_request = AtomicBool::new(false);
         let execute_command = async |NodeCommand { lane, request, .. }| {
-            // A failure to read the mempool must not prevent the invalidation.
-            if matches!((role, &request), (NodeRole::Enforcing, NodeRequest::InvalidateBlock(_)))
+            let is_first = lane == Lane::Chain && !has_chain_request.swap(true, Ordering::Relaxed);
+            // A failure to read the mempool must not prevent the request.
+            if *role == NodeRole::Enforcing
+                && (is_first || matches!(request, NodeRequest::InvalidateBlock(_)))
                 && let Ok(transactions) = mempool.read_unknown(client).await
             {
                 self.send_report(NodeReport::MempoolRead(transactions)).await;
             }
-            let response = execute_request(client, self.network, request.clone()).await?;
+            let mut response = execute_request(client, self.network, request.clone()).await?;
+            if let (
+                NodeRole::Enforcing,
+                NodeRequest::SendTransactions(sent),
+                NodeResponse::Sent(hashes),
+            ) = (role, &request, &mut response)
+            {
+                verify_submissions(client, sent, hashes).await?;
+            }
             mempool.record_response(&request, &response);
             let has_template = matches!(response, NodeResponse::Template(Some(_)));
             self.send_report(NodeReport::Response { lane, response }).await;

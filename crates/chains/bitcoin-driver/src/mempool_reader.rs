@@ -3,7 +3,7 @@
 //! The node announces none of those that it accepted before pawl became its peer, and an invalidation can evict them.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     sync::{Mutex, MutexGuard},
 };
 
@@ -24,6 +24,25 @@ const MAX_LISTING_COUNT: usize = 3;
 pub(crate) async fn list_mempool(client: &RpcClient) -> Result<Vec<Hash>, CallError> {
     let hashes: Vec<NodeHash> = client.call("getrawmempool", ()).await?;
     Ok(hashes.into_iter().map(|hash| hash.0).collect())
+}
+
+/// Clears each of `hashes` for which the node does not return the bytes in `transactions`.
+/// `sendrawtransaction` succeeds for a hash in the mempool without a check of the witness or MWEB part.
+pub(crate) async fn verify_submissions(
+    client: &RpcClient,
+    transactions: &[RawTransaction],
+    hashes: &mut [Option<Hash>],
+) -> Result<(), CallError> {
+    let accepted = Vec::from_iter(BTreeSet::from_iter(hashes.iter().flatten().copied()));
+    for chunk in accepted.chunks(HASHES_PER_CALL) {
+        let copies =
+            get_raw_items(client, "getrawtransaction", chunk.to_vec(), RawTransaction).await?;
+        for (hash, transaction) in hashes.iter_mut().zip(transactions) {
+            let is_different = |index: usize| copies[index].as_ref() != Some(transaction);
+            hash.take_if(|hash| chunk.binary_search(hash).is_ok_and(is_different));
+        }
+    }
+    Ok(())
 }
 
 /// The state of one session.

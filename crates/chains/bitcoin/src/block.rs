@@ -11,7 +11,7 @@ use bitcoin::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash};
 
-use crate::mweb::{list_kernel_hashes, list_spent_outputs};
+use crate::mweb::{find_first_kernel_hash, list_kernel_hashes, list_spent_outputs};
 
 const HEADER_BYTES: usize = 80;
 /// Bits of the flag byte that follows an empty list of inputs.
@@ -245,11 +245,17 @@ impl RawTransaction {
             .collect()
     }
 
-    /// Returns a hash of the version and of the inputs and outputs outside MWEB, and the number of those
-    /// inputs. Transactions that differ in this hash also differ in the node's hash.
-    pub(crate) fn summarize_prefix(&self) -> Option<(Hash, usize)> {
-        let (body, _) = decode_transaction_prefix(&mut &self.0[..]).ok()?;
-        Some((convert_hash(body.compute_txid()), body.input.len()))
+    /// Returns the hash by which a node knows the transaction, and whether it has an MWEB part.
+    pub(crate) fn compute_node_hash(&self) -> Option<(Hash, bool)> {
+        let (mut reader, lock_time) = self.0.split_last_chunk()?;
+        let (body, flags) = decode_transaction_prefix(&mut reader).ok()?;
+        let mweb_part = reader.strip_prefix(EXTENSION_PREFIX).filter(|_| flags & MWEB_FLAG != 0);
+        let lock_time = LockTime::from_consensus(u32::from_le_bytes(*lock_time));
+        let hash = match mweb_part.filter(|_| body.input.is_empty() && body.output.is_empty()) {
+            Some(mweb_part) => find_first_kernel_hash(mweb_part)?,
+            None => convert_hash(Transaction { lock_time, ..body }.compute_txid()),
+        };
+        Some((hash, mweb_part.is_some()))
     }
 
     /// Returns a hash of all bytes. Without a witness, it is the transaction's hash.

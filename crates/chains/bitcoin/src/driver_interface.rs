@@ -91,6 +91,7 @@ pub enum NodeResponse {
     /// One entry per hash: `None` if the transaction is not in the mempool.
     Transactions(Vec<Option<RawTransaction>>),
     /// One entry per transaction: its hash if it is now in the mempool, or `None` if it was refused.
+    /// The enforcing node must also have returned the same bytes for that hash.
     Sent(Vec<Option<Hash>>),
     /// `None` if the node gives no template at present.
     Template(Option<Template>),
@@ -145,7 +146,8 @@ pub enum NodeReport {
     BlockAnnounced(Option<Hash>),
     /// The node announced these transactions, by their hashes without witnesses.
     TransactionsAnnounced(Vec<Hash>),
-    /// Transactions of the enforcing node's mempool that no response has named, read before an invalidation.
+    /// Transactions of the enforcing node's mempool that no response has named, read before the first
+    /// request of [`Lane::Chain`] and before an invalidation.
     MempoolRead(Vec<RawTransaction>),
     Response {
         lane: Lane,

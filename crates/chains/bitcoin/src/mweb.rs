@@ -7,6 +7,8 @@ use bitcoin::{VarInt, consensus::Decodable};
 use pawl_certificate::Hash;
 
 const HASH_BYTES: usize = 32;
+/// The kernel offset and the stealth offset, which precede a transaction's inputs.
+const OFFSETS_BYTES: usize = 2 * HASH_BYTES;
 /// A commitment or a public key.
 const POINT_BYTES: usize = 33;
 const SIGNATURE_BYTES: usize = 64;
@@ -106,6 +108,21 @@ impl Reader<'_> {
         }
         self.skip_bytes(POINT_BYTES + SIGNATURE_BYTES)
     }
+
+    /// Skips the inputs and outputs that precede the kernels.
+    fn read_kernel_hashes(&mut self) -> Option<Vec<Hash>> {
+        (0..self.read_count()?).try_for_each(|_| self.skip_input())?;
+        (0..self.read_count()?).try_for_each(|_| self.skip_output())?;
+        let mut hashes = Vec::new();
+        for _ in 0..self.read_count()? {
+            let bytes = self.0;
+            self.skip_kernel()?;
+            let mut hash = Hash(blake3::hash(&bytes[..bytes.len() - self.0.len()]).into());
+            hash.0.reverse();
+            hashes.push(hash);
+        }
+        Some(hashes)
+    }
 }
 
 /// Returns the hashes of the kernels of `extension_block`, in the byte order in which a node displays
@@ -113,25 +130,18 @@ impl Reader<'_> {
 pub(crate) fn list_kernel_hashes(extension_block: &[u8]) -> Option<Vec<Hash>> {
     let mut reader = Reader(extension_block);
     reader.skip_header()?;
-    (0..reader.read_count()?).try_for_each(|_| reader.skip_input())?;
-    (0..reader.read_count()?).try_for_each(|_| reader.skip_output())?;
-    let mut hashes = Vec::new();
-    for _ in 0..reader.read_count()? {
-        let bytes = reader.0;
-        reader.skip_kernel()?;
-        let mut hash = Hash(blake3::hash(&bytes[..bytes.len() - reader.0.len()]).into());
-        hash.0.reverse();
-        hashes.push(hash);
-    }
-    Some(hashes)
+    reader.read_kernel_hashes()
+}
+
+/// Returns the hash of the first kernel of a transaction's `mweb_part`.
+pub(crate) fn find_first_kernel_hash(mweb_part: &[u8]) -> Option<Hash> {
+    Reader(mweb_part.get(OFFSETS_BYTES..)?).read_kernel_hashes()?.first().copied()
 }
 
 /// Returns the ids of the outputs that the MWEB part of a transaction spends, or `None` if
 /// `mweb_part` cannot be decoded.
 pub(crate) fn list_spent_outputs(mweb_part: &[u8]) -> Option<Vec<Hash>> {
-    let mut reader = Reader(mweb_part);
-    // The kernel offset and the stealth offset.
-    reader.skip_bytes(2 * HASH_BYTES)?;
+    let mut reader = Reader(mweb_part.get(OFFSETS_BYTES..)?);
     let mut output_ids = Vec::new();
     for _ in 0..reader.read_count()? {
         output_ids.push(Hash(*reader.0.get(1..)?.first_chunk()?));

@@ -4,8 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use pawl_api::{limits::*, methods::*, work_chain::*, *};
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, RawTransaction, StakeOutput,
-    create_receipts, read_body,
+    BitcoinBackend, BitcoinGenesis, ClientTransaction, FinalBlockReader, NodeRole, RawTransaction,
+    RetentionResult, StakeOutput, create_receipts, read_body,
 };
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_tip};
 use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
@@ -32,6 +32,8 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls that wait for the enforcing node. More would fill its work queue, and delay validation.
 const MAX_NODE_CALLS: usize = 2;
 const RETENTION_RETRY_DELAY_MS: u64 = 10_000;
+/// A transaction is submitted again if a conflicting one or a block has overlapped its submission.
+const MAX_SUBMISSION_ATTEMPTS: usize = 4;
 /// Bound a search for unfinalized transfers.
 const MAX_SEARCHED_BLOCKS: usize = 2000;
 const MAX_SEARCHED_BYTES: usize = 16 << 20;
@@ -63,7 +65,7 @@ impl ServedEngine for BitcoinGadget {
 }
 
 /// Asks the event loop to call [`BitcoinBackend::retain_client_transaction`], and to reply with its result.
-type RetentionRequest = (RawTransaction, oneshot::Sender<bool>);
+type RetentionRequest = (ClientTransaction, oneshot::Sender<RetentionResult>);
 
 /// The enforcing node, which holds the mempool.
 struct MempoolNode {
@@ -368,25 +370,28 @@ impl MempoolNode {
 
     /// Returns the hash of the accepted transaction `digits`, and the node's copy of it. The copy can
     /// differ, because the node accepts any witness for a hash that is in its mempool.
-    async fn submit_transaction(&self, digits: &str) -> Result<(Hash, String), CallError> {
+    async fn submit_transaction(&self, digits: &str) -> Result<(Hash, Option<String>), CallError> {
         let hash: NodeHash = self.client.call("sendrawtransaction", [digits]).await?;
         match self.client.call("getrawtransaction", (hash, 0)).await {
             // The transaction has left the mempool between the two calls.
-            Err(CallError::Refused { .. }) => Ok((hash.0, digits.into())),
-            result => Ok((hash.0, result?)),
+            Err(CallError::Refused { .. }) => Ok((hash.0, None)),
+            result => Ok((hash.0, Some(result?))),
         }
     }
 
-    /// Returns once the accepted transaction `digits` is on pawl's disk, since a crash empties the mempool.
+    /// Returns true once `transaction` or its replacement is on pawl's disk, since a crash empties the
+    /// mempool. Returns false if the node must be asked again.
     async fn retain_transaction(
         &self,
         handle: &EngineHandle,
-        digits: &str,
-    ) -> Result<(), RpcError> {
-        let bytes = const_hex::decode(digits)
-            .map_err(|error| RpcError::for_parameter("transaction", error.to_string()))?;
-        let transaction = RawTransaction(bytes.into());
-        if !send_request(&self.retention_requests, |reply| (transaction, reply)).await? {
+        transaction: ClientTransaction,
+    ) -> Result<bool, RpcError> {
+        let retention =
+            send_request(&self.retention_requests, |reply| (transaction, reply)).await?;
+        if retention == RetentionResult::Stale {
+            return Ok(false);
+        }
+        if retention == RetentionResult::CapacityExhausted {
             let message = "the enforcing node has accepted the transaction, but this node has no \
                            capacity to store it; send the same transaction again later";
             let data = ErrorData {
@@ -402,7 +407,18 @@ impl MempoolNode {
         let result = tokio::task::spawn_blocking(move || store.sync())
             .await
             .map_err(|_| create_shutdown_error())?;
-        handle.run_query(move || Ok(result?)).await
+        handle.run_query(move || Ok(result?)).await?;
+        // After a crash, the node loads the mempool that it last saved, which may hold the replaced one.
+        if retention == (RetentionResult::Stored { has_removed_conflict: true })
+            && let Err(error) =
+                self.run_calls(self.client.call::<IgnoredAny>("savemempool", ())).await
+        {
+            tracing::warn!(
+                error = error.to_string(),
+                "the enforcing node did not save its mempool after a replacement"
+            );
+        }
+        Ok(true)
     }
 
     async fn compute_transaction_hash(&self, digits: &str) -> Result<Hash, CallError> {
@@ -514,10 +530,35 @@ async fn send_transaction(
     SendRawTransaction { transaction }: SendRawTransaction,
 ) -> Result<SentTransaction, RpcError> {
     let digits = transaction.strip_prefix("0x").unwrap_or(&transaction);
+    for _ in 0..MAX_SUBMISSION_ATTEMPTS {
+        if let Some(transaction_hash) = attempt_submission(&node, &handle, digits).await? {
+            return Ok(SentTransaction { transaction_hash });
+        }
+    }
+    let message = "the enforcing node's mempool changed during each submission; send the same \
+                   transaction again";
+    Err(RpcError::new(ErrorCode::Syncing, message))
+}
+
+/// Returns the hash of the transaction `digits`, or `None` if the node's answer may be outdated.
+async fn attempt_submission(
+    node: &MempoolNode,
+    handle: &EngineHandle,
+    digits: &str,
+) -> Result<Option<Hash>, RpcError> {
+    let get_sequence =
+        |gadget: &BitcoinGadget, _: &Status| Ok(gadget.get_backend().get_retention_sequence());
+    let request_sequence = handle.inspect_engine(LookupKind::Point, get_sequence).await?;
     match node.run_calls(node.submit_transaction(digits)).await {
-        Ok((transaction_hash, accepted_digits)) => {
-            node.retain_transaction(&handle, &accepted_digits).await?;
-            Ok(SentTransaction { transaction_hash })
+        Ok((transaction_hash, node_digits)) => {
+            let bytes = const_hex::decode(node_digits.as_deref().unwrap_or(digits))
+                .map_err(|error| RpcError::for_parameter("transaction", error.to_string()))?;
+            let transaction = ClientTransaction {
+                transaction: RawTransaction(bytes.into()),
+                is_in_mempool: node_digits.is_some(),
+                request_sequence,
+            };
+            Ok(node.retain_transaction(handle, transaction).await?.then_some(transaction_hash))
         }
         Err(CallError::Refused { code: UNDECODABLE_CODE, message, .. }) => {
             Err(RpcError::for_parameter("transaction", format!("not a transaction: {message}")))
@@ -527,9 +568,9 @@ async fn send_transaction(
             let transaction_hash = result.map_err(report_unavailable)?;
             // The node recognizes a mined transaction only while one of its outputs is unspent.
             if code == ALREADY_MINED_CODE
-                || find_transaction(&node, &handle, transaction_hash, false).await.is_ok()
+                || find_transaction(node, handle, transaction_hash, false).await.is_ok()
             {
-                return Ok(SentTransaction { transaction_hash });
+                return Ok(Some(transaction_hash));
             }
             let status = handle.get_status().await?;
             Err(create_state_error(&status, ErrorCode::DeclinedTransaction, message))

@@ -4,7 +4,9 @@ use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use pawl_api::Status;
-use pawl_bitcoin::{BitcoinBackend, BitcoinConfig, BitcoinMessage, NodeEvent, RawTransaction};
+use pawl_bitcoin::{
+    BitcoinBackend, BitcoinConfig, BitcoinMessage, ClientTransaction, NodeEvent, RetentionResult,
+};
 use pawl_bitcoin_driver::{Driver, SetupError};
 use pawl_certificate::Bls;
 use pawl_disk::DiskStore;
@@ -35,7 +37,7 @@ pub trait NodeMonitor {
 }
 
 /// A client's transaction, and the sender for whether it has been stored.
-type RetentionRequest = (RawTransaction, oneshot::Sender<bool>);
+type RetentionRequest = (ClientTransaction, oneshot::Sender<RetentionResult>);
 
 pub(crate) enum BitcoinEvent {
     Node(Result<NodeEvent, SetupError>),
@@ -150,11 +152,11 @@ impl HostedChain for BitcoinNode {
                 self.gadget.handle_event(now, event)?;
             }
             BitcoinEvent::Retention((transaction, reply)) => {
-                let is_retained = self.gadget.call_backend(now, |backend, context| {
+                let result = self.gadget.call_backend(now, |backend, context| {
                     backend.retain_client_transaction(context, transaction)
                 })?;
                 // The client may have disconnected.
-                _ = reply.send(is_retained);
+                _ = reply.send(result);
             }
         }
         Ok(())

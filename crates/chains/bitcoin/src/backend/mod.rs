@@ -15,8 +15,8 @@ use pawl_status::RefusedFork;
 use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{
-    BitcoinGenesis, BitcoinMessage, BlockInfo, Context, NodeCommand, NodeEvent, NodeReport,
-    NodeRole, RawTransaction, Source, StakeOutput,
+    BitcoinGenesis, BitcoinMessage, BlockInfo, ClientTransaction, Context, NodeCommand, NodeEvent,
+    NodeReport, NodeRole, RetentionResult, Source, StakeOutput,
     candidates::Candidates,
     certified::CertifiedBlocks,
     ledger::{Execution, Stakes},
@@ -161,13 +161,18 @@ impl BitcoinBackend {
     }
 
     /// Writes a client's transaction to the store, without a sync, to be submitted again until it is mined
-    /// (rule B20). Returns false if the capacity for clients is exhausted.
+    /// (rule B20).
     pub fn retain_client_transaction(
         &mut self,
         context: &Context,
-        transaction: RawTransaction,
-    ) -> StoreResult<bool> {
+        transaction: ClientTransaction,
+    ) -> StoreResult<RetentionResult> {
         self.transactions.retain_client_transaction(context, transaction)
+    }
+
+    /// Returns a logical clock that orders a call to the enforcing node after the answers recorded so far.
+    pub fn get_retention_sequence(&self) -> u64 {
+        self.transactions.retained.get_next_sequence()
     }
 
     /// Returns the transaction hash and index of each output that must be unspent for the retained

@@ -23,8 +23,9 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
+use retention::Origin;
 pub(crate) use retention::RetainedTransactions;
-use retention::{Acceptance, Origin};
+pub use retention::{ClientTransaction, RetentionResult};
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
@@ -48,6 +49,12 @@ pub(crate) struct TransactionRelay {
     accepted: RecentSet,
     /// What each node has announced, and has yet to be read from it.
     announced: BTreeMap<NodeRole, VecDeque<Hash>>,
+    /// Transactions to read from the enforcing node again, because an answer may have been outdated.
+    unverified_hashes: IndexSet<Hash>,
+    /// [`RetainedTransactions::get_next_sequence`] before the enforcing node's outstanding request.
+    request_sequence: u64,
+    /// The same for [`Lane::Chain`], in whose requests the driver reads the mempool.
+    chain_request_sequence: u64,
     /// What waits for the enforcing node, in the order of the sources' turns.
     inbound: IndexMap<Source, TransactionQueue>,
     /// Until this time, transactions from peers wait to share a request.
@@ -74,6 +81,9 @@ impl TransactionRelay {
             batch_delay,
             accepted: RecentSet::default(),
             announced: BTreeMap::new(),
+            unverified_hashes: IndexSet::new(),
+            request_sequence: 0,
+            chain_request_sequence: 0,
             inbound: IndexMap::new(),
             validate_at: None,
             holders: BTreeMap::new(),
@@ -105,6 +115,7 @@ impl TransactionRelay {
         if role == NodeRole::Enforcing {
             (self.accepted, self.holders, self.template) = Default::default();
             self.retained.record_mempool_loss();
+            self.chain_request_sequence = self.retained.get_next_sequence();
         }
     }
 
@@ -161,14 +172,13 @@ impl TransactionRelay {
         self.retained.write_changes()
     }
 
-    /// Stores a transaction that the enforcing node has accepted from a client. Returns whether there is capacity.
     pub fn retain_client_transaction(
         &mut self,
         context: &Context,
-        transaction: RawTransaction,
-    ) -> StoreResult<bool> {
-        let is_retained = self.retained.add_client_transaction(context, &Queued::new(transaction));
-        self.retained.write_changes().map(|()| is_retained)
+        transaction: ClientTransaction,
+    ) -> StoreResult<RetentionResult> {
+        let result = self.retained.add_client_transaction(context, transaction);
+        self.retained.write_changes().map(|()| result)
     }
 
     /// Retains transactions that the enforcing node's mempool may be about to lose.
@@ -178,7 +188,11 @@ impl TransactionRelay {
         transactions: Vec<RawTransaction>,
     ) -> StoreResult<()> {
         for transaction in transactions.into_iter().map(Queued::new) {
-            self.retained.add_transaction(context, Origin::Mempool, &transaction);
+            let sequence = self.chain_request_sequence;
+            if !self.retained.record_acceptance(context, Origin::Mempool, &transaction, sequence) {
+                let hash = transaction.transaction.compute_node_hash().map(|(hash, _)| hash);
+                self.unverified_hashes.extend(hash);
+            }
         }
         self.retained.write_changes()
     }
@@ -202,12 +216,12 @@ impl TransactionRelay {
     }
 
     /// Passes on `transactions`, which are in the enforcing node's mempool, to all but their holders.
-    /// `acceptance` is `None` for those of a template, which the node caches beyond a replacement.
+    /// `is_cached` is true for those of a template, which the node caches beyond a replacement.
     fn relay_transactions(
         &mut self,
         context: &mut Context,
         transactions: impl IntoIterator<Item = (Hash, RawTransaction)>,
-        acceptance: Option<Acceptance>,
+        is_cached: bool,
     ) {
         let (mut holders, mut entries) = (mem::take(&mut self.holders), Vec::new());
         for (hash, transaction) in transactions {
@@ -215,17 +229,27 @@ impl TransactionRelay {
             self.accepted.insert(context.now, &hash);
             self.accepted.insert(context.now, &transaction.digest);
             let holders = holders.remove(&transaction.digest).unwrap_or_default();
-            // An excess copy is still relayed, because it may be the valid one.
-            let is_excess_copy = matches!(acceptance, Some(Acceptance::Submission))
-                && self.retained.is_excess_copy(hash, &transaction.digest);
-            let was_in_mempool =
-                !is_excess_copy && self.retained.record_acceptance(context, &transaction);
-            self.retained.record_node_hash(hash, &transaction.digest);
-            if let Some(acceptance) = acceptance {
-                self.retained.remove_conflicts(&transaction.digest, acceptance);
+            let origin = match holders.iter().any(|it| matches!(it, Source::Peer(_))) {
+                true => Origin::Peer,
+                false => Origin::Mempool,
+            };
+            let is_verified = match is_cached {
+                true => self.retained.contains_digest(&transaction.digest),
+                false => self.retained.record_acceptance(
+                    context,
+                    origin,
+                    &transaction,
+                    self.request_sequence,
+                ),
+            };
+            if !is_verified && self.unverified_hashes.len() < MAX_ANNOUNCED_HASHES {
+                self.unverified_hashes.insert(hash);
+            }
+            if !is_verified && !is_cached {
+                continue;
             }
             // Each peer restores its own node's mempool.
-            if was_in_mempool && holders.iter().eq([&OWN_NODE]) {
+            if self.retained.record_relay(&transaction.digest) && holders.iter().eq([&OWN_NODE]) {
                 continue;
             }
             if !holders.contains(&Source::Node(NodeRole::Border)) {
@@ -275,6 +299,9 @@ impl TransactionRelay {
     ) -> StoreResult<()> {
         self.accepted.remove_expired(context.now);
         self.validate_at.take_if(|time| *time <= context.now);
+        if sessions.is_idle(NodeRole::Enforcing, Lane::Chain) {
+            self.chain_request_sequence = self.retained.get_next_sequence();
+        }
         if is_synchronized && self.accepts_displaced() {
             let due = self.retained.scan_entries(context, mirror)?;
             self.inbound.extend((!due.is_empty()).then_some((OWN_NODE, due)));
@@ -288,6 +315,7 @@ impl TransactionRelay {
             {
                 if role == NodeRole::Enforcing {
                     self.retained.record_request();
+                    self.request_sequence = self.retained.get_next_sequence();
                 }
                 sessions.send_request(role, Lane::Transactions, request);
             }
@@ -314,7 +342,7 @@ impl TransactionRelay {
             ) => {
                 let found =
                     hashes.into_iter().zip(found).filter_map(|(hash, it)| Some((hash, it?)));
-                self.relay_transactions(context, found, Some(Acceptance::Read));
+                self.relay_transactions(context, found, false);
             }
             (_, _, NodeResponse::Transactions(found)) => {
                 self.add_node_transactions(context, role, found.into_iter().flatten().collect());
@@ -329,7 +357,7 @@ impl TransactionRelay {
                     self.retained.record_refusal(context.now, &transaction.compute_digest());
                 }
                 let sent = hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash?, it)));
-                self.relay_transactions(context, sent, Some(Acceptance::Submission));
+                self.relay_transactions(context, sent, false);
             }
             (NodeRole::Border, _, NodeResponse::Template(Some(template))) => {
                 self.add_node_transactions(context, role, template.transactions);
@@ -341,7 +369,7 @@ impl TransactionRelay {
             (_, _, NodeResponse::Template(template)) => {
                 let is_defending = context.checkpoints.get_election().get_context().is_defending();
                 let stale = self.template.set_template(mirror, template, is_defending)?;
-                self.relay_transactions(context, stale, None);
+                self.relay_transactions(context, stale, true);
                 self.poll_member(context);
             }
             _ => {}
@@ -383,10 +411,14 @@ impl TransactionRelay {
     }
 
     fn request_announced(&mut self, role: NodeRole) -> Option<NodeRequest> {
-        let queue = self.announced.get_mut(&role)?;
+        let queue = self.announced.entry(role).or_default();
         let unknown =
             std::iter::from_fn(|| queue.pop_front()).filter(|it| !self.accepted.contains(it));
-        let hashes = Vec::from_iter(unknown.take(MAX_HASHES_PER_READ));
+        let mut hashes = Vec::from_iter(unknown.take(MAX_HASHES_PER_READ));
+        if role == NodeRole::Enforcing {
+            let count = self.unverified_hashes.len().min(MAX_HASHES_PER_READ - hashes.len());
+            hashes.extend(self.unverified_hashes.drain(..count));
+        }
         (!hashes.is_empty()).then_some(NodeRequest::GetTransactions(hashes))
     }
 

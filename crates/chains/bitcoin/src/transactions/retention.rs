@@ -34,14 +34,16 @@ const MAX_CHECKED_TRANSACTIONS: usize = 128;
 /// Bounds the node's calls for one status query. The default `-limitancestorsize` of 101 kB holds
 /// fewer inputs, at 41 bytes each.
 const MAX_CHECKED_INPUTS: usize = 2500;
-/// Bounds the entries that differ only in a witness or an MWEB part, which a submission does not check.
-const MAX_SUBMITTED_COPIES: usize = 8;
+/// After a start, the time in which the other nodes can offer a replacement of their stored transactions.
+const REPLACEMENT_READ_DELAY: Duration = Duration::from_secs(5);
 /// The interval between attempts is at most the time since the first refusal divided by this.
 const BACKOFF_DIVISOR: u64 = 4;
 
 /// Each origin has its own capacity. A transaction with several origins counts against the greatest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Origin {
+    /// A peer, which may learn of a replacement that this node misses.
+    Peer,
     /// The enforcing node's mempool.
     Mempool,
     /// The mempool of the border or the final-only node.
@@ -66,32 +68,41 @@ enum Answer {
     Refused,
 }
 
-/// What shows that a transaction is in the enforcing node's mempool.
-#[derive(Clone, Copy)]
-pub(super) enum Acceptance {
-    /// The node has returned these bytes after a client's call.
-    Client,
-    /// The node has returned these bytes for an announced hash.
-    Read,
-    /// `sendrawtransaction` has succeeded. For a hash in the mempool, it checks no witness or MWEB part.
-    Submission,
+/// A transaction that the enforcing node has accepted from a client.
+pub struct ClientTransaction {
+    /// The node's copy if `is_in_mempool`, and otherwise the client's.
+    pub transaction: RawTransaction,
+    pub is_in_mempool: bool,
+    /// [`crate::BitcoinBackend::get_retention_sequence`] before the node was called.
+    pub request_sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RetentionResult {
+    Stored {
+        has_removed_conflict: bool,
+    },
+    /// The transaction has left the mempool, and the node has accepted a conflicting one meanwhile.
+    Replaced,
+    /// The node's answer may be outdated. Nothing has changed, and the node must be asked again.
+    Stale,
+    CapacityExhausted,
 }
 
 struct Entry {
     digest: Hash,
-    /// `None` for an MWEB transaction, which neither a template nor a block lists whole.
+    /// `None` if the transaction cannot be decoded.
     hash: Option<Hash>,
-    /// The hash under which the node has accepted the transaction, also an MWEB transaction.
-    node_hash: Option<Hash>,
-    /// The hash of [`RawTransaction::summarize_prefix`].
-    prefix_hash: Option<Hash>,
+    /// Neither a template nor a block lists such a transaction whole.
+    has_mweb_part: bool,
     spent_outputs: Vec<Hash>,
-    /// The number of leading `spent_outputs` that are outside MWEB.
-    prefix_input_count: usize,
+    /// The sequence number of the insertion or of the newest acceptance.
+    update_sequence: u64,
     origin: Origin,
     byte_count: usize,
     expiry_time_s: u64,
     answer: Answer,
+    is_relayed: bool,
     backoff_start: Duration,
     retry_at: Duration,
     /// The node's state at the newest attempt or acceptance.
@@ -123,16 +134,12 @@ pub(crate) struct RetainedTransactions {
     spenders: BTreeSet<(Hash, u64)>,
     /// Each [`Entry::hash`] with the entry's sequence number.
     hashes: BTreeSet<(Hash, u64)>,
-    /// Each [`Entry::node_hash`] with the entry's sequence number.
-    node_hashes: BTreeSet<(Hash, u64)>,
     usage: BTreeMap<Origin, OriginUsage>,
     next_sequence: u64,
     tip: Option<BlockId>,
     state: NodeState,
     /// `state` when the request was sent whose answers are being recorded.
     request_state: NodeState,
-    /// `next_sequence` when that request was sent. Its answers may be older than the later entries.
-    request_sequence: u64,
     /// The next sequence number of the scan in progress.
     cursor: Option<u64>,
     scan_start: Duration,
@@ -142,7 +149,7 @@ pub(crate) struct RetainedTransactions {
 impl Entry {
     /// Returns whether the transaction is submitted without a backoff after the mempool may have lost it.
     fn is_in_mempool(&self) -> bool {
-        self.answer == Answer::Accepted && self.hash.is_some()
+        self.answer == Answer::Accepted && !self.has_mweb_part
     }
 
     /// Returns whether the mempool may have been lost since the newest attempt or acceptance.
@@ -151,7 +158,13 @@ impl Entry {
     }
 
     /// An accepted transaction is also due after a new tip, because the node reports no eviction.
+    /// A peer's transaction is only restored to a mempool in which this process has seen it.
     fn is_due(&self, now: Duration, state: NodeState) -> bool {
+        match (self.origin, self.answer) {
+            (Origin::Peer, Answer::Unknown) => return false,
+            (Origin::Peer, Answer::Accepted) if !self.may_be_lost(state) => return false,
+            _ => {}
+        }
         (self.is_in_mempool() && self.may_be_lost(state))
             || (self.attempt_state != Some(state) && now >= self.retry_at)
     }
@@ -173,13 +186,11 @@ impl RetainedTransactions {
             sequences: BTreeMap::new(),
             spenders: BTreeSet::new(),
             hashes: BTreeSet::new(),
-            node_hashes: BTreeSet::new(),
             usage: BTreeMap::new(),
             next_sequence: 0,
             tip: None,
             state: NodeState::default(),
             request_state: NodeState::default(),
-            request_sequence: 0,
             cursor: None,
             scan_start: now,
             unwritten_changes: Batch::default(),
@@ -204,18 +215,18 @@ impl RetainedTransactions {
             (self.usage.entry(origin).or_default(), ENTRY_BYTES + bytes.len());
         usage.sequences.insert(sequence);
         usage.byte_count += byte_count;
-        let (prefix_hash, prefix_input_count) = row.transaction.summarize_prefix().unzip();
+        let (hash, has_mweb_part) = row.transaction.compute_node_hash().unzip();
         let entry = Entry {
             digest,
-            node_hash: None,
-            prefix_hash,
-            prefix_input_count: prefix_input_count.unwrap_or(0),
-            hash: BlockTransaction::decode(&mut &bytes[..]).ok().map(|it| it.hash),
+            hash,
+            has_mweb_part: has_mweb_part == Some(true),
+            update_sequence: sequence,
             spent_outputs: row.transaction.list_spent_outputs(),
             origin,
             byte_count,
             expiry_time_s,
             answer: Answer::Unknown,
+            is_relayed: origin == Origin::Peer,
             backoff_start: now,
             retry_at: now + FIRST_RETRY_DELAY,
             attempt_state: None,
@@ -236,9 +247,6 @@ impl RetainedTransactions {
         self.sequences.remove(&entry.digest);
         if let Some(hash) = entry.hash {
             self.hashes.remove(&(hash, sequence));
-        }
-        if let Some(hash) = entry.node_hash {
-            self.node_hashes.remove(&(hash, sequence));
         }
         for output in &entry.spent_outputs {
             self.spenders.remove(&(*output, sequence));
@@ -287,7 +295,6 @@ impl RetainedTransactions {
         self.insert_entry(context.now, sequence, queued.digest, &row);
         // A dead block shows that the transaction has left the mempool.
         if let Some(entry) = old_entry.filter(|_| origin != Origin::DeadBlock) {
-            self.node_hashes.extend(entry.node_hash.map(|hash| (hash, sequence)));
             self.entries.insert(sequence, Entry { origin, expiry_time_s, ..entry });
         }
         true
@@ -303,29 +310,33 @@ impl RetainedTransactions {
         ranges.flatten().map(|(_, sequence)| *sequence).collect()
     }
 
-    /// Removes the entries that spend an output which the retained transaction `digest` spends.
-    pub(super) fn remove_conflicts(&mut self, digest: &Hash, acceptance: Acceptance) {
-        let Some(entry) = self.sequences.get(digest).map(|it| &self.entries[it]) else { return };
-        let mut conflicts = self.list_spenders(&entry.spent_outputs);
-        // The node's hash covers these inputs, but not those inside MWEB.
-        let prefix_spenders = self.list_spenders(&entry.spent_outputs[..entry.prefix_input_count]);
-        conflicts.retain(|sequence| {
-            let (other, is_older) = (&self.entries[sequence], *sequence < self.request_sequence);
-            let has_other_hash = entry.hash.zip(other.hash).is_some_and(|it| it.0 != it.1);
-            let has_prefix_conflict =
-                entry.prefix_hash != other.prefix_hash && prefix_spenders.contains(sequence);
-            match acceptance {
-                _ if other.digest == *digest => false,
-                Acceptance::Client => true,
-                // A copy with another witness must not take a transaction out of a greater origin.
-                Acceptance::Read if entry.hash.is_some() && entry.hash == other.hash => false,
-                Acceptance::Read => is_older,
-                Acceptance::Submission => is_older && (has_other_hash || has_prefix_conflict),
-            }
-        });
-        for sequence in conflicts {
-            self.remove_entry(sequence);
-        }
+    /// Returns the entries with another hash that spend an output which `transaction` spends.
+    fn list_conflicts(&self, transaction: &RawTransaction) -> BTreeSet<u64> {
+        let hash = transaction.compute_node_hash().map(|(hash, _)| hash);
+        let mut conflicts = self.list_spenders(&transaction.list_spent_outputs());
+        conflicts.retain(|sequence| self.entries[sequence].hash != hash);
+        conflicts
+    }
+
+    pub fn get_next_sequence(&self) -> u64 {
+        self.next_sequence
+    }
+
+    pub(super) fn contains_digest(&self, digest: &Hash) -> bool {
+        self.sequences.contains_key(digest)
+    }
+
+    /// Removes the conflicts of `transaction`, which the node has returned from its mempool after
+    /// `request_sequence`, and returns their number. Returns `None` if one may be newer than that answer.
+    fn remove_conflicts(
+        &mut self,
+        transaction: &RawTransaction,
+        request_sequence: u64,
+    ) -> Option<usize> {
+        let conflicts = self.list_conflicts(transaction);
+        let is_newest =
+            conflicts.iter().all(|it| self.entries[it].update_sequence < request_sequence);
+        is_newest.then(|| conflicts.into_iter().filter_map(|it| self.remove_entry(it)).count())
     }
 
     /// Returns whether `queued` conflicts with a client's transaction that has yet to be submitted again.
@@ -339,45 +350,72 @@ impl RetainedTransactions {
         })
     }
 
-    /// Retains the node's copy of a transaction that it has accepted from a client. Returns whether
-    /// there is capacity.
-    pub(super) fn add_client_transaction(&mut self, context: &Context, queued: &Queued) -> bool {
-        let is_retained = self.add_transaction(context, Origin::Client, queued);
-        self.remove_conflicts(&queued.digest, Acceptance::Client);
-        is_retained
+    pub(super) fn add_client_transaction(
+        &mut self,
+        context: &Context,
+        ClientTransaction { transaction, is_in_mempool, request_sequence }: ClientTransaction,
+    ) -> RetentionResult {
+        if !is_in_mempool {
+            let is_replaced = self.list_conflicts(&transaction).iter().any(|sequence| {
+                let entry = &self.entries[sequence];
+                entry.answer == Answer::Accepted && entry.update_sequence >= request_sequence
+            });
+            return if is_replaced { RetentionResult::Replaced } else { RetentionResult::Stale };
+        }
+        let Some(conflict_count) = self.remove_conflicts(&transaction, request_sequence) else {
+            return RetentionResult::Stale;
+        };
+        let queued = Queued::new(transaction);
+        if !self.add_transaction(context, Origin::Client, &queued) {
+            return RetentionResult::CapacityExhausted;
+        }
+        self.mark_accepted(&queued.digest);
+        RetentionResult::Stored { has_removed_conflict: conflict_count > 0 }
+    }
+
+    fn mark_accepted(&mut self, digest: &Hash) -> Option<&mut Entry> {
+        let entry = self.entries.get_mut(self.sequences.get(digest)?)?;
+        (entry.answer, entry.update_sequence) = (Answer::Accepted, self.next_sequence);
+        self.next_sequence += 1;
+        Some(entry)
     }
 
     pub(super) fn record_request(&mut self) {
-        (self.request_state, self.request_sequence) = (self.state, self.next_sequence);
+        self.request_state = self.state;
     }
 
-    /// Retains a transaction of the node's mempool. Returns whether it was already known to be there.
-    pub(super) fn record_acceptance(&mut self, context: &Context, queued: &Queued) -> bool {
-        self.add_transaction(context, Origin::Mempool, queued);
+    /// Retains `queued`, which the node has returned from its mempool after `request_sequence`, in place
+    /// of its conflicts. `origin` applies only to a new entry. Returns false if that answer may be outdated.
+    pub(super) fn record_acceptance(
+        &mut self,
+        context: &Context,
+        origin: Origin,
+        queued: &Queued,
+        request_sequence: u64,
+    ) -> bool {
+        if self.remove_conflicts(&queued.transaction, request_sequence).is_none() {
+            return false;
+        }
+        if !self.contains_digest(&queued.digest) {
+            self.add_transaction(context, origin, queued);
+        }
+        self.mark_accepted(&queued.digest);
+        true
+    }
+
+    /// Records that the accepted transaction `digest` needs no submission to be relayed. Returns whether
+    /// it has been relayed since its last refusal, and the template will have it relayed again.
+    pub(super) fn record_relay(&mut self, digest: &Hash) -> bool {
         let state = self.request_state;
-        self.find_entry(&queued.digest).is_some_and(|entry| {
-            let was_in_mempool = entry.is_in_mempool();
-            entry.answer = Answer::Accepted;
+        self.find_entry(digest).is_some_and(|entry| {
             entry.attempt_state.get_or_insert(state);
-            was_in_mempool
+            mem::replace(&mut entry.is_relayed, true) && !entry.has_mweb_part
         })
-    }
-
-    /// Records the first `node_hash` under which the node has accepted the retained transaction `digest`.
-    pub(super) fn record_node_hash(&mut self, node_hash: Hash, digest: &Hash) {
-        let Some(entry) = self.find_entry(digest) else { return };
-        let node_hash = *entry.node_hash.get_or_insert(node_hash);
-        self.node_hashes.insert((node_hash, self.sequences[digest]));
-    }
-
-    /// Returns whether `digest` is not retained, and [`MAX_SUBMITTED_COPIES`] entries have `node_hash`.
-    pub(super) fn is_excess_copy(&self, node_hash: Hash, digest: &Hash) -> bool {
-        let mut copies = self.node_hashes.range((node_hash, 0)..=(node_hash, u64::MAX));
-        !self.sequences.contains_key(digest) && copies.nth(MAX_SUBMITTED_COPIES - 1).is_some()
     }
 
     pub(super) fn record_refusal(&mut self, now: Duration, digest: &Hash) {
         let Some(entry) = self.find_entry(digest) else { return };
+        entry.is_relayed = false;
         if mem::replace(&mut entry.answer, Answer::Refused) == Answer::Accepted {
             (entry.backoff_start, entry.retry_at, entry.attempt_state) = (now, now, None);
         }
@@ -402,6 +440,11 @@ impl RetainedTransactions {
     ) -> StoreResult<TransactionQueue> {
         if self.cursor.is_none() && context.now.as_secs() > self.scan_start.as_secs() {
             (self.cursor, self.scan_start) = (Some(0), context.now);
+            if self.tip.is_none() {
+                for entry in self.entries.values_mut().filter(|it| it.origin == Origin::OtherNode) {
+                    entry.retry_at = context.now + REPLACEMENT_READ_DELAY;
+                }
+            }
             let tip = mirror.tree.get_tip();
             let has_changed = self.tip.replace(tip) != Some(tip);
             self.state.tip_change_count =
@@ -502,54 +545,41 @@ mod tests {
         )
     }
 
-    /// Returns whether a successful submission of `newer` removes the retained `older`.
-    fn is_removed_by_submission(older: &RawTransaction, newer: &RawTransaction) -> bool {
+    fn create_retained(transaction: RawTransaction) -> RetainedTransactions {
         let mut retained =
             RetainedTransactions::open(Arc::new(MemoryStore::default()), Duration::ZERO).unwrap();
-        for (sequence, transaction) in (0..).zip([older.clone(), newer.clone()]) {
-            let row = Row { origin: Origin::Mempool, expiry_time_s: 1, transaction };
-            retained.insert_entry(Duration::ZERO, sequence, row.transaction.compute_digest(), &row);
-        }
-        retained.record_request();
-        retained.remove_conflicts(&newer.compute_digest(), Acceptance::Submission);
-        assert!(retained.entries.contains_key(&1));
-        !retained.entries.contains_key(&0)
+        let row = Row { origin: Origin::Mempool, expiry_time_s: 1, transaction };
+        retained.insert_entry(Duration::ZERO, 0, row.transaction.compute_digest(), &row);
+        retained
     }
 
     #[test]
     fn submission_removes_a_conflict_if_either_transaction_has_an_mweb_part() {
-        for (older, newer) in [(Some(1), None), (None, Some(1)), (Some(1), Some(2))] {
-            let (older, newer) = (create_transaction(0, 1, older), create_transaction(0, 2, newer));
-            assert!(is_removed_by_submission(&older, &newer));
+        for (older, vout, newer) in
+            [(Some(1), 0, None), (None, 0, Some(1)), (Some(1), 0, Some(2)), (Some(1), 1, Some(1))]
+        {
+            let mut retained = create_retained(create_transaction(0, 1, older));
+            assert_eq!(retained.remove_conflicts(&create_transaction(vout, 2, newer), 1), Some(1));
+            assert!(retained.entries.is_empty());
         }
     }
 
     #[test]
-    fn submission_with_an_unchecked_mweb_part_removes_no_transaction() {
-        let original = create_transaction(0, 1, Some(1));
-        assert_eq!(original.list_spent_outputs().len(), 2);
-        assert!(!is_removed_by_submission(&original, &create_transaction(0, 1, Some(2))));
-        assert!(!is_removed_by_submission(&original, &create_transaction(0, 1, None)));
-        assert!(!is_removed_by_submission(&original, &create_transaction(1, 2, Some(1))));
+    fn copy_with_the_same_hash_removes_no_transaction() {
+        let mut retained = create_retained(create_transaction(0, 1, Some(1)));
+        for mweb_byte in [Some(2), None] {
+            assert_eq!(retained.remove_conflicts(&create_transaction(0, 1, mweb_byte), 1), Some(0));
+        }
     }
 
     #[test]
-    fn copies_of_one_node_hash_are_limited() {
-        let mut retained =
-            RetainedTransactions::open(Arc::new(MemoryStore::default()), Duration::ZERO).unwrap();
-        let (node_hash, new_digest) = (Hash([0xfe; 32]), Hash([0xff; 32]));
-        for index in 0..MAX_SUBMITTED_COPIES as u8 {
-            let (digest, transaction) = (Hash([index; 32]), create_transaction(0, 1, Some(index)));
-            assert!(!retained.is_excess_copy(node_hash, &digest));
-            let row = Row { origin: Origin::Mempool, expiry_time_s: 1, transaction };
-            retained.insert_entry(Duration::ZERO, index.into(), digest, &row);
-            retained.record_node_hash(node_hash, &digest);
-        }
-        assert!(retained.is_excess_copy(node_hash, &new_digest));
-        assert!(!retained.is_excess_copy(node_hash, &Hash([0; 32])));
-        assert!(!retained.is_excess_copy(Hash([0xfd; 32]), &new_digest));
-        retained.remove_entry(0);
-        assert!(!retained.is_excess_copy(node_hash, &new_digest));
+    fn answer_removes_no_conflict_that_was_accepted_after_its_request() {
+        let [payment, replacement] = [1, 2].map(|amount| create_transaction(0, amount, None));
+        let mut retained = create_retained(replacement.clone());
+        let request_sequence = retained.get_next_sequence();
+        retained.mark_accepted(&replacement.compute_digest());
+        assert_eq!(retained.remove_conflicts(&payment, request_sequence), None);
+        assert_eq!(retained.remove_conflicts(&payment, retained.get_next_sequence()), Some(1));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::{
     net::{Shutdown, TcpListener, TcpStream},
     sync::{Arc, Mutex, mpsc},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use pawl_api::{
@@ -315,6 +315,35 @@ fn replacement_of_an_evicted_payment_survives_a_kill_of_both_processes() {
     finalize_payment_after_restart(&cluster, tip_hash, hash);
 }
 
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn saved_mempool_does_not_restore_a_replaced_payment() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    let [payment, replacement] = [(); 2].map(|()| create_payment(node));
+    let unrelated_payment = create_unrelated_payment(&cluster);
+    send_through_pawl(&cluster, payment.as_str().unwrap());
+    stop_processes(vec![signer]);
+    // A clean restart of the node also writes its chain and its mempool.
+    call_node(node, "gettxoutsetinfo", json!([]));
+    call_node(node, "savemempool", json!([]));
+
+    let expiry_time_s = UNIX_EPOCH.elapsed().unwrap().as_secs() + 15 * 24 * 3600;
+    let old_hash = call_node(node, "getrawmempool", json!([]))[0].take();
+    call_node(node, "setmocktime", json!([expiry_time_s]));
+    call_node(node, "sendrawtransaction", json!([unrelated_payment]));
+    call_node(node, "setmocktime", json!([0]));
+    call_node(node, "prioritisetransaction", json!([old_hash, 0, -FEE_PENALTY]));
+    let signer = cluster.start_pawl(0);
+    cluster.wait_for_final_tip(0, node);
+    let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
+    drop((signer, process));
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    wait_until("the replacement is restored", || is_in_mempool(node, &hash));
+}
+
 /// Together, the copies exceed the capacity for clients.
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
@@ -479,8 +508,8 @@ fn abandon_relayed_payment(cluster: &Cluster, address_type: &str) {
 }
 
 #[test]
-#[ignore = "pawl submits its retained transactions before a peer offers a missed replacement"]
-fn open_defect_replacement_during_a_restart_of_the_miners_pawl_is_mined() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn replacement_during_a_restart_of_the_miners_pawl_is_mined() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let _processes = nodes.map(|it| cluster.start_node(it));
@@ -501,8 +530,8 @@ fn open_defect_replacement_during_a_restart_of_the_miners_pawl_is_mined() {
 }
 
 #[test]
-#[ignore = "a submission proves no MWEB input, so it removes no retained spender of one"]
-fn open_defect_relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
@@ -549,8 +578,8 @@ fn start_rpc_proxy(node_address: String, callback: impl FnOnce() + Send + 'stati
 }
 
 #[test]
-#[ignore = "a client's call removes retained conflicts even if the node accepted them later"]
-fn open_defect_delayed_send_of_a_payment_does_not_remove_its_replacement() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn delayed_send_of_a_payment_does_not_remove_its_replacement() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let ((pause_sender, pause_receiver), (resume_sender, resume_receiver)) =
