@@ -17,3 +17,6 @@ So two accepted entries never conflict, and an invalid copy is neither stored no
 **Cost.** One more batch of `getrawtransaction` per batch of submissions, and a read of up to 8 MiB per connection; neither was measured. An evicted payment returns to a miner only from its first node.
 
 **Tests.** `relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node`, `delayed_send_of_a_payment_does_not_remove_its_replacement`, `replacement_during_a_restart_of_the_miners_pawl_is_mined` and `saved_mempool_does_not_restore_a_replaced_payment`.
+
+**A test that measured luck.** The changed number of requests shifted the simulator's random numbers, and `chain_with_150_second_blocks_defends_against_a_censor` had a p99 wait of 4,389 s against a limit of 3,600 s. The p99 wait for the next honest block was 4,380 s in that run.
+Of 22 seeds, 2 exceeded the limit before the change and 2 after it, and in all 44 runs the wait was at most 71 s above that for the next honest block. The limit is now that wait plus 300 s, which is lower than 3,600 s in 39 of them.

@@ -23,6 +23,8 @@ const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
 const MAX_FEE_MESSAGE: &str = "Fee exceeds maximum";
 /// A node closes the connection of a request above 32 MiB. Blocks are in hexadecimal, and their calls add to that.
 const MAX_SUBMITTED_BYTES: usize = (16 << 20) - (64 << 10);
+/// What `testmempoolaccept` reports once a transaction has passed the checks that need no inputs.
+pub const MISSING_INPUTS: &str = "missing-inputs";
 const TIP_METHOD: &str = "getblockchaininfo";
 /// The results of `submitblock`, other than null, after which the node has the block.
 const STORED_RESULTS: [&str; 2] = ["duplicate", "inconclusive"];
@@ -84,6 +86,20 @@ pub async fn has_active_block(client: &RpcClient, block: BlockId) -> Result<bool
         Err(CallError::Refused { .. }) => Ok(false),
         result => Ok(result?.0 == block.hash),
     }
+}
+
+/// Returns why the node would refuse the hexadecimal `transaction`, if it would.
+pub async fn find_reject_reason(
+    client: &RpcClient,
+    transaction: &str,
+) -> Result<Option<String>, CallError> {
+    #[derive(Deserialize)]
+    struct TestResult {
+        #[serde(rename = "reject-reason")]
+        reject_reason: Option<String>,
+    }
+    let [result]: [TestResult; 1] = client.call("testmempoolaccept", [[transaction]]).await?;
+    Ok(result.reject_reason)
 }
 
 /// Returns the answer that [`NodeRequest`] specifies. An error ends the session.

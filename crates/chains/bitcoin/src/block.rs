@@ -11,7 +11,9 @@ use bitcoin::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash};
 
-use crate::mweb::{find_first_kernel_hash, list_kernel_hashes, list_spent_outputs};
+use crate::mweb::{
+    find_first_kernel_hash, list_created_outputs, list_kernel_hashes, list_spent_outputs,
+};
 
 const HEADER_BYTES: usize = 80;
 /// Bits of the flag byte that follows an empty list of inputs.
@@ -234,26 +236,35 @@ impl RawTransaction {
         Self(encode::serialize(transaction).into())
     }
 
+    /// Returns the fields outside MWEB, and the bytes of the MWEB part if there is one.
+    pub(crate) fn decode_parts(&self) -> Option<(Transaction, Option<&[u8]>)> {
+        let (mut reader, lock_time) = self.0.split_last_chunk()?;
+        let (body, flags) = decode_transaction_prefix(&mut reader).ok()?;
+        let mweb_part = reader.strip_prefix(EXTENSION_PREFIX).filter(|_| flags & MWEB_FLAG != 0);
+        let lock_time = LockTime::from_consensus(u32::from_le_bytes(*lock_time));
+        Some((Transaction { lock_time, ..body }, mweb_part))
+    }
+
     /// Returns an id for each output that the transaction spends, in MWEB too, as far as it can be decoded.
     pub(crate) fn list_spent_outputs(&self) -> Vec<Hash> {
-        let mut reader = &self.0[..];
-        let Ok((body, flags)) = decode_transaction_prefix(&mut reader) else { return Vec::new() };
+        let Some((body, mweb_part)) = self.decode_parts() else { return Vec::new() };
         let outpoints = body.input.iter().map(|it| encode::serialize(&it.previous_output));
-        let mweb_part = reader.strip_prefix(EXTENSION_PREFIX).filter(|_| flags & MWEB_FLAG != 0);
         (outpoints.map(|it| convert_hash(sha256::Hash::hash(&it))))
             .chain(mweb_part.and_then(list_spent_outputs).unwrap_or_default())
             .collect()
     }
 
+    /// Returns the ids of the outputs that the transaction creates inside MWEB.
+    pub(crate) fn list_mweb_outputs(&self) -> Vec<Hash> {
+        self.decode_parts().and_then(|(_, it)| list_created_outputs(it?)).unwrap_or_default()
+    }
+
     /// Returns the hash by which a node knows the transaction, and whether it has an MWEB part.
     pub(crate) fn compute_node_hash(&self) -> Option<(Hash, bool)> {
-        let (mut reader, lock_time) = self.0.split_last_chunk()?;
-        let (body, flags) = decode_transaction_prefix(&mut reader).ok()?;
-        let mweb_part = reader.strip_prefix(EXTENSION_PREFIX).filter(|_| flags & MWEB_FLAG != 0);
-        let lock_time = LockTime::from_consensus(u32::from_le_bytes(*lock_time));
+        let (body, mweb_part) = self.decode_parts()?;
         let hash = match mweb_part.filter(|_| body.input.is_empty() && body.output.is_empty()) {
             Some(mweb_part) => find_first_kernel_hash(mweb_part)?,
-            None => convert_hash(Transaction { lock_time, ..body }.compute_txid()),
+            None => convert_hash(body.compute_txid()),
         };
         Some((hash, mweb_part.is_some()))
     }

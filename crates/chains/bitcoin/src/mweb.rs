@@ -79,11 +79,24 @@ impl Reader<'_> {
         self.skip_bytes(SIGNATURE_BYTES)
     }
 
-    fn skip_output(&mut self) -> Option<()> {
+    /// Returns the length of the output's message, which follows its commitment and two keys.
+    fn skip_output(&mut self) -> Option<usize> {
         self.skip_bytes(3 * POINT_BYTES)?;
-        let flags = self.read_byte()?;
+        let (length, flags) = (self.0.len(), self.read_byte()?);
         self.skip_optional_fields(flags, OUTPUT_FIELDS_BYTES)?;
-        self.skip_bytes(RANGE_PROOF_BYTES + SIGNATURE_BYTES)
+        let message_length = length - self.0.len();
+        self.skip_bytes(RANGE_PROOF_BYTES + SIGNATURE_BYTES).map(|()| message_length)
+    }
+
+    /// An output's id covers its message and its range proof by their hashes.
+    fn read_output_id(&mut self) -> Option<Hash> {
+        let (bytes, message_length) = (self.0, self.skip_output()?);
+        let (points, rest) = bytes.split_at(3 * POINT_BYTES);
+        let (message, rest) = rest.split_at(message_length);
+        let (proof, rest) = rest.split_at(RANGE_PROOF_BYTES);
+        let hashes = [message, proof].map(|it| *blake3::hash(it).as_bytes());
+        let preimage = [points, hashes.as_flattened(), &rest[..SIGNATURE_BYTES]].concat();
+        Some(Hash(blake3::hash(&preimage).into()))
     }
 
     fn skip_kernel(&mut self) -> Option<()> {
@@ -112,7 +125,7 @@ impl Reader<'_> {
     /// Skips the inputs and outputs that precede the kernels.
     fn read_kernel_hashes(&mut self) -> Option<Vec<Hash>> {
         (0..self.read_count()?).try_for_each(|_| self.skip_input())?;
-        (0..self.read_count()?).try_for_each(|_| self.skip_output())?;
+        (0..self.read_count()?).try_for_each(|_| self.skip_output().map(drop))?;
         let mut hashes = Vec::new();
         for _ in 0..self.read_count()? {
             let bytes = self.0;
@@ -148,6 +161,13 @@ pub(crate) fn list_spent_outputs(mweb_part: &[u8]) -> Option<Vec<Hash>> {
         reader.skip_input()?;
     }
     Some(output_ids)
+}
+
+/// As [`list_spent_outputs`], for the outputs that it creates.
+pub(crate) fn list_created_outputs(mweb_part: &[u8]) -> Option<Vec<Hash>> {
+    let mut reader = Reader(mweb_part.get(OFFSETS_BYTES..)?);
+    (0..reader.read_count()?).try_for_each(|_| reader.skip_input())?;
+    (0..reader.read_count()?).map(|_| reader.read_output_id()).collect()
 }
 
 #[cfg(test)]

@@ -5,9 +5,11 @@ use std::{io, sync::Arc, time::Duration};
 use pawl_api::{limits::*, methods::*, work_chain::*, *};
 use pawl_bitcoin::{
     BitcoinBackend, BitcoinGenesis, ClientTransaction, FinalBlockReader, NodeRole, RawTransaction,
-    RetentionResult, StakeOutput, create_receipts, read_body,
+    RequiredOutputs, RetentionResult, StakeOutput, create_receipts, read_body,
 };
-use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_tip};
+use pawl_bitcoin_driver::{
+    CallError, MISSING_INPUTS, NodeHash, RpcClient, find_reject_reason, get_tip,
+};
 use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
 use pawl_finality::receipt_tables::load_position;
 use pawl_gadget::{CheckpointChain, EngineError, Gadget};
@@ -358,8 +360,14 @@ impl MempoolNode {
     }
 
     /// Returns whether each of `outputs` is unspent on the node's chain, or in its mempool.
-    async fn has_unspent_outputs(&self, outputs: &[(Hash, u32)]) -> Result<bool, CallError> {
-        let parameters = outputs.iter().flat_map(|&(hash, index)| {
+    async fn has_unspent_outputs(&self, outputs: &RequiredOutputs) -> Result<bool, CallError> {
+        for RawTransaction(bytes) in &outputs.mweb_transactions {
+            let reason = find_reject_reason(&self.client, &const_hex::encode(bytes)).await?;
+            if reason.as_deref() == Some(MISSING_INPUTS) {
+                return Ok(false);
+            }
+        }
+        let parameters = outputs.outpoints.iter().flat_map(|&(hash, index)| {
             [false, true].map(|include_mempool| (NodeHash(hash), index, include_mempool))
         });
         let parameters = Vec::from_iter(parameters);

@@ -5,13 +5,11 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{OutPoint, Transaction, consensus::encode::deserialize_hex};
 use pawl_bitcoin::{GenesisStake, convert_hash};
-use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient};
+use pawl_bitcoin_driver::{CallError, MISSING_INPUTS, NodeHash, RpcClient, find_reject_reason};
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::{StakeFile, find_output};
 
-/// What `testmempoolaccept` reports once a transaction has passed the checks that need no inputs.
-const MISSING_INPUTS: &str = "missing-inputs";
 /// The node's default `limitancestorcount`, which includes the transaction itself.
 const MAX_ANCESTOR_COUNT: usize = 25;
 
@@ -30,20 +28,9 @@ impl<'a> LockTransactions<'a> {
         Ok(Self { client, stake: &file.stake, payment, lock })
     }
 
-    async fn find_reject_reason(&self, transaction: &str) -> Result<Option<String>> {
-        #[derive(Deserialize)]
-        struct TestResult {
-            #[serde(rename = "reject-reason")]
-            reject_reason: Option<String>,
-        }
-        let [result]: [TestResult; 1] =
-            self.client.call("testmempoolaccept", [[transaction]]).await?;
-        Ok(result.reject_reason)
-    }
-
     /// Returns whether the node lacks the payment and would accept it, so that sending moves coins.
     pub async fn is_payment_unsent(&self) -> Result<bool> {
-        Ok(self.find_reject_reason(self.payment).await?.is_none())
+        Ok(find_reject_reason(self.client, self.payment).await?.is_none())
     }
 
     /// Fails if the node would refuse either transaction. Litecoin Core cannot test a transaction
@@ -53,10 +40,10 @@ impl<'a> LockTransactions<'a> {
         struct MempoolEntry {
             ancestorcount: usize,
         }
-        if let Some(reason) = self.find_reject_reason(self.payment).await? {
+        if let Some(reason) = find_reject_reason(self.client, self.payment).await? {
             bail!("nothing is paid, because the node would refuse the payment: {reason}");
         }
-        let reason = self.find_reject_reason(self.lock).await?;
+        let reason = find_reject_reason(self.client, self.lock).await?;
         if let Some(reason) = reason.filter(|reason| reason != MISSING_INPUTS) {
             bail!("nothing is paid, because the node would refuse the lock: {reason}");
         }

@@ -16,7 +16,7 @@ use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{
     BitcoinGenesis, BitcoinMessage, BlockInfo, ClientTransaction, Context, NodeCommand, NodeEvent,
-    NodeReport, NodeRole, RetentionResult, Source, StakeOutput,
+    NodeReport, NodeRole, RequiredOutputs, RetentionResult, Source, StakeOutput,
     candidates::Candidates,
     certified::CertifiedBlocks,
     ledger::{Execution, Stakes},
@@ -175,9 +175,9 @@ impl BitcoinBackend {
         self.transactions.retained.get_next_sequence()
     }
 
-    /// Returns the transaction hash and index of each output that must be unspent for the retained
+    /// Returns the outputs that must be unspent for the retained
     /// transaction `hash` to be mined, or `None` if it is not retained (rule B20).
-    pub fn list_required_outputs(&self, hash: Hash) -> StoreResult<Option<Vec<(Hash, u32)>>> {
+    pub fn list_required_outputs(&self, hash: Hash) -> StoreResult<Option<RequiredOutputs>> {
         self.transactions.retained.list_required_outputs(&self.mirror, hash)
     }
 

@@ -25,7 +25,7 @@ use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
 use retention::Origin;
 pub(crate) use retention::RetainedTransactions;
-pub use retention::{ClientTransaction, RetentionResult};
+pub use retention::{ClientTransaction, RequiredOutputs, RetentionResult};
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{

@@ -17,7 +17,7 @@ use super::{
     displaced::is_mined,
     queue::{Queued, TransactionQueue},
 };
-use crate::{BlockTransaction, Context, RawTransaction, convert_hash, mirror::Mirror};
+use crate::{Context, RawTransaction, convert_hash, mirror::Mirror};
 
 const TABLE: Table = Table::RetainedTransactions;
 /// The default of a node's `-mempoolexpiry`.
@@ -89,6 +89,15 @@ pub enum RetentionResult {
     CapacityExhausted,
 }
 
+/// What must be unspent for a retained transaction to be mined.
+#[derive(Default)]
+pub struct RequiredOutputs {
+    /// Each is a transaction hash and an output index.
+    pub outpoints: Vec<(Hash, u32)>,
+    /// All inputs of these are required. No call looks up a single output inside MWEB.
+    pub mweb_transactions: Vec<RawTransaction>,
+}
+
 struct Entry {
     digest: Hash,
     /// `None` if the transaction cannot be decoded.
@@ -96,6 +105,7 @@ struct Entry {
     /// Neither a template nor a block lists such a transaction whole.
     has_mweb_part: bool,
     spent_outputs: Vec<Hash>,
+    mweb_outputs: Vec<Hash>,
     /// The sequence number of the insertion or of the newest acceptance.
     update_sequence: u64,
     origin: Origin,
@@ -134,6 +144,8 @@ pub(crate) struct RetainedTransactions {
     spenders: BTreeSet<(Hash, u64)>,
     /// Each [`Entry::hash`] with the entry's sequence number.
     hashes: BTreeSet<(Hash, u64)>,
+    /// Each of [`Entry::mweb_outputs`] with the entry's sequence number.
+    creators: BTreeSet<(Hash, u64)>,
     usage: BTreeMap<Origin, OriginUsage>,
     next_sequence: u64,
     tip: Option<BlockId>,
@@ -186,6 +198,7 @@ impl RetainedTransactions {
             sequences: BTreeMap::new(),
             spenders: BTreeSet::new(),
             hashes: BTreeSet::new(),
+            creators: BTreeSet::new(),
             usage: BTreeMap::new(),
             next_sequence: 0,
             tip: None,
@@ -222,6 +235,7 @@ impl RetainedTransactions {
             has_mweb_part: has_mweb_part == Some(true),
             update_sequence: sequence,
             spent_outputs: row.transaction.list_spent_outputs(),
+            mweb_outputs: row.transaction.list_mweb_outputs(),
             origin,
             byte_count,
             expiry_time_s,
@@ -233,6 +247,7 @@ impl RetainedTransactions {
             checked_state: None,
         };
         self.spenders.extend(entry.spent_outputs.iter().map(|output| (*output, sequence)));
+        self.creators.extend(entry.mweb_outputs.iter().map(|output| (*output, sequence)));
         self.hashes.extend(entry.hash.map(|hash| (hash, sequence)));
         self.entries.insert(sequence, entry);
         self.sequences.insert(digest, sequence);
@@ -250,6 +265,9 @@ impl RetainedTransactions {
         }
         for output in &entry.spent_outputs {
             self.spenders.remove(&(*output, sequence));
+        }
+        for output in &entry.mweb_outputs {
+            self.creators.remove(&(*output, sequence));
         }
         self.unwritten_changes.delete(TABLE, &sequence.to_be_bytes());
         Some(entry)
@@ -487,27 +505,39 @@ impl RetainedTransactions {
         &self,
         mirror: &Mirror,
         hash: Hash,
-    ) -> StoreResult<Option<Vec<(Hash, u32)>>> {
+    ) -> StoreResult<Option<RequiredOutputs>> {
         let Some(sequence) = self.find_sequence(hash) else { return Ok(None) };
         let (mut stack, mut visited) = (vec![sequence], BTreeSet::new());
-        let (mut outputs, mut remaining_count) = (Vec::new(), MAX_CHECKED_INPUTS);
+        let (mut outputs, mut remaining_count) = (RequiredOutputs::default(), MAX_CHECKED_INPUTS);
+        let find_unmined = |index: &BTreeSet<(Hash, u64)>, key: Hash| -> StoreResult<_> {
+            let Some(&(_, sequence)) = index.range((key, 0)..=(key, u64::MAX)).next() else {
+                return Ok(None);
+            };
+            let hash = self.entries[&sequence].hash;
+            Ok((!hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))?).then_some(sequence))
+        };
         for _ in 0..MAX_CHECKED_TRANSACTIONS {
             let Some(sequence) = stack.pop().filter(|_| remaining_count > 0) else { break };
-            let transaction = BlockTransaction::decode(
-                &mut &self.read_transaction(sequence)?.0[..],
-            )
-            .map_err(|error| StoreError::corrupt_row(TABLE, &sequence.to_be_bytes(), error))?;
-            for input in transaction.body.input.iter().take(remaining_count) {
+            let (transaction, mut parents) = (self.read_transaction(sequence)?, Vec::new());
+            let (body, mweb_part) = transaction.decode_parts().ok_or_else(|| {
+                StoreError::corrupt_row(TABLE, &sequence.to_be_bytes(), "it is no transaction")
+            })?;
+            for input in body.input.iter().take(remaining_count) {
                 remaining_count -= 1;
                 let OutPoint { txid, vout } = input.previous_output;
                 let parent_hash = convert_hash(txid);
-                match self.find_sequence(parent_hash) {
-                    Some(parent) if !is_mined(mirror, &parent_hash)? => {
-                        stack.extend(visited.insert(parent).then_some(parent));
-                    }
-                    _ => outputs.push((parent_hash, vout)),
+                match find_unmined(&self.hashes, parent_hash)? {
+                    Some(parent) => parents.push(parent),
+                    None => outputs.outpoints.push((parent_hash, vout)),
                 }
             }
+            for output in &self.entries[&sequence].spent_outputs[body.input.len()..] {
+                parents.extend(find_unmined(&self.creators, *output)?);
+            }
+            if mweb_part.is_some() && parents.is_empty() {
+                outputs.mweb_transactions.push(transaction);
+            }
+            stack.extend(parents.into_iter().filter(|parent| visited.insert(*parent)));
         }
         Ok(Some(outputs))
     }

@@ -89,9 +89,17 @@ fn chain_with_150_second_blocks_defends_against_a_censor() {
         let count = honest_counts[last as usize] - honest_counts[first as usize];
         assert!(count <= 10, "a deposit waited for {count} honest blocks before defense");
     }
-    let wait = report.compute_excess_wait(start_us..start_us + 7 * 3_600_000_000).p99;
-    // Honest miners find a block every 500 s, which gives a p99 of 2,300 s.
-    assert!(wait < 3600.0, "the p99 wait is {wait} s");
+    let window_us = start_us..start_us + 7 * 3_600_000_000;
+    let wait = report.compute_excess_wait(window_us.clone()).p99;
+    // No deposit is mined before the next honest block, whose time is random.
+    let deposits = report.excess_waits.iter().filter(|it| window_us.contains(&it.0));
+    let mut block_waits_s = Vec::from_iter(deposits.map(|(sent_us, _)| {
+        let counts = &honest_counts[(sent_us / 60_000_000) as usize + 1..];
+        60 * counts.iter().take_while(|count| **count == counts[0]).count()
+    }));
+    block_waits_s.sort_unstable();
+    let limit = block_waits_s[block_waits_s.len() * 99 / 100] as f64 + 300.0;
+    assert!(wait < limit, "the p99 wait is {wait} s, expected less than {limit} s");
 }
 
 /// A displaced transaction is briefly in neither the pivot chain nor the last template that was read.

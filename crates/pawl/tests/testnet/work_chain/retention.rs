@@ -472,6 +472,62 @@ fn retained_sweep_whose_last_input_is_spent_is_not_found() {
     });
 }
 
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn evicted_payment_from_mweb_is_pending_until_its_input_is_spent() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    send_balance(node, "mweb");
+    create_funded_wallet(node);
+    let coins = call_node(node, "listunspent", json!([]));
+    let coin = coins.as_array().unwrap().iter().find(|it| it["vout"].is_u64()).unwrap();
+    let amount = format!("{:.8}", coin["amount"].as_f64().unwrap() - 0.0001);
+    let outputs = json!({ create_address(node, "bech32").as_str().unwrap(): amount });
+    let unsigned = call_node(node, "createrawtransaction", json!([[coin], outputs]));
+    let unrelated_payment = call_node(node, "signrawtransactionwithwallet", json!([unsigned]));
+    call_node(node, "lockunspent", json!([false, [coin]]));
+    cluster.wait_for_final_tip(0, node);
+
+    // The second payment spends the change of the first.
+    call_node(node, "setmocktime", json!([1]));
+    let send_peg_out =
+        || call_node(node, "sendtoaddress", json!([create_address(node, "bech32"), 0.001]));
+    let hashes = [(); 2].map(|()| {
+        let transaction = call_node(node, "getrawtransaction", json!([send_peg_out()]));
+        send_through_pawl(&cluster, transaction.as_str().unwrap())
+    });
+    call_node(node, "setmocktime", json!([0]));
+    call_node(node, "prioritisetransaction", json!([hashes[0], 0, -FEE_PENALTY]));
+    call_node(node, "sendrawtransaction", json!([unrelated_payment["hex"]]));
+    let get_transaction = |hash: &Value| {
+        let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+        call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
+    };
+    for hash in &hashes {
+        assert!(!is_in_mempool(node, hash));
+        assert_within_timeout("the payment is pending", || {
+            get_transaction(hash).is_ok_and(|it| it.status == TransactionStatus::Pending)
+        });
+    }
+    drop(signer);
+
+    call_node(node, "abandontransaction", json!([hashes[0]]));
+    send_balance(node, "mweb");
+    mine_blocks(node, 1);
+    let _signer = cluster.start_pawl(0);
+    cluster.wait_for_final_tip(0, node);
+    wait_until("neither payment is found", || {
+        hashes
+            .iter()
+            .all(|it| get_transaction(it).is_err_and(|it| it.has_code(ErrorCode::NotFound)))
+    });
+}
+
 /// Like [`send_balance`] on the follower's node, whose pawl then acknowledges the payment.
 fn send_follower_balance(cluster: &Cluster, address_type: &str) -> Value {
     let payer = cluster.get_enforcing_node(1);
