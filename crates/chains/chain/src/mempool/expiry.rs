@@ -10,6 +10,8 @@ const EXPIRY_BLOCKS: u64 = 7200;
 const EXPIRY_INTERVAL: u64 = 64;
 /// The least wait on this node's clock. A node that catches up passes [`EXPIRY_BLOCKS`] in seconds.
 const MIN_EXPIRY_DURATION: Duration = Duration::from_secs(30 * 60);
+/// The `arrival_height` of a client's transaction, which never expires.
+pub(super) const CLIENT_ARRIVAL_HEIGHT: u32 = u32::MAX;
 
 #[derive(Default)]
 pub(super) struct ExpiryClock {

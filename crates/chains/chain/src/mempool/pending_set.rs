@@ -181,10 +181,7 @@ impl PendingSet {
 
     /// Marks a pending transaction as stored, and returns whether it was pending and unmarked.
     pub fn mark_stored(&mut self, transaction: &Transaction) -> bool {
-        self.get_entry_mut(transaction).is_some_and(|entry| {
-            entry.is_retained = true;
-            !std::mem::replace(&mut entry.is_stored, true)
-        })
+        self.get_entry_mut(transaction).is_some_and(Entry::mark_stored)
     }
 
     /// Marks the pending transaction that is `mined`, or consumes the same, as named by a block.

@@ -1,12 +1,12 @@
 //! Holds verified transactions in memory and in the store, and takes them back after a reorg or a
 //! restart, so that no client resubmits. Rule L15.
 //!
-//! A client's transaction that is neither mined, final, failed nor expired is in memory or in the
-//! overflow table. Memory holds one transaction per sender and nonce.
+//! A client's transaction stays in the client queue until it is final or has failed, and returns from
+//! there if memory and the overflow table lack it. Memory holds one transaction per sender and nonce.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{cell::RefCell, mem, sync::Arc, time::Duration};
 
-use pawl_certificate::{Address, Hash};
+use pawl_certificate::{Address, Hash, PublicKey};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
@@ -14,12 +14,12 @@ use super::{
     admission::{Decision, Projection, Sender, check_admission},
     client_queue::{ClientQueue, PruneAction, StoredEntry, WaitingTransaction},
     eviction::Priority,
-    expiry::ExpiryClock,
+    expiry::{CLIENT_ARRIVAL_HEIGHT, ExpiryClock},
     overflow_table::{Cursor, OverflowTable},
     pending_set::PendingSet,
 };
 use crate::{
-    Transaction, TransactionError,
+    Action, Transaction, TransactionError,
     key_hash::HashedAddress,
     ledger::{Account, Ledger, StateView, execution::Executor},
     probe_table::PREFETCH_COUNT,
@@ -78,6 +78,11 @@ impl Pool {
     /// Returns the sender and nonce of a transaction that overflowed or lost its nonce.
     pub fn load_displacement(&self, hash: &Hash) -> StoreResult<Option<(Address, u64)>> {
         self.store.load(Table::DisplacedTransactions, &hash.0)
+    }
+
+    /// Returns the key against which evidence that overflowed or lost its effect is directed.
+    pub fn load_accused_key(&self, hash: &Hash) -> StoreResult<Option<PublicKey>> {
+        self.store.load(Table::DisplacedTransactions, &encode_evidence_key(hash))
     }
 
     /// Also writes the client transactions that were stored since the last call.
@@ -225,7 +230,7 @@ impl Pool {
             self.pending.prefetch_queues(chunk.iter().map(Transaction::get_sender));
             others.extend(chunk.iter().filter(|it| !self.pending.mark_queued(it)).cloned());
         }
-        self.recover_transactions(ledger, &others)?;
+        self.recover_transactions(ledger, &others, self.expiry.get_tip_height())?;
         others.iter().for_each(|transaction| self.pending.mark_mined(transaction));
         Ok(())
     }
@@ -235,10 +240,11 @@ impl Pool {
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
+        arrival_height: u64,
     ) -> StoreResult<()> {
         let mut batch = Batch::default();
         for transaction in ledger.iter_with_mining_blocks(transactions) {
-            let waiting = self.start_waiting(transaction);
+            let waiting = WaitingTransaction { transaction: transaction.clone(), arrival_height };
             match self.offer_transaction(ledger, &waiting, &mut batch)? {
                 Recovery::LacksCapacity | Recovery::HasConflict => self.push_overflow(&waiting)?,
                 Recovery::Inserted | Recovery::Unneeded => {}
@@ -275,6 +281,7 @@ impl Pool {
         let conflicting = self.pending.get_conflicting(transaction).cloned();
         if let Some(other) = &conflicting {
             if !body.action.uses_nonce() {
+                record_displacement(transaction, batch);
                 return Ok(Recovery::Unneeded);
             }
             if compute_precedence(ledger, transaction)? <= compute_precedence(ledger, other)? {
@@ -480,25 +487,39 @@ impl Pool {
                 transactions.push(transaction);
             }
         }
-        self.recover_transactions(ledger, &transactions)?;
-        for transaction in &transactions {
-            self.pending.mark_stored(transaction);
-        }
+        self.recover_client_transactions(ledger, &transactions)?;
         Ok(entry_count)
     }
 
-    /// Deletes final, failed and expired transactions from the front of the client queue.
+    /// As [`Self::recover_transactions`], for entries of the client queue.
+    fn recover_client_transactions(
+        &mut self,
+        ledger: &Ledger,
+        transactions: &[Transaction],
+    ) -> StoreResult<()> {
+        self.recover_transactions(ledger, transactions, CLIENT_ARRIVAL_HEIGHT.into())?;
+        for transaction in transactions {
+            self.pending.mark_stored(transaction);
+        }
+        Ok(())
+    }
+
+    /// Deletes final and failed transactions from the front of the client queue. Of the others, returns
+    /// those to the mempool that have left it: evidence that other evidence displaced, and a transaction
+    /// that expired as part of a discarded block.
     pub fn prune_client_queue(&mut self, ledger: &Ledger) -> StoreResult<()> {
-        let final_state = ledger.get_state(StateView::Final);
-        let select_action = |waiting: &WaitingTransaction| {
-            let (sender, body) = (waiting.transaction.get_sender(), waiting.transaction.get_body());
+        let (final_state, missing) = (ledger.get_state(StateView::Final), RefCell::new(Vec::new()));
+        let select_action = |WaitingTransaction { transaction, .. }: &WaitingTransaction| {
             // A row leaves the overflow table for memory, which a restart does not keep.
-            let is_needed = self.pending.contains(&waiting.transaction)
-                || self.overflow_table.contains_transaction(&waiting.transaction)?
-                || (body.action.uses_nonce()
-                    && body.nonce >= final_state.get_account(&sender)?.nonce
-                    && !self.expiry.is_expired(waiting));
-            Ok(if is_needed { PruneAction::MoveToBack } else { PruneAction::Delete })
+            if !self.pending.contains(transaction)
+                && !self.overflow_table.contains_transaction(transaction)?
+            {
+                if !is_undecided(ledger, transaction)? {
+                    return Ok(PruneAction::Delete);
+                }
+                missing.borrow_mut().push(transaction.clone());
+            }
+            Ok(PruneAction::MoveToBack)
         };
         // The final state has used the nonce of every entry.
         let is_settled = |entries: &[StoredEntry]| {
@@ -520,8 +541,20 @@ impl Pool {
                 }
             }
             entries.iter().map(select_action).collect::<StoreResult<_>>().map(Some)
-        })
+        })?;
+        self.recover_client_transactions(ledger, &missing.into_inner())
     }
+}
+
+/// Returns whether the final state lets `transaction` take effect later.
+fn is_undecided(ledger: &Ledger, transaction: &Transaction) -> StoreResult<bool> {
+    Ok(match &transaction.get_body().action {
+        Action::SubmitEvidence(evidence) => {
+            let stake = ledger.get_stake(&evidence.public_key, StateView::Final)?;
+            stake.is_some_and(|stake| !stake.is_forfeited)
+        }
+        action => action.uses_nonce() && !has_final_nonce(ledger, transaction)?,
+    })
 }
 
 /// Of two transactions with one nonce, memory holds the one with the greater result. Signers that
@@ -544,22 +577,28 @@ fn classify_obsolete_transaction(
     batch: &mut Batch,
 ) -> StoreResult<Recovery> {
     let body = transaction.get_body();
-    if !body.action.uses_nonce() || ledger.has_taken_effect(&transaction.get_hash())? {
+    if ledger.has_taken_effect(&transaction.get_hash())? {
         return Ok(Recovery::Unneeded);
     }
-    if !has_final_nonce(ledger, transaction)? {
+    if body.action.uses_nonce() && !has_final_nonce(ledger, transaction)? {
         return Ok(Recovery::HasConflict);
     }
     record_displacement(transaction, batch);
     Ok(Recovery::Unneeded)
 }
 
-/// Remembers the nonce of a transaction that is neither in memory nor mined, from which a query
-/// derives whether it is pending or has failed.
+/// The suffix separates the rows of evidence from those of transactions with a nonce.
+fn encode_evidence_key(hash: &Hash) -> Vec<u8> {
+    [&hash.0[..], b"/evidence"].concat()
+}
+
+/// Remembers the nonce, or the accused key, of a transaction that is neither in memory nor mined, from
+/// which a query derives whether it is pending or has failed.
 fn record_displacement(transaction: &Transaction, batch: &mut Batch) {
-    let body = transaction.get_body();
-    if body.action.uses_nonce() {
-        let key = transaction.get_hash().0;
-        batch.put(Table::DisplacedTransactions, &key, &(body.sender, body.nonce));
+    let (hash, body) = (transaction.get_hash(), transaction.get_body());
+    if let Action::SubmitEvidence(evidence) = &body.action {
+        batch.put(Table::DisplacedTransactions, &encode_evidence_key(&hash), &evidence.public_key);
+    } else if body.action.uses_nonce() {
+        batch.put(Table::DisplacedTransactions, &hash.0, &(body.sender, body.nonce));
     }
 }

@@ -134,7 +134,15 @@ impl Mempool {
         if self.pool.get_pending().get_transactions().find_by_hash(hash).is_some() {
             return Ok(Some(TransactionState::Pending));
         }
-        let Some((sender, nonce)) = self.pool.load_displacement(hash)? else { return Ok(None) };
+        let Some((sender, nonce)) = self.pool.load_displacement(hash)? else {
+            let Some(key) = self.pool.load_accused_key(hash)? else { return Ok(None) };
+            return Ok(ledger.get_stake(&key, StateView::Final)?.map(|stake| {
+                match stake.is_forfeited {
+                    true => TransactionState::Failed,
+                    false => TransactionState::Pending,
+                }
+            }));
+        };
         Ok(Some(match nonce < ledger.get_account(&sender, StateView::Final)?.nonce {
             true => TransactionState::Failed,
             false => TransactionState::Pending,

@@ -48,6 +48,12 @@ impl Entry {
         }
     }
 
+    /// Returns whether it was unmarked.
+    pub fn mark_stored(&mut self) -> bool {
+        (self.is_retained, self.arrival_height) = (true, super::expiry::CLIENT_ARRIVAL_HEIGHT);
+        !std::mem::replace(&mut self.is_stored, true)
+    }
+
     pub fn to_waiting(&self) -> WaitingTransaction {
         let arrival_height = self.arrival_height.into();
         WaitingTransaction { transaction: self.transaction.clone(), arrival_height }

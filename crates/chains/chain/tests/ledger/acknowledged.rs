@@ -156,12 +156,32 @@ fn next_nonce_follows_transactions_that_alternate_between_memory_and_the_overflo
 }
 
 #[test]
-#[ignore = "rule L15 drops a blocked transaction from a half-full mempool, also a client's"]
-fn open_defect_acknowledged_transfer_behind_a_nonce_gap_is_kept_until_it_is_final() {
+fn acknowledged_transfer_behind_a_nonce_gap_is_kept_until_it_is_final() {
     let mut node = Node::new(SMALL_LIMITS);
     let transfers = Vec::from_iter((0..5).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
     node.submit_batch(&transfers[1..], Origin::Client);
     node.wait_blocks(7301);
     node.submit(&transfers[0]).unwrap();
     assert_eq!(node.mine().len(), transfers.len());
+}
+
+#[test]
+fn blocked_transfers_do_not_expire_after_a_restart_or_a_reorg() {
+    for has_reorg in [false, true] {
+        let mut node = Node::new(SMALL_LIMITS);
+        let transfers = Vec::from_iter((0..6).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
+        node.submit_batch(&transfers[1..], Origin::Client);
+        if has_reorg {
+            node.extend(node.chain_id, 1, &transfers);
+            node.extend(node.chain_id, 2, &[node.sign_transfer(1, 0, 3, BALANCE)]);
+        } else {
+            node.restart();
+        }
+        node.wait_blocks(7400);
+        node.finalize_tip();
+        let prerequisite =
+            if has_reorg { node.sign_transfer(3, 0, 1, 10) } else { transfers[0].clone() };
+        node.extend(node.dag.get_tip().hash, 1, &[prerequisite]);
+        assert_eq!(node.mine(), transfers[1..], "has_reorg: {has_reorg}");
+    }
 }

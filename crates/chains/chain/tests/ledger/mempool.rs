@@ -208,9 +208,8 @@ fn distant_nonces_leave_capacity_for_those_near_the_gap() {
 #[test]
 fn blocked_transactions_expire_when_they_take_up_capacity() {
     let mut node = Node::new(SMALL_LIMITS);
-    for nonce in 1..5 {
-        node.submit(&node.sign_transfer(1, nonce, 2, 1)).unwrap();
-    }
+    let transfers = Vec::from_iter((1..5).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
+    node.submit_batch(&transfers, Origin::Peer);
     node.wait_blocks(7000);
     assert_eq!(node.mempool.count_pending_transactions(), 4);
     node.wait_blocks(301);

@@ -1,6 +1,6 @@
 //! Stake transactions and evidence in the mempool. Rules L14 and L17.
 
-use pawl_chain::mempool::Admission;
+use pawl_chain::mempool::{Admission, TransactionState};
 
 use crate::node::*;
 
@@ -28,13 +28,15 @@ fn next_nonce_follows_a_lock_whose_funding_is_pending() {
 }
 
 #[test]
-#[ignore = "nothing records a transaction without a nonce that has lost its effect"]
-fn open_defect_acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final() {
+fn acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final() {
     let mut node = Node::new(Limits::default());
     let [acknowledged, mined] =
         [1, 2].map(|sender| node.sign(sender, 0, node.create_evidence(0, 1)));
     node.submit(&acknowledged).unwrap();
     node.extend(node.chain_id, 1, &[mined]);
+    assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Pending));
     node.finalize_tip();
-    assert_ne!(node.get_state(&acknowledged), None);
+    node.restart();
+    assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Failed));
+    assert_eq!(node.count_rows(pawl_store::Table::ClientTransactions), 0);
 }
