@@ -219,8 +219,12 @@ impl<'a> Audit<'a> {
                 verify_draw(committee, stake_table).map_err(|reason| {
                     Refusal::for_invalid(source, format!("the draw for term {term}: {reason}"))
                 })?;
-                if !self.findings.contains(&Finding::Draw { term }) {
-                    self.findings.push(Finding::Draw { term });
+                let finding = match stake_table.sum_amounts() {
+                    0 => Finding::EmptyStakeTable { term },
+                    _ => Finding::Draw { term },
+                };
+                if !self.findings.contains(&finding) {
+                    self.findings.push(finding);
                 }
             }
         }

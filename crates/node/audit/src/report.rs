@@ -56,6 +56,10 @@ pub enum Finding {
     Draw {
         term: u64,
     },
+    /// The record names a stake table without stake, so there is no draw to repeat.
+    EmptyStakeTable {
+        term: u64,
+    },
     Receipts {
         height: u64,
         count: usize,
@@ -96,6 +100,12 @@ impl fmt::Display for Finding {
             ),
             Self::Draw { term } => {
                 write!(formatter, "the draw for term {term} follows from its seed and stake table")
+            }
+            Self::EmptyStakeTable { term } => {
+                write!(
+                    formatter,
+                    "the stake table of term {term} has no stake, so no seat was checked"
+                )
             }
             Self::Receipts { height, count } => {
                 write!(formatter, "the receipts of checkpoint {height} are complete: {count}")

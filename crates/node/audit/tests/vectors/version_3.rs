@@ -65,6 +65,12 @@ fn add_format_cases(vectors: &mut Vectors, chain: &TestChain) {
         &CommitteeRecord { version: 2, parameters, ..term_0.clone() },
     );
     vectors.add_invalid("v3-draw-in-v2", "but the draw gives", &chain.stake_table);
+
+    let empty_table = pawl_certificate::StakeTable { entries: Vec::new() };
+    vectors.add_invalid("v3-uncommitted-empty-table", "no trusted committee record", &empty_table);
+    let stake_table_hash = empty_table.compute_hash();
+    vectors.trust_record("v3-empty-table", &CommitteeRecord { stake_table_hash, ..term_1.clone() });
+    vectors.add_valid("v3-empty-table", "no seat was checked", &empty_table);
 }
 
 fn add_header_cases(vectors: &mut Vectors, chain: &TestChain) {
