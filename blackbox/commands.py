@@ -78,6 +78,11 @@ class Commands:
             if attempt["exit_code"] == 0:
                 return
             if "a final one has its nonce" in error or "cannot tell" in error:
+                # Each memo is unique, so only an earlier attempt can have made an equal payment.
+                for item in re.findall(r"cannot tell whether transaction (\w+)", error):
+                    if item not in attempt_hashes:
+                        message = f"{memo}: transaction {item} is of no earlier attempt: {error}"
+                        self.write_event({"type": "client_error", "message": message})
                 tracks = [await self.run_wallet("track", item) for item in sorted(attempt_hashes)]
                 if any(track["exit_code"] == 0 for track in tracks):
                     return

@@ -5,11 +5,12 @@ use std::fmt::Display;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use pawl_api::{
-    ErrorCode, TransactionStatus,
+    ErrorCode, TransactionInfo, TransactionStatus,
     methods::{GetRecovery, GetTransaction},
 };
 use pawl_certificate::Hash;
-use pawl_chain::{AccountKey, Transaction, TransactionBody};
+use pawl_chain::{AccountKey, Action, Transaction, TransactionBody};
+use pawl_client::ClientError;
 use pawl_node::STANDARD_ERROR;
 
 use super::{node_pool::NodePool, report_marker::Reporter, salt_log::SaltLog, signing::sign_body};
@@ -38,7 +39,7 @@ pub enum Origin {
 }
 
 impl Origin {
-    pub fn get_reporter(self) -> Option<Reporter> {
+    fn get_reporter(self) -> Option<Reporter> {
         match self {
             Self::SignedFile | Self::HaltedChainSalt => None,
             Self::LoggedSalt => Some(Reporter::Retry),
@@ -52,6 +53,21 @@ pub struct Attempt {
     pub origin: Origin,
     /// The equal transactions that earlier retries may have signed. A caller may lack their hashes.
     pub earlier_retries: Vec<Transaction>,
+    /// The hashes of the equal transactions whose salts this machine had logged.
+    pub logged_hashes: Vec<Hash>,
+}
+
+impl Attempt {
+    pub fn new(transaction: Transaction, origin: Origin) -> Self {
+        Self { transaction, origin, earlier_retries: Vec::new(), logged_hashes: Vec::new() }
+    }
+
+    /// Returns `None` if any number of commands may report the transaction.
+    pub fn get_reporter(&self) -> Option<Reporter> {
+        // Equal unlocks ask for one effect, so each of them has it.
+        let is_unlock = matches!(self.transaction.get_body().action, Action::UnlockStake { .. });
+        self.origin.get_reporter().filter(|_| !is_unlock)
+    }
 }
 
 pub struct AttemptSigner<'a> {
@@ -66,7 +82,7 @@ impl AttemptSigner<'_> {
         let salt = Hash(rand::random());
         self.log_salt(&salt).unwrap_or_else(|it| report_salt_error(&it));
         let transaction = self.sign_for_chain(&self.chain_id, Some(salt));
-        Attempt { transaction, origin: Origin::NewSalt, earlier_retries: Vec::new() }
+        Attempt::new(transaction, Origin::NewSalt)
     }
 
     /// Also considers the attempts on the halted chains that the present one continues.
@@ -79,10 +95,14 @@ impl AttemptSigner<'_> {
         };
         // The caller may lack the hash of a retry, so every machine must be able to compute it.
         let find_or_sign_unsalted = async |halted_attempts: &[Transaction]| {
-            let live = find_live_transaction(pool, halted_attempts, LOOKUP_MISS_CODES).await?;
+            let fetch_status =
+                async |transaction_hash| pool.call(GetTransaction { transaction_hash }).await;
+            let is_miss =
+                |error: &ClientError| LOOKUP_MISS_CODES.iter().any(|code| error.has_code(*code));
+            let live = find_live_transaction(halted_attempts, fetch_status, is_miss).await?;
             anyhow::Ok(live.map_or_else(|| self.sign_for_chain(&self.chain_id, None), |it| it.0))
         };
-        let salts = self.list_salts(&halted_ids).await?;
+        let salts = self.list_salts(&halted_ids)?;
         let (transaction, origin) = match salts[..] {
             [] => (
                 find_or_sign_unsalted(&sign_for_chains(&halted_ids, None)).await?,
@@ -110,16 +130,21 @@ impl AttemptSigner<'_> {
                 (self.sign_for_chain(&self.chain_id, Some(salt)), Origin::NewSalt)
             }
         };
+        let logged_hashes = Vec::from_iter(
+            salts
+                .iter()
+                .map(|(chain_id, salt)| self.sign_for_chain(chain_id, Some(*salt)).get_hash()),
+        );
         let mut earlier_retries = sign_for_chains(&all_ids, None);
         // A retry logs a random salt only after two others.
         for (_, salt) in salts.into_iter().skip(2) {
             earlier_retries.extend(sign_for_chains(&all_ids, Some(salt)));
         }
-        Ok(Attempt { transaction, origin, earlier_retries })
+        Ok(Attempt { transaction, origin, earlier_retries, logged_hashes })
     }
 
     /// Returns the chain id and the salt of each logged attempt, oldest first.
-    async fn list_salts(&self, halted_ids: &[Hash]) -> Result<Vec<(Hash, Hash)>> {
+    fn list_salts(&self, halted_ids: &[Hash]) -> Result<Vec<(Hash, Hash)>> {
         let mut salts = Vec::new();
         let Some(log) = self.log else { return Ok(salts) };
         let mut add_salts = |log: &SaltLog, chain_id: Hash| {
@@ -127,7 +152,7 @@ impl AttemptSigner<'_> {
             logged.map(|logged| salts.extend(logged.into_iter().map(|salt| (chain_id, salt))))
         };
         for chain_id in halted_ids {
-            add_salts(&SaltLog::open(chain_id, &self.body.sender).await?, *chain_id)?;
+            add_salts(&SaltLog::open(chain_id, &self.body.sender)?, *chain_id)?;
         }
         add_salts(log, self.chain_id)?;
         Ok(salts)
@@ -144,16 +169,13 @@ impl AttemptSigner<'_> {
 }
 
 /// Returns one of `transactions` that a node has and that has not failed, preferably a final one.
-/// Unless one is final, fails if a lookup ends with an error that has none of `absence_codes`.
+/// Unless one is final, fails if `fetch_status` ends with an error for which `is_absent` is false.
 pub async fn find_live_transaction(
-    pool: &NodePool,
     transactions: &[Transaction],
-    absence_codes: &[ErrorCode],
+    fetch_status: impl AsyncFn(Hash) -> Result<TransactionInfo, ClientError>,
+    is_absent: impl Fn(&ClientError) -> bool,
 ) -> Result<Option<(Transaction, TransactionStatus)>> {
-    let fetch_status = |transaction: &Transaction| {
-        pool.call(GetTransaction { transaction_hash: transaction.get_hash() })
-    };
-    let results = join_all(transactions.iter().map(fetch_status)).await;
+    let results = join_all(transactions.iter().map(|it| fetch_status(it.get_hash()))).await;
     let (mut live_transaction, mut lookup_error) = (None, None);
     for (transaction, result) in transactions.iter().zip(results) {
         match result.map(|info| info.status) {
@@ -162,7 +184,7 @@ pub async fn find_live_transaction(
             }
             Ok(TransactionStatus::Failed) => {}
             Ok(status) => live_transaction = Some((transaction.clone(), status)),
-            Err(error) if absence_codes.iter().any(|code| error.has_code(*code)) => {}
+            Err(error) if is_absent(&error) => {}
             Err(error) => lookup_error = Some(error.into()),
         }
     }

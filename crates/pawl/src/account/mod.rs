@@ -1,10 +1,13 @@
 //! What the `wallet`, `stake` and `genesis` commands share: account keys and transaction submission.
 
+mod account_lock;
 mod attempt;
 mod balances;
+mod cross_check;
 mod key_file;
 mod node_pool;
 mod report_marker;
+mod retry_search;
 mod salt_log;
 mod signed_file;
 mod signing;

@@ -17,7 +17,9 @@ use tokio::time::sleep;
 const FAILOVER_DELAY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long the other nodes may take once one has answered with an error.
-const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_secs(2);
+pub const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_secs(2);
+/// A current node's answer reflects every checkpoint that was final 5 s earlier. This adds a margin.
+pub const MAX_STALENESS: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct NodeOptions {
@@ -57,7 +59,7 @@ struct Node {
 
 pub struct NodePool {
     nodes: Vec<Node>,
-    /// The node that gave the last result.
+    /// The node that gave the last result or refusal.
     preferred_index: Cell<usize>,
     /// That of the first node to answer.
     chain_id: Cell<Option<Hash>>,
@@ -141,7 +143,12 @@ impl NodePool {
                         self.preferred_index.set(index);
                         return Ok(result);
                     }
-                    Some((_, Err(error))) => errors.push(error),
+                    Some((index, Err(error))) => {
+                        if rank_error(&error) == 3 {
+                            self.preferred_index.set(index);
+                        }
+                        errors.push(error);
+                    }
                     None => break,
                 },
                 () = sleep(FAILOVER_DELAY), if has_next_node => {}
@@ -165,9 +172,20 @@ impl NodePool {
         self.preferred_index.set((self.preferred_index.get() + 1) % self.nodes.len());
     }
 
-    /// Returns the node that gave the last result, for calls that must all reach one node.
+    /// Returns the node that gave the last result or refusal, for calls that must all reach one node.
     pub fn get_preferred_client(&self) -> &Client {
         &self.nodes[self.preferred_index.get()].client
+    }
+
+    /// Yields every node but the preferred one.
+    pub fn iter_other_clients(&self) -> impl Iterator<Item = &Client> {
+        let nodes = self.nodes.iter().enumerate();
+        nodes.filter(|(index, _)| *index != self.preferred_index.get()).map(|(_, it)| &it.client)
+    }
+
+    /// Returns `None` for a pool of one node, and before the first answer.
+    pub fn get_chain_id(&self) -> Option<Hash> {
+        self.chain_id.get()
     }
 
     pub async fn get_status(&self) -> Result<Status, ClientError> {

@@ -4,32 +4,30 @@
 
 use std::{
     fmt::Display,
-    fs::{self, File, TryLockError},
+    fs::{self, File},
     io::{self, BufRead, BufReader, Seek, Write},
     os::unix::fs::OpenOptionsExt,
     path::PathBuf,
     str::FromStr,
-    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use pawl_certificate::{Address, Hash, PublicKey};
-use tokio::time::{Instant, sleep};
 
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// A holder that records no progress for this long is suspended, or its node hangs.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+use super::account_lock::AccountLock;
 
 pub fn get_salt_directory() -> Result<PathBuf> {
     Ok(dirs::data_local_dir().context("the home directory is unknown")?.join("pawl/salts"))
 }
 
 /// One file per chain and account. Each line has a signing hash and a salt, or a nonce and a key.
-pub struct SaltLog(File);
+pub struct SaltLog {
+    file: File,
+    path: PathBuf,
+}
 
 impl SaltLog {
-    /// Also locks the file, so that concurrent commands read their nonces one after another.
-    pub async fn open(chain_id: &Hash, address: &Address) -> Result<Self> {
+    pub fn open(chain_id: &Hash, address: &Address) -> Result<Self> {
         let directory = get_salt_directory()?.join(chain_id.to_string());
         let path = directory.join(address.to_string());
         let file = fs::create_dir_all(&directory)
@@ -37,24 +35,12 @@ impl SaltLog {
                 File::options().read(true).append(true).create(true).mode(0o600).open(&path)
             })
             .with_context(|| format!("cannot open {}", path.display()))?;
-        let (mut last_progress, mut deadline) = (None, Instant::now() + LOCK_TIMEOUT);
-        while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
-            let progress = file.metadata()?.modified().ok();
-            if progress != last_progress {
-                (last_progress, deadline) = (progress, Instant::now() + LOCK_TIMEOUT);
-            } else if Instant::now() >= deadline {
-                return Ok(Self(file));
-            }
-            sleep(LOCK_POLL_INTERVAL).await;
-        }
-        let log = Self(file);
-        log.record_progress();
-        Ok(log)
+        Ok(Self { file, path })
     }
 
-    /// Restarts the timeout of the commands that wait for the lock. After a failure they only wait less.
-    pub fn record_progress(&self) {
-        drop(self.0.set_modified(SystemTime::now()));
+    /// Without the lock, concurrent commands can take one nonce, and all but one then fail.
+    pub async fn lock_account(&self) -> Option<AccountLock> {
+        AccountLock::acquire(&self.path).await.ok().flatten()
     }
 
     pub fn append_salt(&self, signing_hash: &Hash, salt: &Hash) -> io::Result<()> {
@@ -72,8 +58,8 @@ impl SaltLog {
 
     fn append_value(&self, name: impl Display, value: impl Display) -> io::Result<()> {
         // The leading line feed ends a line that a crash has truncated.
-        (&self.0).write_all(format!("\n{name} {value}").as_bytes())?;
-        self.0.sync_data()
+        (&self.file).write_all(format!("\n{name} {value}").as_bytes())?;
+        self.file.sync_data()
     }
 
     /// Returns one salt for each command that signed `signing_hash`.
@@ -83,8 +69,8 @@ impl SaltLog {
 
     fn list_values<T: FromStr>(&self, name: impl Display) -> io::Result<Vec<T>> {
         let (prefix, mut values) = (format!("{name} "), Vec::new());
-        (&self.0).rewind()?;
-        for line in BufReader::new(&self.0).split(b'\n') {
+        (&self.file).rewind()?;
+        for line in BufReader::new(&self.file).split(b'\n') {
             if let Some(value) = line?.strip_prefix(prefix.as_bytes()) {
                 values.extend(String::from_utf8_lossy(value).parse::<T>());
             }

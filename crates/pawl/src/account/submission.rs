@@ -11,12 +11,14 @@ use pawl_node::{EXIT_FLUSH_TIMEOUT, STANDARD_ERROR, format_state};
 use serde_json::json;
 
 use super::{
-    attempt::{Attempt, AttemptSigner, Origin, find_live_transaction, report_salt_error},
-    node_pool::{NodeOptions, NodePool},
+    account_lock::AccountLock,
+    attempt::{Attempt, AttemptSigner, Origin, report_salt_error},
+    node_pool::{MAX_STALENESS, NodeOptions, NodePool},
     report_marker::{
         create_report_marker, create_track_marker, has_marker, is_tracked, may_report,
         remove_markers,
     },
+    retry_search::{EqualTransaction, find_equal_transaction},
     salt_log::SaltLog,
     tracking::{Deadline, TimeoutOptions, TransactionTracker, WaitError, WaitLevel},
 };
@@ -59,8 +61,8 @@ struct Payment {
     /// Whether an earlier command may have sent it, or another transaction with its nonce.
     is_retry: bool,
     retry_advice: String,
-    /// Locked until a node has the transaction.
-    salt_log: Option<SaltLog>,
+    /// Held until a node has the transaction.
+    lock: Option<AccountLock>,
 }
 
 /// Signs and sends `action`, and prints the transaction's hash.
@@ -76,8 +78,11 @@ pub async fn send_action(
     let (pool, sender) = (node.create_pool()?, key.get_address());
     let select_nonce = async {
         let status = pool.get_status().await?;
-        let salt_log =
-            SaltLog::open(&status.chain_id, &sender).await.inspect_err(report_salt_error).ok();
+        let salt_log = SaltLog::open(&status.chain_id, &sender).inspect_err(report_salt_error).ok();
+        let lock = match &salt_log {
+            Some(log) => log.lock_account().await,
+            None => None,
+        };
         let nonce = match options.nonce {
             Some(nonce) => nonce,
             None => pool.get_account(sender, StateSelector::Latest).await?.next_nonce,
@@ -85,9 +90,9 @@ pub async fn send_action(
         if let (Some(log), Action::UnlockStake { public_key }) = (&salt_log, &action) {
             log.append_unlocked_key(nonce, public_key).unwrap_or_else(|it| report_salt_error(&it));
         }
-        Ok((status, salt_log, nonce))
+        Ok((status, salt_log, lock, nonce))
     };
-    let (status, salt_log, nonce) =
+    let (status, salt_log, lock, nonce) =
         deadline.run_step(select_nonce).await.context("nothing was sent")?;
     let body = TransactionBody { version: FORMAT_VERSION, sender, nonce, action };
     let signer = AttemptSigner { key, chain_id: status.chain_id, body, log: salt_log.as_ref() };
@@ -102,7 +107,7 @@ pub async fn send_action(
     } else {
         signer.sign_first_attempt()
     };
-    let payment = Payment { attempt, is_retry, retry_advice, salt_log };
+    let payment = Payment { attempt, is_retry, retry_advice, lock };
     deadline.add_confirmation_delay(status.confirmation_delay_ms);
     send_payment(node, &pool, payment, options.wait.wait, deadline).await
 }
@@ -113,9 +118,17 @@ pub async fn find_unlocked_key(
     sender: Address,
     nonce: u64,
 ) -> Result<Option<PublicKey>> {
-    let chain_id = node.create_pool()?.get_status().await?.chain_id;
-    let Ok(log) = SaltLog::open(&chain_id, &sender).await else { return Ok(None) };
-    let keys = log.list_unlocked_keys(nonce)?;
+    let (pool, mut keys) = (node.create_pool()?, Vec::new());
+    let links = pool.call(GetRecovery {}).await?.links;
+    let halted_ids = links.iter().map(|link| link.point.chain_id);
+    // A recovery can have freed the nonce, so the newest chain with such an unlock decides.
+    for chain_id in halted_ids.chain([pool.get_status().await?.chain_id]).rev() {
+        if keys.is_empty()
+            && let Ok(log) = SaltLog::open(&chain_id, &sender)
+        {
+            keys = log.list_unlocked_keys(nonce)?;
+        }
+    }
     Ok(keys.first().copied().filter(|first| keys.iter().all(|key| key == first)))
 }
 
@@ -146,8 +159,8 @@ pub async fn send_signed_transaction(
         "submit this file again, or sign with `--nonce {}`, so that it takes effect at most once",
         transaction.get_body().nonce
     );
-    let attempt = Attempt { transaction, origin: Origin::SignedFile, earlier_retries: Vec::new() };
-    let payment = Payment { attempt, is_retry: true, retry_advice, salt_log: None };
+    let attempt = Attempt::new(transaction, Origin::SignedFile);
+    let payment = Payment { attempt, is_retry: true, retry_advice, lock: None };
     send_payment(node, &pool, payment, options.wait, deadline).await
 }
 
@@ -166,6 +179,22 @@ fn describe_undecided_retry(nonce: u64, retry_advice: &str) -> String {
     format!("the payment with nonce {nonce} may still take effect; {retry_advice}")
 }
 
+/// Removes the markers of `hash` if the chain lacks it: a test network that is created again has the
+/// same chain id, and so the same hashes. Only a lookup that starts [`MAX_STALENESS`] after a marker's
+/// creation shows that, because a node that was just partitioned still answers `NotFound`.
+async fn remove_obsolete_markers(pool: &NodePool, hash: Hash) {
+    let is_absent = async || {
+        let result = pool.try_call(GetTransaction { transaction_hash: hash }).await;
+        result.is_err_and(|it| it.error.has_code(ErrorCode::NotFound) && !it.is_uncertain)
+    };
+    if has_marker(&hash) && is_absent().await {
+        tokio::time::sleep(MAX_STALENESS).await;
+        if is_absent().await {
+            remove_markers(&hash);
+        }
+    }
+}
+
 async fn send_payment(
     node: &NodeOptions,
     pool: &NodePool,
@@ -173,8 +202,8 @@ async fn send_payment(
     level: WaitLevel,
     deadline: Deadline,
 ) -> Result<()> {
-    let Payment { attempt, is_retry, retry_advice, mut salt_log } = payment;
-    let Attempt { transaction, origin, earlier_retries } = attempt;
+    let Payment { attempt, is_retry, retry_advice, mut lock } = payment;
+    let (transaction, origin) = (&attempt.transaction, attempt.origin);
     let (hash, nonce) = (transaction.get_hash(), transaction.get_body().nonce);
     let earlier_attempt = format!(
         "an earlier attempt with nonce {nonce} may take effect; run `pawl wallet track` with the hash of every attempt before you use another nonce"
@@ -198,9 +227,18 @@ async fn send_payment(
             WaitError::Failed => "a final transaction has its nonce".into(),
             WaitError::Unknown(_) => return describe_error(error),
         };
-        let search = find_live_transaction(pool, &earlier_retries, &[ErrorCode::NotFound]);
+        let is_nonce_final = matches!(error, WaitError::Failed);
+        let (client, remaining_time) = (pool.get_preferred_client(), deadline.get_remaining_time());
+        let search = find_equal_transaction(client, &attempt, is_nonce_final, remaining_time);
         match deadline.run_step(search).await {
-            Ok(Some((retry, status))) => describe_ambiguity(retry.get_hash(), nonce, status),
+            Ok(Some(EqualTransaction::Retry(hash, status))) => {
+                describe_ambiguity(hash, nonce, status)
+            }
+            Ok(Some(EqualTransaction::UnknownSalt(hash))) => anyhow!(
+                "{}: {}",
+                describe_ambiguity(hash, nonce, TransactionStatus::Final),
+                describe_error(error)
+            ),
             Ok(None) => describe_error(error),
             Err(reason) => anyhow!(
                 "{}: {refusal}, and the lookup of earlier retries failed: {reason}",
@@ -213,19 +251,17 @@ async fn send_payment(
         // The hash is that of a first attempt, so its caller has it.
         if origin == Origin::LoggedSalt { anyhow!("{error}: {earlier_attempt}") } else { error }
     };
-    // A test network that is created again has the same chain id, and so the same hashes.
-    if has_marker(&hash) {
-        let lookup = async { Ok(pool.try_call(GetTransaction { transaction_hash: hash }).await) };
-        if let Ok(Err(failure)) = deadline.run_step(lookup).await
-            && failure.error.has_code(ErrorCode::NotFound)
-            && !failure.is_uncertain
-        {
-            remove_markers(&hash);
-        }
-    }
+    let cleanup = async {
+        remove_obsolete_markers(pool, hash).await;
+        Ok(())
+    };
+    deadline
+        .run_step(cleanup)
+        .await
+        .with_context(|| describe_undecided_retry(nonce, &retry_advice))?;
     // A `pawl wallet track` that ends later may have the hash from this command's output.
     let was_tracked = is_tracked(&hash);
-    let check_ownership = || match (origin, origin.get_reporter()) {
+    let check_ownership = || match (origin, attempt.get_reporter()) {
         (Origin::NewSalt, _) => Ok(()),
         (_, Some(reporter)) if was_tracked || !may_report(&hash, reporter) => {
             Err(describe_earlier_report())
@@ -238,14 +274,14 @@ async fn send_payment(
         STANDARD_ERROR.write_line_and_wait(line, deadline.get_remaining_time()),
         "nothing was sent: cannot write the nonce to standard error"
     );
-    let mut tracker = TransactionTracker::new(pool, hash, Some(&transaction));
+    let mut tracker = TransactionTracker::new(pool, hash, Some(transaction));
     let update_lock = |is_refused| {
         // A refused transaction does not occupy its nonce, so the next command may take it.
-        salt_log.take_if(|_| is_refused);
-        salt_log.iter().for_each(SaltLog::record_progress);
+        lock.take_if(|_| is_refused);
+        lock.iter().for_each(AccountLock::record_progress);
     };
     let acceptance = tracker.wait_for_acceptance(deadline, update_lock).await;
-    drop(salt_log);
+    drop(lock);
     check_ownership()?;
     if let Err(error) = acceptance {
         return Err(explain_error(error).await);
@@ -268,7 +304,7 @@ async fn send_payment(
             Err(error) => return Err(explain_error(error).await),
         };
         check_ownership()?;
-        reporter = origin.get_reporter().filter(|_| info.status == TransactionStatus::Final);
+        reporter = attempt.get_reporter().filter(|_| info.status == TransactionStatus::Final);
         result["status"] = json!(info.status);
         result["checkpoint_height"] = json!(info.checkpoint_height);
         if let Some(chain_id) = info.halted_chain_id {

@@ -13,7 +13,10 @@ use pawl_client::ClientError;
 use pawl_node::{STANDARD_ERROR, format_state};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::node_pool::{CallFailure, NodePool, is_answer};
+use super::{
+    cross_check::{OutcomeClaim, is_stored_elsewhere},
+    node_pool::{CallFailure, NodePool, is_answer},
+};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -125,12 +128,22 @@ impl<'a> TransactionTracker<'a> {
         mut on_answer: impl FnMut(bool),
     ) -> Result<(), WaitError> {
         let mut contact_time = self.contact_time;
-        while !self.run_step(deadline, Self::send_transaction).await? {
+        loop {
+            match self.run_step(deadline, Self::send_transaction).await {
+                Ok(false) => {}
+                Err(WaitError::Refused(_))
+                    if is_stored_elsewhere(self.pool, self.hash, deadline.get_remaining_time())
+                        .await =>
+                {
+                    self.may_be_stored = true;
+                    return Ok(());
+                }
+                result => return result.map(drop),
+            }
             if std::mem::replace(&mut contact_time, self.contact_time) != self.contact_time {
                 on_answer(self.is_refused);
             }
         }
-        Ok(())
     }
 
     /// Returns once the transaction is final, or at `level` if that is [`WaitLevel::Mined`].
@@ -143,6 +156,10 @@ impl<'a> TransactionTracker<'a> {
         loop {
             let poll = async |tracker: &mut Self| {
                 let info = tracker.poll_status(level).await?;
+                if info.as_ref().is_some_and(|info| info.status == TransactionStatus::Final) {
+                    tracker.cross_check_status(TransactionStatus::Final, deadline).await?;
+                    tracker.report_status(TransactionStatus::Final);
+                }
                 if info.is_none() {
                     sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
                         .await;
@@ -157,17 +174,38 @@ impl<'a> TransactionTracker<'a> {
 
     async fn run_step<T>(
         &mut self,
-        Deadline { time, is_default }: Deadline,
+        deadline @ Deadline { time, is_default }: Deadline,
         step: impl AsyncFnOnce(&mut Self) -> Result<T, WaitError>,
     ) -> Result<T, WaitError> {
         let end_time =
             if is_default { time.min(self.contact_time + CONTACT_TIMEOUT) } else { time };
-        match timeout_at(end_time, step(self)).await {
+        let checked_step = async {
+            let result = step(self).await;
+            if matches!(result, Err(WaitError::Failed)) {
+                self.cross_check_status(TransactionStatus::Failed, deadline).await?;
+            }
+            result
+        };
+        match timeout_at(end_time, checked_step).await {
             Ok(result) => result,
             Err(_) => {
                 Err(WaitError::Unknown(format!("the wait has timed out. {}", self.last_progress)))
             }
         }
+    }
+
+    /// Fails if another node contradicts the one that has just reported `status`.
+    async fn cross_check_status(
+        &self,
+        status: TransactionStatus,
+        deadline: Deadline,
+    ) -> Result<(), WaitError> {
+        let body = self.transaction.map(Transaction::get_body);
+        let claim = OutcomeClaim { transaction_hash: self.hash, body, status };
+        claim
+            .wait_for_agreement(self.pool, deadline.get_remaining_time())
+            .await
+            .map_err(WaitError::Unknown)
     }
 
     /// Returns whether a node has stored the transaction. Otherwise it has waited before a retry.
@@ -198,6 +236,11 @@ impl<'a> TransactionTracker<'a> {
             return Err(WaitError::Unknown(format!(
                 "a node now refuses it, as after a recovery of the chain: {error}"
             )));
+        }
+        // A final transaction has the nonce, and no repetition makes these nodes know which one.
+        let history_codes = [ErrorCode::MissingRecoveryHistory, ErrorCode::Pruned];
+        if !is_uncertain && history_codes.into_iter().any(|code| error.has_code(code)) {
+            return Err(WaitError::Unknown(error.to_string()));
         }
         self.report_error(&error);
         // The jitter spreads the retries of clients that were refused together.
@@ -235,11 +278,9 @@ impl<'a> TransactionTracker<'a> {
         if info.status == TransactionStatus::Failed {
             return Err(WaitError::Failed);
         }
-        self.report_progress(format!(
-            "Transaction {} is {}.",
-            self.hash,
-            format_state(info.status)
-        ));
+        if info.status != TransactionStatus::Final {
+            self.report_status(info.status);
+        }
         let is_reached = info.status == TransactionStatus::Final
             || (level == WaitLevel::Mined && self.is_confirmed(&info).await);
         Ok(is_reached.then_some(info))
@@ -258,6 +299,10 @@ impl<'a> TransactionTracker<'a> {
         // The newest blocks may have arrived after `info` was read.
         let info = self.pool.call(GetTransaction { transaction_hash: self.hash }).await;
         info.is_ok_and(|info| info.block_hash == Some(block_hash))
+    }
+
+    fn report_status(&mut self, status: TransactionStatus) {
+        self.report_progress(format!("Transaction {} is {}.", self.hash, format_state(status)));
     }
 
     fn report_error(&mut self, error: &ClientError) {

@@ -107,7 +107,7 @@ fn account_pays_locks_stake_and_gets_it_back() {
         || wait_until("the release of the stake", || (get_balance() == "4999975").then_some(()));
     let hash = fixture.run_pawl(&add_url("stake unlock --wait"));
     wait_for_release();
-    fixture.expect_failure(&add_url("stake unlock --nonce 2"), &format_ambiguity(&hash));
+    assert_eq!(fixture.run_pawl(&add_url("stake unlock --nonce 2")), hash);
 
     let registration = create_registration(&BlsSecretKey::from_seed(&[3; 32]), &address);
     let file = json!({ "owner": address, "registration": registration });

@@ -15,6 +15,7 @@ use std::{
 
 use pawl_certificate::{Amount, Hash, encode};
 use pawl_chain::{AccountKey, Action, Transaction};
+use pawl_signer::{BlsSecretKey, create_registration};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, Node, OWNER, Process, wait_until};
@@ -322,23 +323,29 @@ fn retry_is_undecided_if_a_query_fails() {
     }
 }
 
-#[test]
-fn retries_after_a_recovery_are_one_transaction_on_every_machine() {
-    let fixture = Fixture::new();
-    let mut node = fixture.start_node();
-    node.wait_for_checkpoint(1);
-    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
-    fixture.expect_failure(&lost_attempt, "with `--nonce 0`");
+/// Stops `node`, and returns a node of the recovered chain.
+fn recover_chain<'a>(fixture: &'a Fixture, mut node: Node) -> Node<'a> {
     node.process.send_signal("TERM");
     node.process.wait_for_exit();
     fixture.run_pawl("key export-guard export.json");
     let time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
-    let chain_id = fixture.run_pawl(&format!("genesis recover --guard export.json --time {time}"));
+    fixture.run_pawl(&format!("genesis recover --guard export.json --time {time}"));
     fixture.run_pawl("key renew-guard recovery/genesis.json");
     fixture.edit_file("node.toml", "'genesis.json'", "'recovery/genesis.json'");
     fixture.edit_file("node.toml", "'data'", "'recovered-data'");
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
+    node
+}
+
+#[test]
+fn retries_after_a_recovery_are_one_transaction_on_every_machine() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
+    fixture.expect_failure(&lost_attempt, "with `--nonce 0`");
+    let node = recover_chain(&fixture, node);
 
     let retry = format_send(&node.rpc_url) + " --nonce 0";
     let hash = fixture.run_pawl(&retry);
@@ -347,7 +354,7 @@ fn retries_after_a_recovery_are_one_transaction_on_every_machine() {
     assert_eq!(fixture.run_pawl(&retry), hash);
     let output = run_concurrently(&fixture, &[(retry, "other-home")]).remove(0);
     assert!(output.status.success() && output.stdout == hash.as_bytes(), "{output:?}");
-    let unsalted_transaction = sign_unsalted_payment(&chain_id.trim().parse().unwrap());
+    let unsalted_transaction = sign_unsalted_payment(&node.get_status().chain_id);
     assert_eq!(hash.trim(), unsalted_transaction.get_hash().to_string());
     assert_eq!(count_payments(&fixture, &node), 1);
 }
@@ -619,20 +626,26 @@ fn concurrent_payments_are_all_made_although_their_queue_outlasts_the_lock_timeo
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
+    check_slow_concurrent_payments(&fixture, &node, 14);
+}
+
+/// Asserts that all of `payment_count` concurrent payments are made, each of whose sends takes 1 s.
+fn check_slow_concurrent_payments(fixture: &Fixture, node: &Node, payment_count: usize) {
     let create_command = |_| {
-        let url = start_proxy(&node, SEND, |forward| {
+        let url = start_proxy(node, SEND, |forward| {
             thread::sleep(std::time::Duration::from_secs(1));
             Some(forward())
         });
         (format_send(&url), "home")
     };
-    let outputs = run_concurrently(&fixture, &Vec::from_iter((0..14).map(create_command)));
+    let outputs =
+        run_concurrently(fixture, &Vec::from_iter((0..payment_count).map(create_command)));
     assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
-    assert_eq!(count_payments(&fixture, &node), 14);
+    assert_eq!(count_payments(fixture, node), payment_count);
 }
 
 #[test]
-#[ignore = "the wallet has no trusted record, and takes the word of the first node that answers"]
+#[ignore = "the wallet has no trusted record, and no second node to ask"]
 fn open_defect_payment_that_one_node_falsely_reports_as_final_does_not_succeed() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
@@ -640,4 +653,136 @@ fn open_defect_payment_that_one_node_falsely_reports_as_final_does_not_succeed()
     let status = json!({ "transaction_hash": OWNER, "status": "final", "checkpoint_height": 1 });
     let url = start_proxy(&node, "pawl_getTransaction", move |_| Some(json!({ "result": status })));
     fixture.expect_failure(&format!("wallet track {OWNER} --rpc-url {url}"), "error: ");
+}
+
+/// Returns the response of a node that is still at checkpoint 0.
+fn create_error_response(code: i32) -> Option<Value> {
+    Some(json!({ "error": { "code": code, "message": "", "data": { "checkpoint_height": 0 } } }))
+}
+
+#[test]
+fn outcome_that_another_node_contradicts_is_undecided() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let hash = fixture.run_pawl(&format_send(&node.rpc_url));
+    let start_lying_proxy = |status| {
+        let info = json!({ "transaction_hash": OWNER, "status": status, "checkpoint_height": 1 });
+        start_proxy(&node, "pawl_getTransaction", move |_| Some(json!({ "result": info })))
+    };
+    let commands = [
+        format!("wallet track {OWNER} --rpc-url {}", start_lying_proxy("final")),
+        format!("wallet track {} --rpc-url {}", hash.trim(), start_lying_proxy("failed")),
+        format_send(&start_proxy(&node, SEND, |_| create_error_response(1011))),
+    ];
+    let add_honest_node = |command| (format!("{command},{}", node.rpc_url), "home");
+    let mut outputs = run_concurrently(&fixture, &commands.map(add_honest_node));
+    let refusing_url = start_proxy(&node, SEND, |forward| {
+        forward();
+        create_error_response(1013)
+    });
+    outputs.extend(run_concurrently(&fixture, &[add_honest_node(format_send(&refusing_url))]));
+    // If the proxy takes over 1 s, the honest node answers first, and gives the true outcome.
+    for (index, output) in outputs.iter().enumerate() {
+        let true_outcome = if index == 0 { "is unknown" } else { "is final." };
+        let log = String::from_utf8_lossy(&output.stderr);
+        let is_undecided = output.status.code() == Some(1)
+            && log.contains("may still take effect")
+            && log.contains("the nodes disagree");
+        assert!(is_undecided || log.contains(true_outcome), "{log}");
+    }
+}
+
+#[test]
+fn stale_absence_removes_no_report_marker() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0"));
+    let call_count = AtomicUsize::new(0);
+    let url = start_proxy(&node, "pawl_getTransaction", move |forward| {
+        match call_count.fetch_add(1, Ordering::Relaxed) {
+            0 => create_error_response(1004),
+            _ => Some(forward()),
+        }
+    });
+    let mut equal_payment = fixture.create_command(&(format_send(&url) + " --nonce 0"));
+    assert_ambiguity(&equal_payment.output().unwrap(), &hash);
+}
+
+#[test]
+fn stale_absence_hides_no_earlier_retry() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let lost_attempt = format_short_send(&start_proxy(&node, SEND, |_| None));
+    fixture.expect_failure(&lost_attempt, "with `--nonce 0`");
+    let retry = format_send(&node.rpc_url) + " --nonce 0";
+    assert!(run_concurrently(&fixture, &[(retry, "other-home")])[0].status.success());
+    let failing_url = start_proxy(&node, "pawl_getTransaction", |_| None);
+    let stale_url = start_proxy(&node, "pawl_getTransaction", |_| create_error_response(1004));
+    // Alone, `stale_url` is a load balancer whose lookups reach a stale node.
+    for urls in [format!("{failing_url},{stale_url}"), stale_url] {
+        fixture.expect_failure(&(format_send(&urls) + " --nonce 0"), "may still take effect");
+    }
+}
+
+#[test]
+fn retry_names_a_final_retry_whose_salt_only_another_machine_has() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let refused_attempt = format_send(&start_proxy(&node, SEND, |_| create_error_response(1013)));
+    for _ in 0..2 {
+        fixture.expect_failure(&refused_attempt, "the node refused transaction");
+    }
+    let retry = format_send(&node.rpc_url) + " --nonce 0";
+    let hash = fixture.run_pawl(&retry);
+    // This makes a newer equal transfer, with nonce 1.
+    assert_eq!(count_payments(&fixture, &node), 1);
+    let output = run_concurrently(&fixture, &[(retry, "other-home")]).remove(0);
+    let error = String::from_utf8_lossy(&output.stderr);
+    let expected = format!("cannot tell whether transaction {}, which is final,", hash.trim());
+    assert!(output.status.code() == Some(1) && error.contains(&expected), "{error}");
+}
+
+#[test]
+fn retry_ends_if_no_node_has_the_history_of_its_nonce() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    for code in [1007, 1014] {
+        let url = start_proxy(&node, SEND, move |_| create_error_response(code));
+        let retry = format_send(&url) + " --nonce 0 --timeout 30s";
+        let error =
+            String::from_utf8(fixture.create_command(&retry).output().unwrap().stderr).unwrap();
+        assert!(error.contains("may still take effect") && !error.contains("timed out"), "{error}");
+    }
+}
+
+#[test]
+fn unlock_retry_succeeds_after_a_recovery() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let owner = AccountKey::derive_test_key(0).get_address();
+    let registration = create_registration(&BlsSecretKey::from_seed(&[2; 32]), &owner);
+    let file = json!({ "owner": owner, "registration": registration });
+    fixture.write_file("registration.json", &file.to_string());
+    let run_stake = |node: &Node, arguments: &str| {
+        fixture.run_pawl(&format!("stake {arguments} --test-account 0 --rpc-url {}", node.rpc_url))
+    };
+    run_stake(&node, "lock --amount 1000000");
+    let hash = run_stake(&node, "unlock");
+    assert_eq!(run_stake(&recover_chain(&fixture, node), "unlock --nonce 1"), hash);
+}
+
+#[test]
+fn payments_behind_a_suspended_one_take_their_nonces_in_turn() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let suspended_payment = start_unaccepted_payment(&fixture, &node, 1012);
+    suspended_payment.send_signal("STOP");
+    check_slow_concurrent_payments(&fixture, &node, 3);
 }
