@@ -119,7 +119,12 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
   const { chain_id } = committee.record;
   let cursor = policy.initialCursor;
   if (policy.haltedCursor && options.recoveryHistoryPath !== undefined) {
-    for await (const item of readRecoveredCheckpoints(options.recoveryHistoryPath, chain_id, policy.haltedCursor)) {
+    for await (const item of readRecoveredCheckpoints(
+      options.recoveryHistoryPath,
+      chain_id,
+      policy.haltedCursor,
+      options.firstChainId,
+    )) {
       if (signal?.aborted) return;
       yield createBatch(item.cursor, item.receipts);
     }
@@ -209,7 +214,10 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
       await setImmediate();
       controller.signal.throwIfAborted();
       const trusting_period_ms = getTrustingPeriod(committee.record);
-      const nextCursor = advanceCursor({ ...cursor, trusting_period_ms, min_confirmation_delay_ms }, entry.certificate);
+      const nextCursor = advanceCursor(
+        { ...policy.applyAnchorTime(cursor), trusting_period_ms, min_confirmation_delay_ms },
+        entry.certificate,
+      );
       cursor = nextCursor;
       monitor.recordDelivery(checkpoint, cursor);
       if (checkpoint.height >= policy.startHeight) yield createBatch(nextCursor, entry.receipts);

@@ -14,6 +14,8 @@ export interface TrustOptions {
   startHeight?: bigint;
   /** The `history.jsonl` of a recovery. The feed first delivers its deposits after `cursor`, unless `startHeight` skips them. */
   recoveryHistoryPath?: string;
+  /** The id of the chain before all recoveries. Required without `cursor` if release 0.2.0 made the first recovery. */
+  firstChainId?: Hex;
   /** The `hash` of an `ExpiredError`, once an operator has confirmed it. It has no effect on any other position. */
   pinnedHash?: Hex;
   /** Replaces the least accepted confirmation delay, which the cursor stores and `trustedRecord` raises. */
@@ -94,6 +96,13 @@ export class TrustPolicy {
   /** Returns the anchor if `cursor` is before it, so that the next checkpoint needs a history proof. */
   getAnchor(cursor: Cursor): Cursor | null {
     return this.#anchor && cursor.next_height < this.#anchor.next_height ? this.#anchor : null;
+  }
+
+  /** Gives a `cursor` that has reached the anchor its time, because the checkpoints after a pin can have an old one. */
+  applyAnchorTime(cursor: Cursor): Cursor {
+    const anchor = this.#anchor;
+    const isAnchorNewer = anchor?.committee_hash === cursor.committee_hash && anchor.time_ms > cursor.time_ms;
+    return isAnchorNewer ? { ...cursor, time_ms: anchor.time_ms } : cursor;
   }
 
   /** Rule F21. `record` certifies the checkpoint after `cursor`; without it, the stored period applies. */

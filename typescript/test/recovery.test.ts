@@ -1,9 +1,11 @@
 /** Recovers a real chain twice by the steps of docs/recovery.md, and follows its deposits. */
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { stringify } from "lossless-json";
 import {
   ConfirmationDelayError,
@@ -15,7 +17,8 @@ import {
   streamDeposits,
   ZERO_HASH,
 } from "../src/index.js";
-import { getField } from "../src/json.js";
+import { Checkpoint } from "../src/formats.js";
+import { getField, parseJson } from "../src/json.js";
 import { callRpc } from "../src/rpc.js";
 import { startNode as startMockNode } from "./mock-node.js";
 import { collectBatches, createNetwork, runPawl, startPawl } from "./network.js";
@@ -50,7 +53,8 @@ test("two recoveries in a row", binaryTestOptions, async (context) => {
   };
   const sendTransfer = async (amount: number) => {
     const args = ["--rpc-url", node.rpc_url, "--test-account", 0, "--to", "ab".repeat(32), "--amount", amount];
-    return (await runPawl("wallet", "send", ...args)).trim();
+    // JSON does not escape these characters, and `readline` of Node.js 24 splits at them.
+    return (await runPawl("wallet", "send", ...args, "--memo", "\u2028\u2029")).trim();
   };
   let dataDirectory = getNodePath("data");
   const recoverChain = async (chainIndex: number, ...args: string[]) => {
@@ -170,4 +174,23 @@ test("two recoveries in a row", binaryTestOptions, async (context) => {
     assert.equal(verifyProof("the original"), 0);
     for (const path of mutateLeaves(proof)) assert.equal(verifyProof(path), 1, path);
   });
+});
+
+test("a new feed reads a history of release 0.2.0 only if it starts at firstChainId", async (context) => {
+  const directory = createTemporaryDirectory();
+  const archiveUrl = new URL("../../../crates/pawl/tests/data/twice-recovered-0.2.0.tar.gz", import.meta.url);
+  execFileSync("tar", ["-xzf", fileURLToPath(archiveUrl), "-C", directory]);
+  const readText = (name: string) => readFileSync(join(directory, name), "utf8");
+  const recoveryHistoryPath = join(directory, "second/history.jsonl");
+  const trustedRecord = parseRecord(readText("second/committee.json"));
+  const urls = [await startMockNode(context, {})];
+  const readFirstBatch = async (firstChainId?: FeedOptions["firstChainId"]) =>
+    (await collectBatches({ trustedRecord, urls, recoveryHistoryPath, firstChainId }, () => true))[0];
+  const [firstLine = ""] = readText("first/history.jsonl").split("\n");
+  const { chain_id } = Checkpoint.decode(getField(getField(parseJson(firstLine), "entry"), "checkpoint"), "checkpoint");
+
+  await assert.rejects(readFirstBatch(), RecoveryError);
+  await assert.rejects(readFirstBatch(chain_id), RecoveryError);
+  writeFileSync(recoveryHistoryPath, readText("first/history.jsonl") + readText("second/history.jsonl"));
+  assert.equal((await readFirstBatch(chain_id))?.chainId, chain_id);
 });

@@ -97,6 +97,13 @@ test("an expired record needs a pin as a start and as an anchor, but not behind 
   }
 });
 
+test("the pin of an anchor also covers the old checkpoints of its term", async (context) => {
+  const chain = new MockChain([version1Term, oldTerm, oldTerm, recentTerm]);
+  const pinnedHash = hashRecord(chain.getRecord(2));
+  const { heights } = await readChain(context, chain, 2, { startHeight: 1n, pinnedHash });
+  assert.deepEqual(heights, [1, 2, 3, 4, 5, 6, 7, 8]);
+});
+
 test("a running feed expires 1 ms after the trusting period", { timeout: 60_000 }, async (context) => {
   const feed = streamDeposits({
     trustedRecord: recentChain.getRecord(2),
