@@ -14,6 +14,7 @@ import {
   RecoveryError,
 } from "./errors.js";
 import {
+  Certificate,
   CheckpointEntry,
   CommitteeRecord,
   hashRecoveryLink,
@@ -149,19 +150,42 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
   );
   monitor.applyRecord(committee.record);
 
-  /** Verifies that the checkpoints of `entries` are ancestors of the anchor, whoever has signed them. */
+  async function verifyAncestor(url: string, certificate: Certificate): Promise<void> {
+    const params = { height: certificate.checkpoint.height, trusted_term: policy.trusted.record.term };
+    policy.trusted.verifyHistory(
+      certificate,
+      HistoryProof.decode(await callNode(url, "pawl_getHistoryProof", params), "result"),
+    );
+  }
+
+  /**
+   * Verifies that the checkpoints of `entries` are ancestors of the anchor, whoever has signed them. The handoff to
+   * the anchor has no proof until it has a child, so it is removed from a longer page. Alone, it needs only its
+   * certificate if `cursor` is on the anchor's history and has not expired.
+   */
   async function verifyPageHistory(url: string, entries: CheckpointEntry[]): Promise<void> {
+    const endsWithHandoff = () => entries.at(-1)?.certificate.checkpoint.next_committee_hash === policy.trusted.hash;
+    if (entries.length > 1 && endsWithHandoff()) entries.pop();
     const last = entries.at(-1)?.certificate;
     if (!last) return;
     entries.forEach(({ certificate }, index) => {
       const parent = entries[index - 1]?.certificate;
       if (parent) verifyParentLink(parent.checkpoint, certificate.checkpoint);
     });
-    const params = { height: last.checkpoint.height, trusted_term: policy.trusted.record.term };
-    policy.trusted.verifyHistory(
-      last,
-      HistoryProof.decode(await callNode(url, "pawl_getHistoryProof", params), "result"),
-    );
+    try {
+      await verifyAncestor(url, last);
+    } catch (error) {
+      const { time_ms, trusting_period_ms, parent_hash, next_height } = cursor;
+      const isRecent = time_ms > 0n && trusting_period_ms !== null && Date.now() <= time_ms + trusting_period_ms;
+      if (!isRecent || entries.length > 1 || !endsWithHandoff() || last.checkpoint.parent_hash !== parent_hash)
+        throw error;
+      const parent = Certificate.decode(
+        await callNode(url, "pawl_getCertificate", { height: next_height - 1n }),
+        "result",
+      );
+      verifyParentLink(parent.checkpoint, last.checkpoint);
+      await verifyAncestor(url, parent);
+    }
   }
 
   let recoveryChecks: Promise<unknown> | undefined;

@@ -90,6 +90,7 @@ export class MockChain {
           .map((certificate) => ({ certificate, receipts: [] })),
         committee: this.getRecord(getTerm(height)),
       }),
+      pawl_getCertificate: ({ height }) => this.certificates[Number(height) - 1],
       pawl_getRecovery: () => ({ links: [] }),
       pawl_getHistoryProof: ({ height, trusted_term }) => ({
         committee: this.getRecord(getTerm(height)),

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { TrustedTerms } from "../src/conflict-proof.js";
 import { createCursor } from "../src/cursor.js";
+import type { Certificate } from "../src/formats.js";
 import {
   Committee,
   ConfirmationDelayError,
@@ -102,6 +103,26 @@ test("the pin of an anchor also covers the old checkpoints of its term", async (
   const pinnedHash = hashRecord(chain.getRecord(2));
   const { heights } = await readChain(context, chain, 2, { startHeight: 1n, pinnedHash });
   assert.deepEqual(heights, [1, 2, 3, 4, 5, 6, 7, 8]);
+});
+
+test("a handoff without a child needs a recent cursor on the history of the anchor", async (context) => {
+  for (const [term, isParentProven, expectedHeights] of [
+    [recentTerm, true, [4]],
+    [recentTerm, false, []],
+    [oldTerm, true, []],
+  ] as const) {
+    const chain = new MockChain([version1Term, term]);
+    const options = { pinnedHash: hashRecord(chain.getRecord(2)) };
+    // The mock records have no accumulator, so this stands in for the path of checkpoint 3.
+    const { mock } = context.mock.method(Committee.prototype, "verifyHistory", ({ checkpoint }: Certificate) => {
+      assert.equal(checkpoint.height, 3n);
+    });
+    const [cursor] = (await readChain(context, chain, 2, { ...options, startHeight: 3n })).cursors;
+    assert.ok(cursor);
+    if (!isParentProven) mock.restore();
+    assert.deepEqual((await readChain(context, chain, 2, { ...options, cursor })).heights, expectedHeights);
+    mock.restore();
+  }
 });
 
 test("a running feed expires 1 ms after the trusting period", { timeout: 60_000 }, async (context) => {

@@ -67,8 +67,35 @@ impl Anchor {
         Self { cursor, committee: OnceLock::new() }
     }
 
+    /// As [`Self::authenticate_entries`], for the page after `cursor`. The handoff to the anchor's record
+    /// has no proof until it has a child. Its certificate, which the caller verifies, suffices if
+    /// `cursor` is on the anchor's history and has not expired.
+    pub async fn authenticate_page(
+        &self,
+        client: &Client,
+        scheme: &Bls,
+        cursor: StreamCursor,
+        entries: &mut Vec<CheckpointEntry>,
+    ) -> anyhow::Result<()> {
+        let result = self.authenticate_entries(client, scheme, entries).await;
+        let (Err(_), [entry]) = (&result, &entries[..]) else { return result };
+        let handoff = &entry.certificate.checkpoint;
+        let is_recent = cursor.get_time_ms() > 0 && cursor.check_age().is_ok();
+        if !is_recent
+            || self.cursor.checkpoint_hash.is_some()
+            || handoff.next_committee_hash != self.cursor.committee_hash
+            || Some(handoff.parent_hash) != cursor.checkpoint_hash
+        {
+            return result;
+        }
+        let certificate = client.get_certificate(cursor.checkpoint_height).await?;
+        handoff.verify_parent(&certificate.checkpoint)?;
+        let mut parents = vec![CheckpointEntry { certificate, receipts: Vec::new() }];
+        self.authenticate_entries(client, scheme, &mut parents).await
+    }
+
     /// Checks that `entries`, of a term before the anchor's, are on its history. May drop the last ones.
-    pub async fn authenticate_entries(
+    async fn authenticate_entries(
         &self,
         client: &Client,
         scheme: &Bls,

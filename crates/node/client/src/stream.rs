@@ -473,7 +473,7 @@ async fn download_page(
     };
     let mut page = client.call(parameters).await.map_err(|error| error.to_string())?;
     if let Some(anchor) = anchor.filter(|_| !page.checkpoints.is_empty()) {
-        let result = anchor.authenticate_entries(client, scheme, &mut page.checkpoints).await;
+        let result = anchor.authenticate_page(client, scheme, cursor, &mut page.checkpoints).await;
         result.map_err(|error| error.to_string())?;
         let trusted = anchor.fetch_committee(client).await.map_err(|error| error.to_string())?;
         monitor.apply_anchor_record(trusted.get_record());

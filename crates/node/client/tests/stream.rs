@@ -376,6 +376,34 @@ async fn expired_cursor_needs_an_anchor_and_then_accepts_nothing_from_retired_ke
 }
 
 #[tokio::test]
+async fn handoff_without_a_child_needs_a_recent_cursor_on_the_history_of_the_anchor() {
+    let (mut recent, mut forged) = (create_expired_chain(), create_expired_chain());
+    let mut expired = create_expired_chain();
+    expired.time_ms = 1;
+    forged.append_checkpoint(create_receipts(9000..9001));
+    for chain in [&mut recent, &mut forged, &mut expired] {
+        chain.extend_sample(6);
+    }
+    let mut handoff = forged.get_certificate(6).checkpoint.clone();
+    handoff.next_committee_hash = recent.committees[2].get_hash();
+    let signers = select_signers(&forged.committees[1], 300);
+    forged.entries[5].certificate = forged.sign_checkpoint(&forged.committees[1], signers, handoff);
+    forged.committees[2] = recent.committees[2].clone();
+    for (chain, is_delivered) in [(recent, true), (forged, false), (expired, false)] {
+        let node = MockNode::start_honest(&chain).await;
+        let cursor = StreamCursor::from_checkpoint(&chain.get_certificate(5).checkpoint);
+        let mut policy = TrustPolicy::from_committee(&chain.committees[2]);
+        policy.anchor = policy.anchor.map(|anchor| anchor.apply_pin(Some(anchor.get_pin_hash())));
+        let mut stream = DepositStream::with_policy(&[&node.url], cursor, policy).unwrap();
+        if is_delivered {
+            receive_until(&mut stream, &chain, 6).await;
+        } else {
+            wait_for_report(&mut stream, |report| matches!(report.outcome, Some(Err(_)))).await;
+        }
+    }
+}
+
+#[tokio::test]
 async fn age_is_checked_before_each_delivery_with_the_period_of_the_record() {
     let mut chain = create_expired_chain();
     chain.time_ms -= 120_000;
