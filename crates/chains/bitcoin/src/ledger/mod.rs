@@ -151,6 +151,7 @@ impl Execution {
             for (index, transaction) in mirror.load_transactions(&block.hash)?.iter().enumerate() {
                 byte_count += transaction.body.total_size();
                 outputs.add_p2pk_outputs(transaction);
+                outputs.add_zero_value_outputs(transaction);
                 if index == 0 && iter_payments(transaction).next().is_some() {
                     let rewards = create_receipts(transaction, Address::ZERO);
                     immature_receipts.insert(block.height, rewards.collect());

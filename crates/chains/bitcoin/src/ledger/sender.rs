@@ -10,7 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Address, Hash, Receipt, hash_value};
 use pawl_store::{Batch, StoreReader, StoreResult, Table};
 
-use super::origin::{KeyHash, Origin, list_key_addresses};
+use super::{
+    is_address_script,
+    origin::{KeyHash, Origin, list_key_addresses},
+};
 use crate::{BlockTransaction, convert_hash, map_script};
 
 /// Returns the `sender` of a payment from an output that has no receipt, if its input shows no script.
@@ -79,6 +82,16 @@ impl OutputRecipients {
             {
                 let key = create_p2pk_key(&create_key(transaction.hash, index));
                 self.p2pk_key_hashes.0.insert(key, Some(hash_key(public_key)));
+            }
+        }
+    }
+
+    /// Such an output has no receipt, but a wallet spends it.
+    pub fn add_zero_value_outputs(&mut self, transaction: &BlockTransaction) {
+        for (index, output) in (0..).zip(&transaction.body.output).filter(|_| self.has_origins) {
+            if output.value.to_sat() == 0 && is_address_script(&output.script_pubkey) {
+                let recipient = map_script(&output.script_pubkey);
+                self.recipients.0.insert(create_key(transaction.hash, index), Some(recipient));
             }
         }
     }
@@ -254,6 +267,20 @@ mod tests {
             (p2wpkh.to_p2sh(), create_transaction(nested, &[&SIGNATURE, &KEY])),
             (p2wpkh, create_transaction(ScriptBuf::new(), &[&SIGNATURE, &KEY])),
         ]
+    }
+
+    #[test]
+    fn zero_value_output_has_its_address_as_sender_from_version_4() {
+        let script_pubkey = ScriptBuf::from([&[0x51, 32][..], &[5; 32]].concat());
+        let (address, [spend, ..]) = (map_script(&script_pubkey), list_opaque_transactions());
+        let mut parent =
+            BlockTransaction { hash: PARENT_HASH, ..create_transaction(ScriptBuf::new(), &[]) };
+        parent.body.output.push(bitcoin::TxOut { value: bitcoin::Amount::ZERO, script_pubkey });
+        for (version, expected) in [(3, map_outpoint(PARENT_HASH, 0)), (4, address)] {
+            let mut outputs = OutputRecipients::new(version);
+            outputs.add_zero_value_outputs(&parent);
+            assert_eq!(outputs.spend_inputs(&MemoryStore::default(), &spend).unwrap().0, expected);
+        }
     }
 
     #[test]
