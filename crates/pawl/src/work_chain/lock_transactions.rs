@@ -1,17 +1,24 @@
 //! Tests and sends the two transactions of a lock: the payment, and the one that creates the stake.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+};
 
 use anyhow::{Context, Result, bail, ensure};
-use bitcoin::{OutPoint, Transaction, consensus::encode::deserialize_hex};
+use bitcoin::{Amount, OutPoint, Transaction, consensus::encode::deserialize_hex};
 use pawl_bitcoin::{GenesisStake, convert_hash};
 use pawl_bitcoin_driver::{CallError, MISSING_INPUTS, NodeHash, RpcClient, find_reject_reason};
 use serde::{Deserialize, de::IgnoredAny};
 
-use super::{StakeFile, find_output};
+use super::{StakeFile, find_output, wallet::MempoolInfo};
 
 /// The node's default `limitancestorcount`, which includes the transaction itself.
 const MAX_ANCESTOR_COUNT: usize = 25;
+/// The same for `limitdescendantcount`.
+const MAX_DESCENDANT_COUNT: usize = 25;
+/// The default `limitancestorsize` and `limitdescendantsize`, in virtual bytes.
+const MAX_PACKAGE_SIZE: usize = 101_000;
 
 pub struct LockTransactions<'a> {
     client: &'a RpcClient,
@@ -34,12 +41,8 @@ impl<'a> LockTransactions<'a> {
     }
 
     /// Fails if the node would refuse either transaction. Litecoin Core cannot test a transaction
-    /// together with its parent, so the lock's ancestors are counted here.
+    /// together with its parent, so the lock's fee and ancestors are checked here.
     pub async fn check_acceptance(&self) -> Result<()> {
-        #[derive(Deserialize)]
-        struct MempoolEntry {
-            ancestorcount: usize,
-        }
         if let Some(reason) = find_reject_reason(self.client, self.payment).await? {
             bail!("nothing is paid, because the node would refuse the payment: {reason}");
         }
@@ -47,17 +50,63 @@ impl<'a> LockTransactions<'a> {
         if let Some(reason) = reason.filter(|reason| reason != MISSING_INPUTS) {
             bail!("nothing is paid, because the node would refuse the lock: {reason}");
         }
-        let inputs = deserialize_hex::<Transaction>(self.payment)?.input;
-        let mut ancestor_count = 0;
-        for txid in BTreeSet::from_iter(inputs.iter().map(|input| input.previous_output.txid)) {
+        let (payment, lock) = (deserialize_hex(self.payment)?, deserialize_hex(self.lock)?);
+        self.check_lock_fee(&payment, &lock).await?;
+        self.check_package_limits(&payment, payment.vsize() + lock.vsize()).await
+    }
+
+    /// The payment can have a higher fee rate than the lock, if its change would be dust.
+    async fn check_lock_fee(&self, payment: &Transaction, lock: &Transaction) -> Result<()> {
+        let index = lock.input.first().context("the lock has no input")?.previous_output.vout;
+        let funding =
+            payment.output.get(index as usize).context("the payment lacks the lock's input")?;
+        let fee = funding.value.to_sat().saturating_sub(self.stake.amount.0);
+        let MempoolInfo { mempoolminfee } = self.client.call("getmempoolinfo", ()).await?;
+        let min_fee =
+            (Amount::from_btc(mempoolminfee)?.to_sat() * lock.vsize() as u64).div_ceil(1000);
+        ensure!(
+            fee >= min_fee,
+            "nothing is paid, because the node would refuse the lock: its fee of {fee} units is below {min_fee}; raise --fee-rate"
+        );
+        Ok(())
+    }
+
+    /// `added_size` is the virtual size of both transactions.
+    async fn check_package_limits(&self, payment: &Transaction, added_size: usize) -> Result<()> {
+        #[derive(Deserialize)]
+        struct MempoolEntry {
+            vsize: usize,
+            descendantcount: usize,
+            descendantsize: usize,
+        }
+        let mut ancestors: HashMap<NodeHash, MempoolEntry> = HashMap::new();
+        for txid in
+            BTreeSet::from_iter(payment.input.iter().map(|input| input.previous_output.txid))
+        {
             let hash = NodeHash(convert_hash(txid));
-            match self.client.call::<MempoolEntry>("getmempoolentry", [hash]).await {
+            match self.client.call("getmempoolentry", [hash]).await {
+                Err(CallError::Refused { .. }) => continue,
+                result => ancestors.insert(hash, result?),
+            };
+            match self
+                .client
+                .call::<HashMap<NodeHash, MempoolEntry>>("getmempoolancestors", (hash, true))
+                .await
+            {
                 Err(CallError::Refused { .. }) => {}
-                result => ancestor_count += result?.ancestorcount,
+                result => ancestors.extend(result?),
             }
         }
+        let ancestor_count = ancestors.len();
+        let ancestor_size: usize = ancestors.values().map(|it| it.vsize).sum();
+        let has_capacity = |it: &MempoolEntry| {
+            it.descendantcount + 2 <= MAX_DESCENDANT_COUNT
+                && it.descendantsize + added_size <= MAX_PACKAGE_SIZE
+        };
         ensure!(
-            ancestor_count + 2 <= MAX_ANCESTOR_COUNT,
+            ancestor_count + 2 <= MAX_ANCESTOR_COUNT
+                && ancestor_size + added_size <= MAX_PACKAGE_SIZE
+                && ancestors.values().all(has_capacity),
             "nothing is paid, because the wallet's coins have {ancestor_count} unconfirmed ancestors, \
              and the node would refuse the lock; repeat the command once they are mined"
         );

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{
-    Amount, CompressedPublicKey, FeeRate, PrivateKey, ScriptBuf, Transaction,
+    Amount, CompressedPublicKey, FeeRate, ScriptBuf, Transaction, base58,
     bip32::{DerivationPath, Xpriv},
     consensus::encode::deserialize_hex,
     secp256k1::{Secp256k1, SecretKey},
@@ -18,6 +18,8 @@ use serde_json::json;
 const OWNER_LABEL: &str = "pawl stake owner";
 /// `RPC_WALLET_INVALID_LABEL_NAME`.
 const UNKNOWN_LABEL_CODE: i32 = -11;
+/// `RPC_METHOD_NOT_FOUND`. Litecoin Core 0.21 has no `listdescriptors`.
+const UNKNOWN_METHOD_CODE: i32 = -32601;
 const CONFIRMATION_TARGET: u32 = 6;
 /// Without an estimate, this multiple of the least rate that the node relays.
 const MIN_FEE_FACTOR: f64 = 10.0;
@@ -35,8 +37,21 @@ struct AddressInfo {
 }
 
 #[derive(Deserialize)]
+pub(super) struct MempoolInfo {
+    /// In coins per 1,000 virtual bytes.
+    pub mempoolminfee: f64,
+}
+
+#[derive(Deserialize)]
 struct HexResult {
     hex: String,
+}
+
+/// Decodes the result of `dumpprivkey`. `PrivateKey::from_wif` refuses the version byte of Litecoin's main network.
+fn parse_secret_key(text: &str) -> Result<SecretKey> {
+    let payload = base58::decode_check(text).unwrap_or_default();
+    let key = payload.get(1..33).and_then(|bytes| SecretKey::from_slice(bytes).ok());
+    key.context("the result of dumpprivkey is not in the wallet import format")
 }
 
 impl Wallet {
@@ -89,12 +104,7 @@ impl Wallet {
         {
             self.derive_secret_keys(&info.hdkeypath.unwrap_or_default().parse()?).await?
         } else {
-            vec![
-                PrivateKey::from_wif(
-                    &self.client.call::<String>("dumpprivkey", [&address]).await?,
-                )?
-                .inner,
-            ]
+            vec![parse_secret_key(&self.client.call::<String>("dumpprivkey", [&address]).await?)?]
         };
         let mut owners = secret_keys.into_iter().map(StakeOwner::new);
         let owner = owners.find(|owner| owner.get_owner_key() == key);
@@ -113,7 +123,12 @@ impl Wallet {
         struct Descriptors {
             descriptors: Vec<Descriptor>,
         }
-        let Descriptors { descriptors } = self.client.call("listdescriptors", [true]).await?;
+        let Descriptors { descriptors } = match self.client.call("listdescriptors", [true]).await {
+            Err(CallError::Refused { code: UNKNOWN_METHOD_CODE, .. }) => bail!(
+                "this node cannot export a key of a descriptor wallet; use a wallet that was created with descriptors=false"
+            ),
+            result => result?,
+        };
         let words =
             descriptors.iter().flat_map(|it| it.desc.split(|c: char| !c.is_ascii_alphanumeric()));
         let derive_key =
@@ -131,18 +146,13 @@ impl Wallet {
         struct Estimate {
             feerate: Option<f64>,
         }
-        #[derive(Deserialize)]
-        struct MempoolInfo {
-            mempoolminfee: f64,
-        }
         let Estimate { feerate } =
             self.client.call("estimatesmartfee", [CONFIRMATION_TARGET]).await?;
         let MempoolInfo { mempoolminfee } = self.client.call("getmempoolinfo", ()).await?;
         let coins_per_kilobyte =
             feerate.map_or(MIN_FEE_FACTOR * mempoolminfee, |it| it.max(mempoolminfee));
-        let units_per_byte =
-            (coins_per_kilobyte * Amount::ONE_BTC.to_sat() as f64 / 1000.0).round();
-        FeeRate::from_sat_per_vb((units_per_byte as u64).max(1))
+        let units_per_kilobyte = (coins_per_kilobyte * Amount::ONE_BTC.to_sat() as f64).round();
+        FeeRate::from_sat_per_vb((units_per_kilobyte as u64).div_ceil(1000).max(1))
             .context("the fee estimate is out of range")
     }
 
@@ -174,6 +184,21 @@ impl Wallet {
                 "the wallet selected coins that are not SegWit outputs, so a miner could change the \
                  payment's hash; first send the amount to a bech32 address of this wallet"
             ),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn secret_key_of_each_network_is_parsed() {
+        // Bitcoin, Litecoin, and their test networks.
+        for version in [128, 176, 239] {
+            let text = base58::encode_check(&[&[version][..], &[7; 32], &[1]].concat());
+            assert_eq!(parse_secret_key(&text).unwrap().secret_bytes(), [7; 32]);
+            assert!(parse_secret_key(&text[1..]).is_err());
         }
     }
 }

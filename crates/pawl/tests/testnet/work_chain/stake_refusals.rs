@@ -88,6 +88,50 @@ fn repeated_command_completes_a_lock_whose_payment_is_sent() {
     assert_eq!(count_pending(&node), 1);
 }
 
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn nothing_is_paid_for_a_lock_that_exceeds_the_descendant_limit() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, node, _process) = start_wallet(directory.path(), &[]);
+    let create_output = |amount: f64| {
+        (
+            call_node(&node, "getnewaddress", json!(["", "bech32"])).as_str().unwrap().to_owned(),
+            amount,
+        )
+    };
+    call_node(
+        &node,
+        "sendmany",
+        json!(["", Value::from_iter((0..23).map(|_| create_output(0.1)))]),
+    );
+    // The lock must spend the change of that transaction, which gets 23 children here.
+    let coins = call_node(&node, "listunspent", json!([0]));
+    for coin in coins.as_array().unwrap().iter().filter(|it| it["amount"] == 0.1) {
+        let outputs = Value::from_iter([create_output(0.099)]);
+        let unsigned = call_node(&node, "createrawtransaction", json!([[coin], outputs]));
+        let signed = call_node(&node, "signrawtransactionwithwallet", json!([unsigned]));
+        call_node(&node, "sendrawtransaction", json!([signed["hex"]]));
+    }
+    let coins = call_node(&node, "listunspent", json!([0, 0, [], true, { "maximumAmount": 1 }]));
+    call_node(&node, "lockunspent", json!([false, coins]));
+    assert_refused(directory.path(), &node, LOCK, "nothing is paid");
+    assert_eq!(count_pending(&node), 24);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn nothing_is_paid_for_a_lock_whose_fee_is_too_low() {
+    if !is_litecoin() {
+        return;
+    }
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, node, _process) = start_wallet(directory.path(), &["-minrelaytxfee=0.00002"]);
+    // The change would be dust, so it raises the payment's fee above the minimum.
+    let arguments = LOCK.replace("500000000", "4999998000") + " --fee-rate 1";
+    assert_refused(directory.path(), &node, &arguments, "would refuse the lock");
+    assert_eq!(count_pending(&node), 0);
+}
+
 /// Launches a network whose one signer has 5 coins of stake, and returns it with its RPC URL.
 fn launch_signer(directory: &Path, node: &WorkNode, ports: &PortRange) -> (Process, String) {
     run_with_wallet(directory, node, LOCK, 0);
