@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use pawl_bitcoin::{
     Lane, Network, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,
     convert_hash,
@@ -22,17 +22,21 @@ use serde_json::json;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tracing::{error, info, warn};
 
 use crate::{
-    CallError, PeerConnection, RpcClient, execute_request,
+    CallError, PeerConnection, RpcClient,
+    connection_expiry::ConnectionExpiry,
+    execute_request,
     invalidation::list_mweb_transactions,
     mempool_reader::{MempoolReader, list_mempool, verify_submissions},
     node_check::{
-        check_chain, check_own_peer, check_settings, check_tip_serialization, list_other_peers,
+        check_chain, check_own_peer, check_settings, check_tip_serialization, find_own_peer,
+        list_other_peers,
     },
+    wallet_reader::read_recent_payments,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -50,6 +54,8 @@ const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const SETUP_ATTEMPT_COUNT: u32 = 3;
 /// After this time, a wrong setting of an optional node no longer stops pawl.
 const OPTIONAL_NODE_SETUP_PERIOD: Duration = Duration::from_secs(30);
+/// A replaced peer connection stays open this long, for the announcements that the node has queued on it.
+const CONNECTION_OVERLAP: Duration = Duration::from_secs(1);
 /// Each is a response, of which a lane has one, or an `inv` of at most 1.6 MB.
 const MAX_QUEUED_EVENTS: usize = 64;
 
@@ -107,6 +113,7 @@ impl Driver {
                 events,
                 admitted_session,
                 other_peer_time,
+                expiry: ConnectionExpiry::new(),
             };
             driver.tasks.spawn(link.run_sessions(commands));
         }
@@ -150,6 +157,7 @@ struct NodeLink {
     admitted_session: watch::Receiver<u64>,
     /// When the node last had a peer other than pawl.
     other_peer_time: Mutex<Option<Instant>>,
+    expiry: ConnectionExpiry,
 }
 
 /// The state of pawl's connection to the node's peer port.
@@ -242,11 +250,11 @@ impl NodeLink {
         loop {
             self.wait_for_admission(session, true).await;
             match self.open_connection().await {
-                Ok(connection) => {
+                Ok((connection, peer_id)) => {
                     peer.was_connected.store(true, Ordering::Relaxed);
                     peer.is_connected.store(true, Ordering::Relaxed);
                     tokio::select! {
-                        result = self.forward_announcements(connection) => return result,
+                        result = self.renew_connections(connection, peer_id) => return result,
                         () = self.wait_for_admission(session, false) => {}
                     }
                     peer.is_connected.store(false, Ordering::Relaxed);
@@ -268,19 +276,61 @@ impl NodeLink {
         }
     }
 
-    async fn open_connection(&self) -> Result<PeerConnection, CallError> {
-        let NodeEndpoint { role, ref client, peer_address } = self.endpoint;
+    /// Forwards announcements. A connection to the enforcing node expires, so it is replaced before that.
+    async fn renew_connections(
+        &self,
+        connection: PeerConnection,
+        mut peer_id: u64,
+    ) -> Result<Infallible, CallError> {
+        let NodeEndpoint { role, ref client, .. } = self.endpoint;
+        let mut forwarding = Box::pin(self.forward_announcements(connection));
+        if role != NodeRole::Enforcing {
+            return forwarding.await;
+        }
+        let mut replaced = None;
+        loop {
+            let overlap = OptionFuture::from(replaced.map(|it| timeout(CONNECTION_OVERLAP, it)));
+            let open_successor = async {
+                _ = tokio::join!(overlap, self.expiry.wait_for_renewal(client, peer_id));
+                loop {
+                    // A handshake times out while the node is busy.
+                    match self.dial_node().await {
+                        Ok(it) => {
+                            break Ok((it, find_own_peer(client, &self.user_agent).await?.id));
+                        }
+                        Err(_) => sleep(RETRY_INTERVAL).await,
+                    }
+                }
+            };
+            let (successor, successor_id) = tokio::select! {
+                biased;
+                result = &mut forwarding => return result,
+                result = open_successor => result?,
+            };
+            peer_id = successor_id;
+            replaced = Some(std::mem::replace(
+                &mut forwarding,
+                Box::pin(self.forward_announcements(successor)),
+            ));
+        }
+    }
+
+    async fn open_connection(&self) -> Result<(PeerConnection, u64), CallError> {
+        let NodeEndpoint { role, ref client, .. } = self.endpoint;
         // An empty node has passed this check with block 0, which has only one serialization.
         check_tip_serialization(client, role).await?;
-        let connection = PeerConnection::connect(peer_address, self.network, &self.user_agent);
-        let connection = connection.await.map_err(|error| {
+        let connection = self.dial_node().await?;
+        Ok((connection, check_own_peer(client, role, &self.user_agent).await?))
+    }
+
+    async fn dial_node(&self) -> Result<PeerConnection, CallError> {
+        let NodeEndpoint { ref client, peer_address, .. } = self.endpoint;
+        PeerConnection::connect(peer_address, self.network, &self.user_agent).await.map_err(|error| {
             CallError::Misconfigured(format!(
                 "{client} answers, but its peer_address {peer_address} does not: {error}; the node \
                  needs -listen=1 and that address as -bind"
             ))
-        })?;
-        check_own_peer(client, role, &self.user_agent).await?;
-        Ok(connection)
+        })
     }
 
     async fn send_report(&self, report: NodeReport) {
@@ -315,7 +365,10 @@ impl NodeLink {
         let (NodeEndpoint { role, client, .. }, mempool) =
             (&self.endpoint, MempoolReader::default());
         let has_chain_request = AtomicBool::new(false);
+        // A busy wallet must not occupy more than one of the node's threads.
+        let wallet_lock = tokio::sync::Mutex::new(());
         let execute_command = async |NodeCommand { lane, request, .. }| {
+            let start_time = Instant::now();
             let is_first = lane == Lane::Chain && !has_chain_request.swap(true, Ordering::Relaxed);
             // A failure to read the mempool must not prevent the request.
             if *role == NodeRole::Enforcing
@@ -340,6 +393,13 @@ impl NodeLink {
                 && let Ok(hashes) = list_mweb_transactions(client, hash).await
             {
                 self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
+            }
+            if matches!(request, NodeRequest::InvalidateBlock(_)) {
+                let _guard = wallet_lock.lock().await;
+                // A node with `-disablewallet` refuses the calls.
+                if let Ok(payments) = read_recent_payments(client, start_time).await {
+                    self.send_report(NodeReport::WalletsRead(payments)).await;
+                }
             }
             // A template omits MWEB transactions, and those that exceed one block.
             if *role == NodeRole::Border

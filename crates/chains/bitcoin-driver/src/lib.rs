@@ -1,5 +1,6 @@
 //! Connects `pawl-bitcoin` to unmodified nodes of the Bitcoin Core family, over their RPC and peer ports.
 
+mod connection_expiry;
 mod connector;
 mod driver;
 mod invalidation;
@@ -8,6 +9,7 @@ mod node_check;
 mod peer_connection;
 mod requests;
 mod rpc_client;
+mod wallet_reader;
 
 pub use driver::{Driver, NodeEndpoint, SetupError};
 pub use node_check::identify_network;

@@ -60,16 +60,13 @@ pub(crate) async fn check_chain(
         format!("{client} is on the network {actual}, but genesis_file is for {network}")
     })?;
     let network_info: NetworkInfo = client.call("getnetworkinfo", ()).await?;
-    require(
-        role != NodeRole::Enforcing || is_version_supported(network, network_info.version),
-        || {
-            let version = network_info.version;
-            format!(
-                "{client} has version {version}, which any peer may stall with an altered MWEB block; on \
+    require(is_version_supported(role, network, network_info.version), || {
+        let version = network_info.version;
+        format!(
+            "{client} has version {version}, which an altered MWEB block or an invalidation can stall; on \
              {network}, upgrade it to Litecoin Core 0.21.5.6 ({MIN_LITECOIN_VERSION}) or later"
-            )
-        },
-    )?;
+        )
+    })?;
     check_import(client).await?;
     check_tip_serialization(client, role).await
 }
@@ -115,9 +112,10 @@ pub(crate) async fn check_settings(
     Ok(())
 }
 
-/// A regtest chain accepts any version, such as Debian's.
-fn is_version_supported(network: Network, version: u32) -> bool {
-    !matches!(network, Network::Litecoin | Network::LitecoinTestnet)
+/// A regtest chain accepts any version, such as Debian's. pawl does not depend on a border node.
+fn is_version_supported(role: NodeRole, network: Network, version: u32) -> bool {
+    role == NodeRole::Border
+        || !matches!(network, Network::Litecoin | Network::LitecoinTestnet)
         || version >= MIN_LITECOIN_VERSION
 }
 
@@ -181,20 +179,28 @@ pub(crate) async fn list_other_peers(
     Ok(peers)
 }
 
-/// Checks that the connection with `user_agent` has reached this node.
+/// Checks that the connection with `user_agent` has reached this node, and returns its id.
 pub(crate) async fn check_own_peer(
     client: &RpcClient,
     role: NodeRole,
     user_agent: &str,
-) -> Result<(), CallError> {
-    let peers: Vec<PeerInfo> = client.call("getpeerinfo", ()).await?;
-    let peer = peers.iter().rfind(|peer| peer.subver == user_agent).ok_or_else(|| {
-        CallError::Misconfigured(format!("peer_address belongs to another node than {client}"))
-    })?;
+) -> Result<u64, CallError> {
+    let peer = find_own_peer(client, user_agent).await?;
     if role != NodeRole::FinalOnly && !peer.permissions.iter().any(|name| name == "noban") {
         warn!(node = %client, "the node delays transactions by seconds; restart it with -whitelist=noban@ and pawl's IP address");
     }
-    Ok(())
+    Ok(peer.id)
+}
+
+/// Returns the node's newest connection with `user_agent`.
+pub(crate) async fn find_own_peer(
+    client: &RpcClient,
+    user_agent: &str,
+) -> Result<PeerInfo, CallError> {
+    let peers: Vec<PeerInfo> = client.call("getpeerinfo", ()).await?;
+    peers.into_iter().rfind(|peer| peer.subver == user_agent).ok_or_else(|| {
+        CallError::Misconfigured(format!("peer_address belongs to another node than {client}"))
+    })
 }
 
 async fn check_isolation(client: &RpcClient, user_agent: &str) -> Result<(), CallError> {
@@ -209,4 +215,20 @@ async fn check_isolation(client: &RpcClient, user_agent: &str) -> Result<(), Cal
     })?;
     let added_nodes: Vec<IgnoredAny> = client.call("getaddednodeinfo", ()).await?;
     require(added_nodes.is_empty(), || format!("{client} is set to dial other peers. {advice}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn final_only_node_needs_the_minimum_version() {
+        for (version, expected) in [(MIN_LITECOIN_VERSION - 1, false), (MIN_LITECOIN_VERSION, true)]
+        {
+            assert_eq!(
+                is_version_supported(NodeRole::FinalOnly, Network::Litecoin, version),
+                expected
+            );
+        }
+    }
 }

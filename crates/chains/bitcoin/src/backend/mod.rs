@@ -22,7 +22,9 @@ use crate::{
     ledger::{Execution, Stakes},
     links::{BlockRelay, Downloader},
     mirror::Mirror,
-    nodes::{Enforcer, Feeder, HistoryReader, MinerAdmission, Sessions},
+    nodes::{
+        Enforcer, Feeder, HistoryReader, KernelBackfill, MinerAdmission, Sessions, StallDetector,
+    },
     stake_proofs::StakeProofs,
     transactions::{DisplacedTransactions, RetainedTransactions, TransactionRelay},
 };
@@ -56,6 +58,8 @@ pub struct BitcoinBackend {
     border: Feeder,
     final_only: Feeder,
     history: HistoryReader,
+    kernel_backfill: KernelBackfill,
+    stall_detector: StallDetector,
     miner_admission: MinerAdmission,
     certified: CertifiedBlocks,
     candidates: Candidates,
@@ -101,6 +105,8 @@ impl BitcoinBackend {
                 border: Feeder::new(NodeRole::Border),
                 final_only: Feeder::new(NodeRole::FinalOnly),
                 history: HistoryReader::default(),
+                kernel_backfill: KernelBackfill::open(&*store)?,
+                stall_detector: StallDetector::default(),
                 miner_admission: MinerAdmission::new(now),
                 certified: CertifiedBlocks::new(now),
                 candidates: Candidates::default(),
@@ -232,6 +238,7 @@ impl BitcoinBackend {
             NodeRole::Enforcing => {
                 self.enforcer.reset_session(&mut self.mirror);
                 self.miner_admission.reset_session();
+                self.border.reset_missed_fork();
             }
             NodeRole::Border => self.border = Feeder::new(role),
             NodeRole::FinalOnly => self.final_only = Feeder::new(role),
@@ -267,6 +274,7 @@ impl ChainBackend for BitcoinBackend {
     fn can_validate_blocks(&self) -> bool {
         let final_height = self.mirror.tree.get_checkpoint().height;
         self.enforcer.get_node_tip().is_some_and(|tip| tip.height >= final_height)
+            && !self.stall_detector.is_stalled(self.get_tip())
     }
 
     /// A final block was written before all that the tree holds.
@@ -354,6 +362,7 @@ impl ChainBackend for BitcoinBackend {
                 if self.is_signer {
                     tree.save_clock();
                 }
+                self.stall_detector.compare_tips(context, tree.get_tip());
                 self.stake_proofs.relay_proofs(context);
             }
             ChainInput::CheckpointsChanged => {}
@@ -362,6 +371,7 @@ impl ChainBackend for BitcoinBackend {
                 return Ok(());
             }
             ChainInput::PeerTip { connection, tip } => {
+                self.stall_detector.record_peer_tip(context, connection, tip);
                 self.downloader.handle_tip(context, tree, connection, tip);
                 return Ok(());
             }
@@ -424,6 +434,9 @@ impl ChainBackend for BitcoinBackend {
                 return Ok(());
             }
             NodeReport::MempoolRead(list) => self.transactions.retain_mempool(context, list)?,
+            NodeReport::WalletsRead(list) => {
+                self.transactions.retain_wallet_payments(context, list)?
+            }
             NodeReport::Response { lane, response } => {
                 self.sessions.add_response(role, lane, response)
             }

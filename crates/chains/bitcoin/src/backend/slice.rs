@@ -123,6 +123,10 @@ impl BitcoinBackend {
         }
         self.border.run_step(step, &mut self.history)?;
         self.final_only.run_step(step, &mut self.history)?;
+        if let Some(transactions) = self.border.take_missed_transactions() {
+            self.transactions.add_node_transactions(context, NodeRole::Border, transactions);
+            self.is_slice_due = true;
+        }
         if context.checkpoints.is_behind() {
             self.wakeup_count += 1;
         }
@@ -134,6 +138,7 @@ impl BitcoinBackend {
         let has_anchor = self.enforcer.has_active_block(mirror, mirror.final_chain.anchor.height);
         let oldest_height = mirror.final_chain.get_oldest_header_height();
         self.displaced.request_block(mirror, &mut self.history)?;
+        self.kernel_backfill.request_blocks(context.now, mirror, &mut self.history)?;
         let read = self.history.run_step(create_step!(self, context), has_anchor)?;
         self.is_slice_due |=
             read.is_some() || self.mirror.final_chain.get_oldest_header_height() < oldest_height;
@@ -144,6 +149,9 @@ impl BitcoinBackend {
             }
             Recipient::Node(NodeRole::Enforcing) => {
                 self.displaced.add_read_blocks(&self.mirror, blocks)?
+            }
+            Recipient::KernelIndex => {
+                self.kernel_backfill.add_blocks(context.now, &self.mirror, &blocks)?
             }
             Recipient::Node(NodeRole::Border) => self.border.add_read_blocks(context.now, blocks),
             Recipient::Node(NodeRole::FinalOnly) => {

@@ -7,9 +7,11 @@ use super::read_body;
 use crate::RawBlock;
 
 const MIGRATION_KEY: &[u8] = b"bitcoin/has-kernel-index";
+/// The height of the newest final block whose kernels may not be indexed.
+pub(crate) const UNINDEXED_HEIGHT_KEY: &[u8] = b"bitcoin/unindexed-kernel-height";
 
 /// Runs once per store. It is idempotent, so an interrupted run is repeated.
-pub(super) fn migrate_kernel_index(store: &dyn Store) -> StoreResult<()> {
+pub(super) fn migrate_kernel_index(store: &dyn Store, unindexed_height: u64) -> StoreResult<()> {
     if store.load(Table::Metadata, MIGRATION_KEY)? == Some(true) {
         return Ok(());
     }
@@ -27,6 +29,7 @@ pub(super) fn migrate_kernel_index(store: &dyn Store) -> StoreResult<()> {
         store.write(batch)?;
     }
     let mut batch = Batch::default();
+    batch.put(Table::Metadata, UNINDEXED_HEIGHT_KEY, &unindexed_height);
     batch.put(Table::Metadata, MIGRATION_KEY, &true);
     store.write(batch)
 }
@@ -61,7 +64,7 @@ mod tests {
             batch.put(Table::MirrorBodies, &block_hash.0, &block);
             batch.delete(Table::Metadata, MIGRATION_KEY);
             store.write(batch).unwrap();
-            migrate_kernel_index(store).unwrap();
+            migrate_kernel_index(store, 0).unwrap();
             let block_hashes = store.load(Table::MirrorTransactions, &kernel_hash.0).unwrap();
             assert_eq!(block_hashes, Some(vec![block_hash]));
         }

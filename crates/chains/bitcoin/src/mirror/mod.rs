@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use final_chain::FinalChain;
 pub use final_chain::{BlockInfo, FinalBlockReader};
+pub(crate) use kernel_index::UNINDEXED_HEIGHT_KEY;
 use pawl_certificate::{BlockId, Hash, Receipt};
 use pawl_finality::receipt_tables::index_transaction;
 use pawl_gadget::RESPONSE_TARGET_BYTES;
@@ -35,12 +36,15 @@ pub(crate) struct Mirror {
 
 impl Mirror {
     pub fn open(store: Arc<dyn Store>, genesis: &BitcoinGenesis) -> StoreResult<Self> {
-        kernel_index::migrate_kernel_index(&*store)?;
         let (anchor, recovery) = (genesis.anchor, genesis.recovery.clone());
+        let tree = BlockTree::open(&*store, anchor)?;
+        let newest_unindexed =
+            if genesis.work_chain.is_litecoin() { tree.get_checkpoint() } else { anchor };
+        kernel_index::migrate_kernel_index(&*store, newest_unindexed.height)?;
         let first_body_height = store.load(Table::Metadata, FIRST_BODY_KEY)?;
         let first_body_height = first_body_height.unwrap_or(anchor.height + 1);
         Ok(Self {
-            tree: BlockTree::open(&*store, anchor)?,
+            tree,
             final_chain: FinalChain::open(store.clone(), anchor)?,
             first_body_height,
             flushed_height: first_body_height - 1,

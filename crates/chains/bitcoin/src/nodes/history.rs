@@ -17,6 +17,7 @@ const BLOCKS_PER_REQUEST: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Recipient {
     Node(NodeRole),
+    KernelIndex,
     /// The peer asked for the bytes from `offset` on.
     Peer {
         connection: ConnectionId,
@@ -51,7 +52,7 @@ impl Read {
 impl HistoryReader {
     pub fn queue_read(&mut self, recipient: Recipient, hashes: Vec<Hash>) {
         let get_party = |recipient: Recipient| match recipient {
-            Recipient::Node(role) => Ok(role),
+            Recipient::Node(_) | Recipient::KernelIndex => Ok(recipient),
             Recipient::Peer { connection, .. } => Err(connection),
         };
         match self.queue.iter_mut().find(|(other, _)| get_party(*other) == get_party(recipient)) {
@@ -107,7 +108,7 @@ impl HistoryReader {
         }
         self.queue.retain(|(recipient, _)| match recipient {
             Recipient::Peer { connection, .. } => context.peers.get(*connection).is_some(),
-            Recipient::Node(_) => true,
+            Recipient::Node(_) | Recipient::KernelIndex => true,
         });
         let heights = mirror.final_chain.get_missing_heights(MAX_HEADERS as u64 / 4);
         if may_read_headers && !heights.is_empty() {

@@ -6,19 +6,24 @@ mod feeder;
 mod final_only;
 mod flusher;
 mod history;
+mod kernel_backfill;
 mod locator;
 mod miner_admission;
+mod missed_fork;
 mod probe;
 mod session;
+mod stall_detector;
 mod sweeper;
 
 pub(crate) use border::BorderReader;
 pub(crate) use enforcer::Enforcer;
 pub(crate) use feeder::Feeder;
 pub(crate) use history::{HistoryReader, Recipient};
+pub(crate) use kernel_backfill::KernelBackfill;
 pub(crate) use miner_admission::MinerAdmission;
 pub(crate) use probe::ProbeRequest;
 pub(crate) use session::Sessions;
+pub(crate) use stall_detector::StallDetector;
 
 use crate::{
     Context, candidates::Candidates, certified::CertifiedBlocks, links::BlockRelay, mirror::Mirror,

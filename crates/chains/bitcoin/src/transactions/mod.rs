@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use displaced::DisplacedTransactions;
+pub(crate) use displaced::{DisplacedTransactions, list_unmined};
 use indexmap::{IndexMap, IndexSet};
 use outbound::OutboundQueues;
 use pawl_certificate::Hash;
@@ -197,8 +197,20 @@ impl TransactionRelay {
         self.retained.write_changes()
     }
 
+    /// Retains payments of a node's own wallets, which its mempool may have refused.
+    pub fn retain_wallet_payments(
+        &mut self,
+        context: &Context,
+        transactions: Vec<RawTransaction>,
+    ) -> StoreResult<()> {
+        for transaction in transactions.into_iter().map(Queued::new) {
+            self.retained.add_transaction(context, Origin::Mempool, &transaction);
+        }
+        self.retained.write_changes()
+    }
+
     /// Retains and queues transactions of the node with `role`, which offers each only once.
-    fn add_node_transactions(
+    pub fn add_node_transactions(
         &mut self,
         context: &Context,
         role: NodeRole,
@@ -414,12 +426,13 @@ impl TransactionRelay {
         let queue = self.announced.entry(role).or_default();
         let unknown =
             std::iter::from_fn(|| queue.pop_front()).filter(|it| !self.accepted.contains(it));
-        let mut hashes = Vec::from_iter(unknown.take(MAX_HASHES_PER_READ));
+        // Two connections announce the same hash while one replaces the other.
+        let mut hashes: IndexSet<Hash> = IndexSet::from_iter(unknown.take(MAX_HASHES_PER_READ));
         if role == NodeRole::Enforcing {
             let count = self.unverified_hashes.len().min(MAX_HASHES_PER_READ - hashes.len());
             hashes.extend(self.unverified_hashes.drain(..count));
         }
-        (!hashes.is_empty()).then_some(NodeRequest::GetTransactions(hashes))
+        (!hashes.is_empty()).then(|| NodeRequest::GetTransactions(hashes.into_iter().collect()))
     }
 
     /// Sends one batch to the enforcing node. The sources take turns to fill it.

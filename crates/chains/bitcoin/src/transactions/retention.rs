@@ -117,8 +117,10 @@ struct Entry {
     retry_at: Duration,
     /// The node's state at the newest attempt or acceptance.
     attempt_state: Option<NodeState>,
-    /// The node's state when the transaction was last found to be unmined.
+    /// The node's state when the transaction was last looked up in the blocks.
     checked_state: Option<NodeState>,
+    /// The unfinalized pivot block that had the transaction at that check. A reorg can remove it.
+    mining_block: Option<BlockId>,
 }
 
 /// Counts the events after which the node's answer may differ.
@@ -245,6 +247,7 @@ impl RetainedTransactions {
             retry_at: now + FIRST_RETRY_DELAY,
             attempt_state: None,
             checked_state: None,
+            mining_block: None,
         };
         self.spenders.extend(entry.spent_outputs.iter().map(|output| (*output, sequence)));
         self.creators.extend(entry.mweb_outputs.iter().map(|output| (*output, sequence)));
@@ -274,13 +277,17 @@ impl RetainedTransactions {
     }
 
     /// Evicts the oldest entries of `origin` until it has capacity for `byte_count`, and returns whether
-    /// it has. A client's transaction is evicted only if the node has refused it.
+    /// it has. A client's transaction is evicted only if it is refused or mined.
     fn reserve_capacity(&mut self, origin: Origin, byte_count: usize) -> bool {
         while let Some(usage) = self.usage.get(&origin)
             && usage.byte_count + byte_count > CAPACITY_BYTES
         {
-            let is_evictable =
-                |it: &&u64| origin != Origin::Client || self.entries[*it].answer == Answer::Refused;
+            let is_evictable = |it: &&u64| {
+                let entry = &self.entries[*it];
+                origin != Origin::Client
+                    || entry.answer == Answer::Refused
+                    || entry.mining_block.is_some()
+            };
             let Some(&sequence) = usage.sequences.iter().find(is_evictable) else { return false };
             if origin >= Origin::DeadBlock {
                 let hash = self.entries[&sequence].hash;
@@ -449,7 +456,7 @@ impl RetainedTransactions {
         self.cursor.is_some()
     }
 
-    /// Continues the scan: removes mined and expired entries, and returns the transactions to submit.
+    /// Continues the scan: removes final and expired entries, and returns the transactions to submit.
     /// The node's tip is that of `mirror`.
     pub(super) fn scan_entries(
         &mut self,
@@ -471,11 +478,22 @@ impl RetainedTransactions {
         let (mut due, state, now) = (TransactionQueue::default(), self.state, self.scan_start);
         for _ in 0..MAX_CHECKS_PER_STEP {
             let Some(cursor) = self.cursor.filter(|_| !due.has_full_batch()) else { break };
-            let next = (self.entries.range_mut(cursor..))
-                .find(|(_, it)| it.checked_state != Some(state) || it.is_due(now, state));
+            let next = (self.entries.range_mut(cursor..)).find(|(_, it)| match it.mining_block {
+                Some(block) => {
+                    !mirror.tree.is_pivot(block) || block == mirror.tree.get_checkpoint()
+                }
+                None => it.checked_state != Some(state) || it.is_due(now, state),
+            });
             self.cursor = next.as_ref().map(|(sequence, _)| *sequence + 1);
             let Some((&sequence, entry)) = next else { break };
             entry.checked_state = Some(state);
+            let block = entry.hash.map_or(Ok(None), |hash| mirror.find_mining_block(&hash))?;
+            if mem::replace(&mut entry.mining_block, block).is_some() {
+                (entry.backoff_start, entry.retry_at, entry.attempt_state) = (now, now, None);
+            }
+            if block.is_some() {
+                continue;
+            }
             if context.get_unix_time().as_secs() >= entry.expiry_time_s
                 || entry.hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))?
             {

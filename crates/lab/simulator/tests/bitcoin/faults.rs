@@ -56,6 +56,19 @@ fn signer_without_its_enforcing_node_is_not_ready_and_does_not_count_for_can_sto
 }
 
 #[test]
+fn signer_whose_connected_node_accepts_no_block_is_not_ready() {
+    // The delay keeps the final height below the node's tip, and the pause is too short to end its session.
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(30), 0));
+    simulation.run_for(seconds(40));
+    assert!(is_ready_to_vote(&simulation, 3));
+    simulation.apply_action(PauseNode { machine: 3, role: ENFORCING, duration: seconds(10) });
+    simulation.run_for(seconds(9));
+    assert_eq!([0, 3].map(|machine| is_ready_to_vote(&simulation, machine)), [true, false]);
+    simulation.run_for(seconds(3));
+    assert!(is_ready_to_vote(&simulation, 3));
+}
+
+#[test]
 fn signer_stays_ready_while_its_enforcing_node_connects_blocks() {
     let mut simulation = BitcoinSimulation::new(create_config(seconds(3), 0));
     simulation.run_for(seconds(10));

@@ -27,10 +27,15 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn create_files() -> Self {
+        Self::create_with_options("--confirmation-delay 1s")
+    }
+
+    /// `options` are those of `pawl testnet init`.
+    pub fn create_with_options(options: &str) -> Self {
         let (slot, directory, ports) =
             (acquire_network_slot(), TempDir::new().unwrap(), reserve_ports(19).unwrap());
         let arguments = format!(
-            "testnet init network --nodes 2 --signers 1 --confirmation-delay 1s --base-port {}",
+            "testnet init network --nodes 2 --signers 1 {options} --base-port {}",
             ports.base_port
         );
         run_command(&mut create_work_chain_command(directory.path(), &arguments), 0);

@@ -29,7 +29,7 @@ fn start_reconnecting_peer(cluster: &Cluster, node: &WorkNode) -> JoinSet<()> {
 }
 
 /// Submits the blocks of `source` from `first_height` on to `target`.
-fn copy_blocks(source: &WorkNode, target: &WorkNode, first_height: u64) {
+pub fn copy_blocks(source: &WorkNode, target: &WorkNode, first_height: u64) {
     let hashes =
         (first_height..).map_while(|it| try_call_node(source, "getblockhash", json!([it])).ok());
     for hash in hashes {

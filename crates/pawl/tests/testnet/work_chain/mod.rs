@@ -12,3 +12,4 @@ mod recovery;
 mod retention;
 mod scenarios;
 mod stake_refusals;
+mod wallet_payments;

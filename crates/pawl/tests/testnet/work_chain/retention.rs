@@ -19,20 +19,20 @@ use pawl_testnet::{
 };
 use serde_json::{Value, json};
 
-use super::{cluster::*, fixture::*};
+use super::{cluster::*, enforcement::copy_blocks, fixture::*};
 use crate::support::*;
 
 /// Exceeds a payment's fee, so the node refuses one from whose fee it subtracts this.
-const FEE_PENALTY: i64 = 100_000_000;
+pub const FEE_PENALTY: i64 = 100_000_000;
 
 /// Gives `node` a wallet with one mature coin.
-fn create_funded_wallet(node: &WorkNode) {
+pub fn create_funded_wallet(node: &WorkNode) {
     RUNTIME.block_on(async { ensure_wallet(&node.create_client(), None).await }).unwrap();
     call_node(node, "generatetoaddress", json!([1, create_address(node, "bech32")]));
     mine_blocks(node, 100);
 }
 
-fn create_address(node: &WorkNode, address_type: &str) -> Value {
+pub fn create_address(node: &WorkNode, address_type: &str) -> Value {
     call_node(node, "getnewaddress", json!(["", address_type]))
 }
 
@@ -50,7 +50,7 @@ fn send_payment(node: &WorkNode) -> Value {
 }
 
 /// Pays the wallet's whole balance, so that each payment is a child of the previous one.
-fn send_balance(node: &WorkNode, address_type: &str) -> Value {
+pub fn send_balance(node: &WorkNode, address_type: &str) -> Value {
     let balance = call_node(node, "getbalance", json!([]));
     call_node(
         node,
@@ -61,7 +61,7 @@ fn send_balance(node: &WorkNode, address_type: &str) -> Value {
 
 /// Mines on the signer's node until it reports each of `hashes` as final.
 #[track_caller]
-fn mine_until_final(cluster: &Cluster, hashes: &[Value]) {
+pub fn mine_until_final(cluster: &Cluster, hashes: &[Value]) {
     let is_final = |hash: &Value| {
         let transaction_hash = hash.as_str().unwrap().parse().unwrap();
         call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
@@ -528,6 +528,47 @@ fn evicted_payment_from_mweb_is_pending_until_its_input_is_spent() {
     });
 }
 
+/// The node restores only 25 transactions of a chain to its mempool.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn chained_payments_stay_pending_after_a_reorg() {
+    let cluster = Cluster::create_with_options("--confirmation-delay 1h");
+    let nodes @ [node, pool] = [cluster.get_enforcing_node(0), &cluster.work_chain.stock_pool_node];
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let wait_for_tip = || {
+        let tip_hash = get_tip_hash(node);
+        wait_until("pawl has the tip", || {
+            cluster.get_status(0).is_some_and(|it| json!(NodeHash(it.tip_hash)) == tip_hash)
+        })
+    };
+    create_funded_wallet(node);
+    let first_height = cluster.work_chain.anchor_height + 1;
+    copy_blocks(node, pool, first_height);
+    wait_for_tip();
+    let hashes = Vec::from_iter((1..=30).map(|count| {
+        let transaction =
+            call_node(node, "getrawtransaction", json!([send_balance(node, "bech32")]));
+        let hash = send_through_pawl(&cluster, transaction.as_str().unwrap());
+        if count % 15 == 0 {
+            mine_blocks(node, 1);
+        }
+        hash
+    }));
+    wait_for_tip();
+    // pawl looks up its retained transactions in the blocks once a second.
+    thread::sleep(Duration::from_secs(3));
+
+    mine_blocks(pool, 3);
+    copy_blocks(pool, node, first_height);
+    wait_for_tip();
+    assert!(!is_in_mempool(node, &hashes[29]));
+    let transaction_hash = hashes[29].as_str().unwrap().parse().unwrap();
+    assert_within_timeout("the last payment is pending", || {
+        call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
+            .is_ok_and(|it| it.status == TransactionStatus::Pending)
+    });
+}
+
 /// Like [`send_balance`] on the follower's node, whose pawl then acknowledges the payment.
 fn send_follower_balance(cluster: &Cluster, address_type: &str) -> Value {
     let payer = cluster.get_enforcing_node(1);
@@ -671,8 +712,8 @@ fn delayed_send_of_a_payment_does_not_remove_its_replacement() {
 }
 
 #[test]
-#[ignore = "pawl reads no block of a refused fork, and so none of its transactions"]
-fn open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
@@ -693,8 +734,8 @@ fn open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_min
 }
 
 #[test]
-#[ignore = "the kernel keeps the peer connection of a paused pawl, which admits miners"]
-fn open_defect_miners_get_no_template_while_pawl_is_paused() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn miners_get_no_template_while_pawl_is_paused() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
@@ -702,6 +743,21 @@ fn open_defect_miners_get_no_template_while_pawl_is_paused() {
     wait_until("the node gives a template", || cluster.get_template(node).is_some());
     signer.pause().unwrap();
     assert_within_timeout("the node gives no template", || cluster.get_template(node).is_none());
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn miners_get_templates_beyond_the_lifetime_of_a_connection() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    let count_peers = || call_node(node, "getconnectioncount", json!([])).as_u64().unwrap();
+    wait_until("pawl is the node's peer", || count_peers() > 0);
+    let deadline = Instant::now() + Duration::from_secs(17);
+    while Instant::now() < deadline {
+        assert!(count_peers() > 0);
+        thread::sleep(Duration::from_millis(20));
+    }
 }
 
 /// Like [`wait_until`], with a timeout of 20 s for a test that is expected to fail.

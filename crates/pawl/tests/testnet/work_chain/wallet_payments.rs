@@ -1,0 +1,179 @@
+//! Streams of `sendtoaddress` payments become final under a deep fork, a censor and an invalidation.
+
+use std::{thread, time::Duration};
+
+use pawl_api::{TransactionStatus, methods::GetTransaction};
+use pawl_certificate::Hash;
+use pawl_disk::DiskStore;
+use pawl_store::{Batch, Store, StoreReader, Table};
+use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
+use serde_json::{Value, json};
+
+use super::{cluster::*, fixture::*, retention::*};
+use crate::support::*;
+
+/// Gives `node` a wallet with 100 mined coins, so that few of its payments depend on each other.
+fn create_split_wallet(node: &WorkNode) {
+    create_funded_wallet(node);
+    let outputs =
+        (0..100).map(|_| (create_address(node, "bech32").as_str().unwrap().to_owned(), "0.0003"));
+    call_node(node, "sendmany", json!(["", Value::from_iter(outputs)]));
+    mine_blocks(node, 1);
+}
+
+fn send_wallet_payment(node: &WorkNode) -> Value {
+    call_node(node, "sendtoaddress", json!([create_address(node, "bech32"), 0.0001]))
+}
+
+fn has_status(cluster: &Cluster, hash: &Value, expected: TransactionStatus) -> bool {
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
+        .is_ok_and(|it| it.status == expected)
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payments_that_a_wallet_makes_during_an_invalidation_become_final() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    let (_signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    create_split_wallet(payer);
+    cluster.wait_for_final_tip(1, payer);
+    drop(follower);
+
+    let displaced_hash = mine_blocks(payer, 200);
+    let final_hash = mine_blocks(miner, 1);
+    cluster.wait_for_final_tip(0, miner);
+    let (_follower, mut hashes) = (cluster.start_pawl(1), Vec::new());
+    // The invalidation can end within one polling interval of `wait_until`.
+    wait_until("the branch is displaced", || {
+        (0..10_000).any(|_| {
+            let tip_hash = get_tip_hash(payer);
+            if tip_hash != displaced_hash && hashes.len() < 80 {
+                hashes.push(send_wallet_payment(payer));
+            }
+            tip_hash == final_hash
+        })
+    });
+    mine_blocks(miner, 200);
+    mine_until_final(&cluster, &hashes);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn wallet_payments_in_a_deep_fork_become_final() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, _signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_split_wallet(border);
+    cluster.wait_for_final_tip(0, border);
+    let (root_hash, final_hash) = (mine_blocks(miner, 1), mine_blocks(miner, 20));
+    cluster.wait_for_final_tip(0, miner);
+    wait_until("the border node has the blocks", || get_tip_hash(border) == final_hash);
+
+    call_node(border, "invalidateblock", json!([root_hash]));
+    mine_blocks(border, 200);
+    call_node(border, "reconsiderblock", json!([root_hash]));
+    // The fork mines each payment, whose lock time is far above the certified chain.
+    let hashes = Vec::from_iter((0..10).map(|_| {
+        let hash = send_wallet_payment(border);
+        wait_until("pawl has the payment", || {
+            has_status(&cluster, &hash, TransactionStatus::Pending)
+        });
+        mine_blocks(border, 7);
+        mine_blocks(miner, 3);
+        hash
+    }));
+    mine_blocks(border, 300);
+    mine_blocks(miner, 220);
+    mine_until_final(&cluster, &hashes);
+    assert_ne!(get_tip_hash(border), get_tip_hash(miner));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn wallet_payments_under_a_censor_become_final() {
+    let cluster = Cluster::create_with_options("--confirmation-delay 4s --inclusion-grace 1s");
+    let nodes @ [_, miner, censor] = [
+        cluster.get_enforcing_node(0),
+        cluster.get_enforcing_node(1),
+        &cluster.work_chain.border_node,
+    ];
+    let _processes =
+        (nodes.map(|it| cluster.start_node(it)), [0, 1].map(|it| cluster.start_pawl(it)));
+    create_split_wallet(miner);
+    cluster.wait_for_final_tip(1, miner);
+
+    // The censor replaces each honest block with two blocks that lack the payments.
+    let mine_round = || {
+        let hash = mine_blocks(miner, 1);
+        let parent_hash =
+            call_node(miner, "getblockheader", json!([hash]))["previousblockhash"].take();
+        thread::sleep(Duration::from_millis(150));
+        if get_tip_hash(censor) != parent_hash
+            && try_call_node(censor, "getblock", json!([hash])).is_err()
+        {
+            return;
+        }
+        let mut invalidated_hashes = Vec::new();
+        while get_tip_hash(censor) != parent_hash && invalidated_hashes.len() < 20 {
+            invalidated_hashes.push(get_tip_hash(censor));
+            call_node(censor, "invalidateblock", json!([invalidated_hashes.last()]));
+        }
+        for hash in call_node(censor, "getrawmempool", json!([])).as_array().unwrap() {
+            call_node(censor, "prioritisetransaction", json!([hash, 0, -FEE_PENALTY]));
+        }
+        mine_blocks(censor, 2);
+        for hash in invalidated_hashes {
+            call_node(censor, "reconsiderblock", json!([hash]));
+        }
+        thread::sleep(Duration::from_millis(150));
+    };
+    let (mut hashes, mut defended_count) = (Vec::new(), 0);
+    wait_until("the wallet has made 10 payments during defense", || {
+        let is_defending = cluster.get_status(0).is_some_and(|it| it.is_defending);
+        if is_defending || hashes.len() < 10 {
+            hashes.push(send_wallet_payment(miner));
+        }
+        mine_round();
+        defended_count += usize::from(is_defending);
+        defended_count >= 10
+    });
+    wait_until("each payment is final", || {
+        mine_round();
+        hashes.iter().all(|hash| has_status(&cluster, hash, TransactionStatus::Final))
+    });
+}
+
+/// The store lacks the rows that release 0.3.0 does not write.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_payment_from_mweb_is_indexed_after_an_upgrade() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    send_balance(node, "mweb");
+    mine_blocks(node, 1);
+    let hash = send_wallet_payment(node);
+    let transaction_hash: Hash = hash.as_str().unwrap().parse().unwrap();
+    mine_blocks(node, 20);
+    cluster.wait_for_final_tip(0, node);
+    stop_processes(vec![signer]);
+
+    let store =
+        DiskStore::open(&cluster.launcher.network_directory.join("nodes/node-0/data")).unwrap();
+    let mut batch = Batch::default();
+    assert!(store.get(Table::TransactionIndex, &transaction_hash.0).unwrap().is_some());
+    batch.delete(Table::TransactionIndex, &transaction_hash.0);
+    batch.delete(Table::Metadata, b"bitcoin/has-kernel-index");
+    batch.delete(Table::Metadata, b"bitcoin/unindexed-kernel-height");
+    store.write(batch).and_then(|()| store.sync()).unwrap();
+    drop(store);
+    let _signer = cluster.start_pawl(0);
+    wait_until("the payment is final", || has_status(&cluster, &hash, TransactionStatus::Final));
+}

@@ -1,0 +1,12 @@
+# Miners got templates on an old tip while pawl hung
+
+**Found by** an independent tester (a model), who paused pawl and got templates 200 blocks below the checkpoint.
+
+**Cause.** The node gives templates while it has a peer, and the kernel keeps the connection of a process that hangs. The node's own timeout is 20 minutes, and has no setting.
+
+**Fix.** The node closes each connection by itself after 15 s: pawl sends a JSON-RPC batch that waits and then calls `disconnectnode`, which the node completes without its client. A running pawl opens the next connection after 9 s.
+The countdown stops while the node holds its main lock, so a long flush ends no session. A watchdog process was rejected, because it stops with a paused container and cannot cross a broken link.
+
+**Cost.** Two of the node's RPC threads, and a handshake every 9 s. A hang of over 6 s can end the session. If both threads still serve closed connections, the countdown starts up to 15 s late.
+
+**Tests.** `miners_get_no_template_while_pawl_is_paused`, and `miners_get_templates_beyond_the_lifetime_of_a_connection` for the opposite error.
