@@ -37,6 +37,8 @@ pub struct LinkConfig {
     pub outbound_peer_count: usize,
     /// Upper bound on inbound relay links.
     pub max_inbound_peer_count: usize,
+    /// The host refuses inbound connections while this many links exist.
+    pub max_link_count: usize,
 }
 
 #[derive(Clone, Debug)]

@@ -24,6 +24,8 @@ pub struct EngineConfig {
     pub outbound_peer_count: usize,
     /// Upper bound on inbound links, not counting those of committee members.
     pub max_inbound_peer_count: usize,
+    /// The host refuses inbound connections while this many links exist.
+    pub max_link_count: usize,
     /// How long relayed transactions wait to share a frame.
     pub transaction_batch_delay: Duration,
     /// How many links get a frame when that time is over. The others wait for their next message.
@@ -58,6 +60,7 @@ impl EngineConfig {
             hash_rate: 0.0,
             outbound_peer_count: 4,
             max_inbound_peer_count: 32,
+            max_link_count: usize::MAX,
             transaction_batch_delay: Duration::from_millis(200),
             transaction_push_count: 2,
             max_transaction_push_rate: 256,
@@ -89,6 +92,7 @@ impl EngineConfig {
                 bootstrap_addresses: self.bootstrap_addresses,
                 outbound_peer_count: self.outbound_peer_count,
                 max_inbound_peer_count: self.max_inbound_peer_count,
+                max_link_count: self.max_link_count,
             },
             voter: self.voter,
             trusted_checkpoint: self.trusted_checkpoint,

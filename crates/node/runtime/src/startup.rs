@@ -201,6 +201,7 @@ impl OpenedNode {
             EngineConfig::new(NodeId(network.get_key()), advertised_address, rand::random());
         config.apply_settings(&mut engine_config);
         engine_config.bootstrap_addresses = bootstrap_addresses;
+        engine_config.max_link_count = limits.max_link_count;
         engine_config.remote_signer = remote_guard.as_ref().map(|it| it.client.get_public_key());
         for change in config.signer.iter().flat_map(|signer| &signer.approved_changes) {
             engine_config.approved_changes.push(change.load_announcement(&chain_id)?);

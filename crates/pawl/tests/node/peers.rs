@@ -98,7 +98,6 @@ async fn signer_with_1024_open_files_answers_64_peers() {
 }
 
 #[tokio::test]
-#[ignore = "max_link_count is below the link count at which the engine evicts a peer (rule S12)"]
-async fn open_defect_signer_with_256_open_files_evicts_an_unstaked_peer_for_a_new_one() {
+async fn signer_with_256_open_files_evicts_an_unstaked_peer_for_a_new_one() {
     expect_answer_to_each_peer(256).await;
 }
