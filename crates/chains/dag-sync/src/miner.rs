@@ -63,7 +63,15 @@ impl Miner {
             return Ok(None);
         }
         let Mirror { dag, ledger, mempool, .. } = mirror;
-        let template = dag.create_template()?;
+        let mut template = dag.create_template()?;
+        // Rule W11. A censor can make each block that takes all references unreferenceable.
+        if let Some(standalone_references) = dag.select_standalone_references()? {
+            match self.rng.random_range(0..3) {
+                0 => template.references.clear(),
+                1 => template.references = standalone_references,
+                _ => {}
+            }
+        }
         let identity = MinerIdentity { miner_tag: self.tag, seed: self.rng.random() };
         let transactions = mempool.select_transactions(dag, ledger, &template, identity)?;
         let mut header = Header {

@@ -59,6 +59,34 @@ impl Dag {
         Ok(BlockTemplate { parent: self.state.tip, references })
     }
 
+    /// Returns references to as many standalone blocks as fit, or `None` unless a recent block is
+    /// unreferenceable. Rule W11.
+    pub fn select_standalone_references(&self) -> StoreResult<Option<Vec<Hash>>> {
+        let Some(indexes) = self.find_standalone_blocks()? else { return Ok(None) };
+        let oldest = indexes.into_iter().take(MAX_REFERENCES).map(Ok);
+        let mut references = self.collect_hashes(PastSet::new(self).fill(oldest)?)?;
+        references.sort_unstable();
+        Ok(Some(references))
+    }
+
+    /// Returns the *standalone* blocks among the last live arrivals, which add only themselves to an epoch.
+    /// Returns `None` unless one of those arrivals is *unreferenceable*: its past exceeds the limits of rule W11.
+    fn find_standalone_blocks(&self) -> StoreResult<Option<BTreeSet<Index>>> {
+        let (mut indexes, mut has_unreferenceable) = (BTreeSet::new(), false);
+        for index in self.arrivals.iter_newest_indexes().take(u64::BITS as usize) {
+            if let Some(block) = self.records.get(index)?
+                && block.pivot_merger.is_none()
+                && self.is_live(&block)?
+            {
+                match PastSet::new(self).collect_addition(index)? {
+                    Some(past) => indexes.extend((past.blocks.len() == 1).then_some(index)),
+                    None => has_unreferenceable = true,
+                }
+            }
+        }
+        Ok(has_unreferenceable.then_some(indexes))
+    }
+
     /// Returns, in ledger order (rule W5), the blocks that precede a block on `template` in its epoch.
     pub(crate) fn list_merged_blocks(&self, template: &BlockTemplate) -> StoreResult<Vec<Hash>> {
         let load_record = |hash: &Hash| require_stored(self.find_record(hash)?, "block", *hash);
@@ -70,9 +98,11 @@ impl Dag {
 
     /// Returns, newest first, the *new* side blocks and their unmerged ancestors. A new one is among the last
     /// live arrivals, and descends from the pivot block at `base_height`. Bit `n` of a block's mask is set
-    /// if it is, or is an ancestor of, the new block after which `n` live ones have arrived.
+    /// if it is, or is an ancestor of, the new block after which `n` live ones have arrived. All bits
+    /// are set for a result of [`Self::find_standalone_blocks`].
     pub(crate) fn list_new_side_blocks(&self, base_height: u64) -> StoreResult<Vec<(Hash, u64)>> {
         let (base_hash, mut masks) = (self.get_pivot_hash(base_height)?, BTreeMap::new());
+        let standalone = self.find_standalone_blocks()?.unwrap_or_default();
         for (later_count, index) in (0..u64::BITS).zip(self.arrivals.iter_newest_indexes()) {
             if let Some(block) = self.records.get(index)?
                 && block.header.height + MAX_NEW_BLOCK_DEPTH >= self.state.tip.height
@@ -80,7 +110,8 @@ impl Dag {
                 && self.is_live(&block)?
                 && self.get_ancestor(&block.hash, base_height)? == base_hash
             {
-                masks.insert(index, 1_u64 << later_count);
+                let mask = if standalone.contains(&index) { u64::MAX } else { 1 << later_count };
+                masks.insert(index, mask);
             }
         }
         let mut blocks = Vec::new();

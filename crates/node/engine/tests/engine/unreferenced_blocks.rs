@@ -260,8 +260,7 @@ fn deposit_becomes_final_although_three_blocks_follow_each_unreferenced_one() {
 }
 
 #[test]
-#[ignore = "a transaction in less than a quarter of the live blocks does not age (rule I1)"]
-fn open_defect_deposit_becomes_final_although_four_blocks_follow_each_unreferenced_one() {
+fn deposit_becomes_final_although_four_blocks_follow_each_unreferenced_one() {
     assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::Dilution(4)).is_some());
 }
 
@@ -271,7 +270,6 @@ fn deposit_becomes_final_although_a_flood_fills_every_second_unreferenced_block(
 }
 
 #[test]
-#[ignore = "a transaction in one of four unreferenced honest blocks does not age (rule I1)"]
-fn open_defect_deposit_becomes_final_although_a_flood_fills_three_of_four_unreferenced_blocks() {
+fn deposit_becomes_final_although_a_flood_fills_three_of_four_unreferenced_blocks() {
     assert!(measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::FullBlocks(4)).is_some());
 }

@@ -57,6 +57,20 @@ fn unmergeable_block_does_not_hold_back_later_ones() {
 }
 
 #[test]
+fn standalone_references_exist_only_while_a_recent_block_is_unreferenceable() {
+    let mut fixture = Fixture::with_max_epoch_blocks(16);
+    let dead_tip = fixture.add_chain(GENESIS, 15)[14];
+    let chain = fixture.add_chain(GENESIS, 5);
+    fixture.finalize(chain[0], None);
+    let side_chain = fixture.add_chain(chain[0], 2);
+    assert_eq!(fixture.dag.select_standalone_references().unwrap(), None);
+    fixture.add_block(chain[0], &[dead_tip]);
+    assert_eq!(fixture.dag.select_standalone_references().unwrap(), Some(vec![side_chain[0]]));
+    fixture.add_chain(chain[4], 64);
+    assert_eq!(fixture.dag.select_standalone_references().unwrap(), None);
+}
+
+#[test]
 fn leaves_are_live_and_newest_first() {
     let mut fixture = Fixture::default();
     fixture.add_block(GENESIS, &[]);
