@@ -14,3 +14,12 @@ The chosen peers keep their own windows. All other distant links share one furth
 ## Cost
 
 Up to 16 MiB of memory. By reading, a hostile distant link can fill the shared window, or offer the miner's blocks first and withhold their bodies. The miner's link then has its former rate, since no download waits for these requests.
+
+## Hostile slow peers
+
+Eight slow links that announced the miner's blocks first, and withheld the bodies, left the signer 183 blocks behind. The miner was asked for no body that they owed.
+
+The four links in the shared window that have most recently delivered a live block now ignore the requests to all others. A peer that only claims blocks is never among them.
+`signer_follows_a_distant_inbound_miner_beside_slow_peers_that_withhold_its_bodies` fails without that. It costs up to four more copies of a body, on distant links only.
+
+By reading, a hostile miner can still take those four positions with its own blocks, or fill the window with 16 MiB of bodies whose past it withholds.

@@ -10,11 +10,14 @@ use crate::{ConnectionId, Peer, Peers, WireMessage};
 pub(crate) const MAX_SIGNER_INBOUND_LINKS: usize = 512;
 /// Exceeds the time in which a new link becomes overdue and delivers its blocks (rule S7).
 const MEAN_RANK_OFFSET: Duration = Duration::from_secs(5);
+/// One in this many slots is reserved for the links that have most recently delivered a live block.
+const BLOCK_SOURCE_SLOT_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy)]
 struct Candidate {
     connection: ConnectionId,
     opened_at: Duration,
+    block_delivered_at: Option<Duration>,
     source: IpAddr,
     rank: Duration,
 }
@@ -44,6 +47,7 @@ pub(crate) fn select_eviction<M: WireMessage>(
         Some(Candidate {
             connection,
             opened_at: peer.opened_at,
+            block_delivered_at: peer.block_delivered_at,
             source: compute_source(peer.remote_address.ip()),
             rank: find_rank(peer)?,
         })
@@ -51,12 +55,18 @@ pub(crate) fn select_eviction<M: WireMessage>(
     select_candidate(&mut Vec::from_iter(candidates), limit)
 }
 
-/// The oldest `limit / 2` are exempt. Of the others, the sources with the most links lose their least rank.
+/// `limit / 2` are exempt: the latest sources of blocks, and then the oldest.
+/// Of the others, the sources with the most links lose their least rank.
 fn select_candidate(candidates: &mut [Candidate], limit: usize) -> Option<ConnectionId> {
     if candidates.len() <= limit {
         return None;
     }
-    candidates.select_nth_unstable_by_key(limit / 2, |it| (it.opened_at, it.connection));
+    let max_count = limit / BLOCK_SOURCE_SLOT_DIVISOR;
+    candidates.select_nth_unstable_by_key(max_count, |it| {
+        (Reverse(it.block_delivered_at), it.opened_at, it.connection)
+    });
+    candidates[max_count..]
+        .select_nth_unstable_by_key(limit / 2 - max_count, |it| (it.opened_at, it.connection));
     let newest = &mut candidates[limit / 2..];
     newest.sort_unstable_by_key(|it| it.source);
     let groups = newest.chunk_by(|left, right| left.source == right.source);
@@ -85,6 +95,7 @@ mod tests {
             open_links.push(Candidate {
                 connection: ConnectionId(index),
                 opened_at: now,
+                block_delivered_at: None,
                 source: compute_source(create_address(index)),
                 rank: draw_eviction_rank(now, &mut rng),
             });

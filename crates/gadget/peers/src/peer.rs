@@ -54,6 +54,8 @@ pub struct Peer {
     pub last_received_at: Duration,
     /// When the peer last sent a message that no standby sends (rule G11).
     pub voted_at: Option<Duration>,
+    /// When the peer last was the first to deliver a live block. Unlike a claim, that cannot be forged.
+    pub block_delivered_at: Option<Duration>,
     pub(crate) status_sent_at: Duration,
     pub(crate) is_status_scheduled: bool,
     /// The times of the first and the last of consecutive pings.
@@ -105,6 +107,7 @@ impl Peer {
             relay_rank: Duration::ZERO,
             last_received_at: now,
             voted_at: None,
+            block_delivered_at: None,
             status_sent_at: now,
             is_status_scheduled: false,
             ping_times: None,

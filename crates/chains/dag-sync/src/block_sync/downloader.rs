@@ -34,6 +34,8 @@ pub(super) struct Downloader {
     pub verifications: Verifications,
     pub shared: SharedTables,
     pub wakeups: Wakeups,
+    /// The last block that each link has delivered.
+    pub last_stored_blocks: BTreeMap<ConnectionId, Hash>,
     /// The downloads without an outstanding request.
     suspended_ids: BTreeMap<ConnectionId, RequestId>,
     /// While this node is behind: the checkpoint height of the first download that could have ended that.
@@ -81,6 +83,7 @@ impl Downloader {
         self.downloads.remove_peer(connection);
         self.suspended_ids.remove(&connection);
         self.wakeups.remove_peer(connection);
+        self.last_stored_blocks.remove(&connection);
     }
 
     /// Returns whether `connection` may complete bodies from short ids.
@@ -396,6 +399,12 @@ impl Downloader {
         let result = mirror.store_block(context, block, event)?;
         if result != Ok(BlockStatus::Live) && body.is_some() && !block.transactions.is_empty() {
             self.verifications.record_verdict(hash, !matches!(result, Err(BlockError::Invalid(_))));
+        }
+        if let Some(peer) = context.peers.get_mut(connection).filter(|_| result.is_ok()) {
+            self.last_stored_blocks.insert(connection, hash);
+            if result == Ok(BlockStatus::Live) {
+                peer.block_delivered_at = Some(context.now);
+            }
         }
         match (result, target) {
             (Ok(BlockStatus::Live), Target::Offered(_) | Target::Needed(_))

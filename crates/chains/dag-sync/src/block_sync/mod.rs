@@ -86,9 +86,15 @@ impl BlockSync {
 
     /// Returns the blocks that downloads in progress depend on, which must not be discarded.
     pub fn list_pinned_blocks(&self) -> Vec<Hash> {
-        let Downloader { downloads, verifications, .. } = &self.downloader;
+        let Downloader { downloads, verifications, last_stored_blocks, .. } = &self.downloader;
+        // A distant miner's next blocks depend on its last one, and would be dead after a second download of that.
+        let distant = last_stored_blocks.iter().filter(|it| self.prefetcher.is_distant(*it.0));
         let hashes = downloads.iter().flat_map(|(_, fetch)| fetch.state.stage.get_dependencies());
-        hashes.chain(verifications.iter_dependencies()).copied().collect()
+        hashes
+            .chain(verifications.iter_dependencies())
+            .chain(distant.map(|it| it.1))
+            .copied()
+            .collect()
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
@@ -266,8 +272,9 @@ impl BlockSync {
         let downloads = &mut self.downloader.downloads;
         let is_certified = |download: &Download| matches!(download.target, Target::Certified(_));
         // A download that has its headers ends by itself, unless they include the certified block.
-        downloads.cancel_fetches(|_, it| {
+        downloads.cancel_fetches(|connection, it| {
             let is_cancelled = !is_trailing
+                && !self.prefetcher.is_distant(connection)
                 && !is_certified(it)
                 && matches!(it.stage, Stage::Headers { .. } | Stage::Transactions { .. });
             if is_cancelled {
@@ -485,9 +492,11 @@ impl BlockSync {
         let Some(offer) = self.offers.get_offer(connection, &hash) else { return Ok(()) };
         let (now, target, downloads) =
             (context.now, Target::Offered(offer.block), &self.downloader.downloads);
-        // Its offer stays queued, so replacing such a download loses at most one small response.
+        // Its offer stays queued, so replacing such a download loses at most one small response. On a
+        // distant link, further offers would replace each download before its response.
         let is_preemptible = |download: &Download| {
             target.is_distant(mirror)
+                && !self.prefetcher.is_distant(connection)
                 && matches!(download.target, Target::Offered(_))
                 && !download.target.is_distant(mirror)
                 && !matches!(download.stage, Stage::Bodies { .. } | Stage::Verification(_))

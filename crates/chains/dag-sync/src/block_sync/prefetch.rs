@@ -31,6 +31,10 @@ use crate::{Context, DagMessage, Mirror, Request, Response};
 const DISTANT_RESPONSE_TIME: Duration = Duration::from_secs(5);
 const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_REQUEST_BODIES: usize = 16;
+/// An announced block waits for its past: a download in progress, then the headers and the bodies of the next.
+const CACHE_TTL: Duration = REQUEST_TIMEOUT.saturating_mul(4);
+/// Of the distant links that share a window, this many wait for the requests to no other.
+const INDEPENDENT_LINK_COUNT: usize = 4;
 /// Upper bound on the cached bodies of one window, apart from one. No request is sent if its response may not fit.
 const WINDOW_BYTES: usize = 16 << 20;
 /// No request for a backlog is sent while the cached and the owed bodies of its links have this size.
@@ -105,6 +109,10 @@ impl Prefetcher {
         self.links.get(&connection).is_some_and(|link| link.requests.contains_key(&id))
     }
 
+    pub fn is_distant(&self, connection: ConnectionId) -> bool {
+        self.links.get(&connection).is_some_and(Link::is_distant)
+    }
+
     /// Records how long a download from `connection` has waited for a response.
     pub fn record_response_time(
         &mut self,
@@ -144,7 +152,7 @@ impl Prefetcher {
         let is_shared = link.is_distant() && !is_relay_peer(context, source);
         let shares_window = |other| other == source || is_shared && !is_relay_peer(context, other);
         let free_bytes = WINDOW_BYTES.saturating_sub(bodies.count_bytes(shares_window));
-        let (now, expires_at) = (context.now, context.now + 2 * REQUEST_TIMEOUT);
+        let (now, expires_at) = (context.now, context.now + CACHE_TTL);
         link.response_bytes = 0;
         let mut body_count = 0;
         for ((hash, root), transactions) in request.blocks.into_iter().zip(received) {
@@ -196,6 +204,20 @@ impl Prefetcher {
         self.request_backlogs(context, mirror, downloads)
     }
 
+    /// Returns the distant links without a window of their own that have most recently delivered a live
+    /// block. A peer that only claims blocks cannot displace them.
+    fn select_independent_links(&self, context: &Context) -> Vec<ConnectionId> {
+        let links = self
+            .links
+            .iter()
+            .filter(|(id, link)| link.is_distant() && !is_relay_peer(context, **id));
+        let mut sources = Vec::from_iter(
+            links.filter_map(|(id, _)| Some((context.peers.get(*id)?.block_delivered_at?, *id))),
+        );
+        sources.sort_unstable();
+        sources.into_iter().rev().take(INDEPENDENT_LINK_COUNT).map(|(_, id)| id).collect()
+    }
+
     fn request_distant_bodies(
         &mut self,
         context: &mut Context,
@@ -210,10 +232,15 @@ impl Prefetcher {
             other_links.map(|(id, link)| link.count_used_bytes(&mirror.prefetched, *id)).sum();
         let mut owed_hashes =
             HashSet::from_iter(self.links.values().flat_map(Link::iter_owed_hashes));
+        let cached_bytes = mirror.prefetched.count_bytes(|source| !is_relay_peer(context, source));
+        let independent_links = self.select_independent_links(context);
         for (&connection, link) in self.links.iter_mut().filter(|(_, link)| link.is_distant()) {
             let has_own_window = is_relay_peer(context, connection);
+            let is_independent = has_own_window || independent_links.contains(&connection);
             let used_bytes = if has_own_window {
                 link.count_used_bytes(&mirror.prefetched, connection)
+            } else if is_independent {
+                cached_bytes + link.requests.len() * link.response_bytes
             } else {
                 shared_bytes
             };
@@ -229,7 +256,7 @@ impl Prefetcher {
                 .iter_offers(connection)
                 .filter_map(|it| Some((it.block.hash, it.header.as_ref()?)));
             let mut own_hashes = HashSet::from_iter(link.iter_owed_hashes());
-            let requested = if has_own_window { &mut own_hashes } else { &mut owed_hashes };
+            let requested = if is_independent { &mut own_hashes } else { &mut owed_hashes };
             let candidates = downloaded.chain(announced);
             let blocks = select_blocks(mirror, candidates, requested, MAX_REQUEST_BODIES)?;
             if !blocks.is_empty() {

@@ -1,9 +1,9 @@
 //! A node must follow the blocks of an honest distant link, whatever other peers send (rule S7).
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use pawl_certificate::{Amount, BlockId, Hash};
-use pawl_chain::{AccountKey, Action};
+use pawl_chain::{AccountKey, Action, Block};
 use pawl_engine::*;
 
 use crate::{network::*, raw_peers::*};
@@ -76,7 +76,10 @@ fn distant_node_follows_beside_four_slow_members() {
 /// round trip of 30 s. One account gives it 300 transfers a second, and node 0 conflicting ones, so only the
 /// bodies bring them. With `is_dialed`, node 0 has the miner as
 /// a bootstrap address, and otherwise the miner accepts no connection.
-fn measure_signer_lag(is_dialed: bool) -> u64 {
+///
+/// `slow_link_count` peers without stake announce each block to node 0 before the miner does. They refuse
+/// requests for headers after 6 s, and ignore those for bodies.
+fn measure_signer_lag(is_dialed: bool, slow_link_count: usize) -> u64 {
     let mut network = Network::with_fake_signatures();
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 180_000);
@@ -92,13 +95,36 @@ fn measure_signer_lag(is_dialed: bool) -> u64 {
     network.link_delay = Duration::from_secs(15);
     let mut peers = RawPeers::new(&mut network);
     let links = [0, 1].map(|index| peers.open_link(&mut network, index, None));
+    let slow_links =
+        Vec::from_iter((0..slow_link_count).map(|_| peers.open_link(&mut network, 0, None)));
+    let mut refusals = VecDeque::new();
     for step_index in 0..1500 {
         for (link, amount) in links.into_iter().zip(1..) {
             let nonces = step_index * 30..(step_index + 1) * 30;
             let transfers = Vec::from_iter(nonces.map(|it| network.create_transfer(it, amount)));
             link.send_message(&mut network, DagMessage::Transactions(transfers));
         }
-        collect_messages(&mut network, 0.1);
+        network.events.clear();
+        for (link, message) in collect_messages(&mut network, 0.1) {
+            if let Message::Chain(DagMessage::Request { id, request }) = message
+                && slow_links.contains(&link)
+                && !matches!(request, Request::Bodies { .. })
+            {
+                refusals.push_back((step_index + 60, link, id));
+            }
+        }
+        for (_, event) in mem::take(&mut network.events) {
+            let Event::BlockMined { hash, header, .. } = event else { continue };
+            let transactions = network.engines[1].get_dag().get_transactions(&hash).unwrap();
+            let block = Block { header, transactions: transactions.unwrap() };
+            for link in &slow_links {
+                link.send_message(&mut network, create_announcement(&block));
+            }
+        }
+        while let Some((_, link, id)) = refusals.pop_front_if(|it| it.0 <= step_index) {
+            let response = Response::Unavailable;
+            link.send_message(&mut network, DagMessage::Response { id, response });
+        }
     }
     let [signer_height, height] = [0, 1].map(|it| network.engines[it].get_dag().get_tip().height);
     height - signer_height
@@ -106,12 +132,18 @@ fn measure_signer_lag(is_dialed: bool) -> u64 {
 
 #[test]
 fn signer_follows_a_distant_miner_that_it_has_dialed() {
-    let lag = measure_signer_lag(true);
+    let lag = measure_signer_lag(true, 0);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }
 
 #[test]
 fn signer_follows_a_distant_miner_that_accepts_no_connection() {
-    let lag = measure_signer_lag(false);
+    let lag = measure_signer_lag(false, 0);
+    assert!(lag < 130, "the signer lacks {lag} blocks");
+}
+
+#[test]
+fn signer_follows_a_distant_inbound_miner_beside_slow_peers_that_withhold_its_bodies() {
+    let lag = measure_signer_lag(false, 8);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }

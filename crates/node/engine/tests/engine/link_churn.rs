@@ -25,6 +25,17 @@ fn measure_stall(
     seconds: usize,
     seed: u8,
 ) -> Duration {
+    measure_stall_with_dial_rates(|_| dial_rate, has_competitors, source_count, seconds, seed)
+}
+
+/// As [`measure_stall`], with the rate that `get_dial_rate` returns for each second.
+fn measure_stall_with_dial_rates(
+    get_dial_rate: impl Fn(usize) -> usize,
+    has_competitors: bool,
+    source_count: usize,
+    seconds: usize,
+    seed: u8,
+) -> Duration {
     let mut network = Network::with_fake_signatures();
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 10_000);
@@ -41,6 +52,7 @@ fn measure_stall(
                 config.advertised_address = get_address(199);
             });
         }
+        let dial_rate = get_dial_rate(step_index / 50);
         for index in 0..dial_rate / 50 {
             let source_index = (step_index * dial_rate / 50 + index) % source_count;
             peers.hello.advertised_address.set_ip((source_index as u32).to_be_bytes().into());
@@ -84,6 +96,14 @@ fn miner_is_fetched_under_dials_or_competing_claims_alone() {
 fn miner_is_fetched_under_1000_dials_a_second_beside_competing_claims() {
     let stall = measure_stall(1000, true, 250, 60, 0);
     assert!(stall < MAX_STALL, "no checkpoint for {stall:?}");
+}
+
+/// The miner's link is not among the oldest, and delivers its first blocks before the flood starts.
+#[test]
+fn link_that_delivers_blocks_outlasts_1000_dials_a_second_from_distinct_sources() {
+    let get_dial_rate = |second| if second < 8 { 0 } else { 1000 };
+    let stall = measure_stall_with_dial_rates(get_dial_rate, true, 65_536, 70, 2);
+    assert!(stall < Duration::from_secs(20), "no checkpoint for {stall:?}");
 }
 
 #[test]
