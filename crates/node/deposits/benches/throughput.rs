@@ -88,6 +88,7 @@ fn create_config(
         accepted_missing_row_count: None,
         accepted_internal_transfer_height: None,
         recovery: None,
+        previous_chain: None,
         until_height: Some(height),
         stall_timeout: Duration::from_secs(30),
         metrics_address: None,

@@ -23,12 +23,31 @@ pub(crate) fn record_additions(state: &mut State, first_change_id: i64) {
 /// Cancels the automatic rescan, and returns the first row of the log that still needs one.
 pub(crate) fn take_unscanned_additions(state: &mut State) -> Option<i64> {
     let rescan = state.rescan.take_if(|rescan| rescan.first_change_id.is_some());
-    rescan.and_then(|rescan| rescan.first_change_id).or(state.first_unscanned_change_id.take())
+    resume_deferred_rescan(state);
+    let change_id = rescan.and_then(|rescan| rescan.first_change_id);
+    change_id.into_iter().chain(state.first_unscanned_change_id.take()).min()
 }
 
-/// Starts the automatic rescan at `start`, the first position of the database's range that a node
-/// retains, or advances a pending one to it.
-pub(crate) fn apply_rescan_start(state: &mut State, start: StreamCursor) {
+/// Schedules the rescan again that has omitted the checkpoints of a node that did not answer.
+pub(crate) fn resume_deferred_rescan(state: &mut State) {
+    let change_id = state.first_deferred_change_id.take();
+    state.first_unscanned_change_id =
+        change_id.into_iter().chain(state.first_unscanned_change_id).min();
+}
+
+/// The first position of the database's range that an answering node retains.
+#[derive(Clone, Copy)]
+pub(crate) struct RescanStart {
+    pub cursor: StreamCursor,
+    /// Whether a node that did not answer may retain an earlier one.
+    pub is_uncertain: bool,
+}
+
+/// Starts the automatic rescan at `start`, or advances a pending one to it.
+pub(crate) fn apply_rescan_start(
+    state: &mut State,
+    RescanStart { cursor: start, is_uncertain }: RescanStart,
+) {
     let (first_height, rescan) = match state.rescan {
         None if state.first_unscanned_change_id.is_some() => {
             let first_change_id = state.first_unscanned_change_id.take();
@@ -44,7 +63,15 @@ pub(crate) fn apply_rescan_start(state: &mut State, start: StreamCursor) {
         }
         _ => return,
     };
-    if first_height <= start.checkpoint_height {
+    if is_uncertain && first_height <= start.checkpoint_height {
+        state.first_deferred_change_id =
+            rescan.first_change_id.into_iter().chain(state.first_deferred_change_id).min();
+        tracing::warn!(
+            first_height,
+            last_height = start.checkpoint_height,
+            "the nodes that answer have pruned these checkpoints; the rescan is repeated once the others answer"
+        );
+    } else if first_height <= start.checkpoint_height {
         tracing::warn!(
             first_height,
             last_height = start.checkpoint_height,

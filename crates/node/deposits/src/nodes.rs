@@ -9,7 +9,7 @@ use pawl_api::{
     work_chain::{GetWorkChain, WorkChainInfo},
 };
 use pawl_bitcoin::Network;
-use pawl_certificate::Hash;
+use pawl_certificate::{Bls, Committee, HandoffProof, Hash};
 use pawl_client::{
     Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_earlier_cursor,
 };
@@ -18,6 +18,8 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
+
+use crate::automatic_rescan::RescanStart;
 
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other nodes may take once one has answered.
@@ -38,6 +40,38 @@ fn find_predecessor(info: &RecoveryInfo, chain_id: Hash) -> Option<Hash> {
         .iter()
         .find(|link| link.compute_chain_id() == chain_id)
         .map(|link| link.point.chain_id)
+}
+
+/// Follows the handoffs from the term that `trusted` starts. Returns the start of the last term up to
+/// that of `height` that `client` proves, and whether it is the term of `height`.
+async fn follow_handoffs(
+    client: Client,
+    trusted: StreamCursor,
+    height: u64,
+) -> Result<(StreamCursor, bool)> {
+    let mut committee = Committee::new(client.get_committee(trusted.checkpoint_height + 1).await?)?;
+    ensure!(
+        committee.get_hash() == trusted.committee_hash,
+        "its committee record is not the trusted one"
+    );
+    let (scheme, mut cursor) = (Bls::default(), trusted);
+    while !committee.covers_height(height) {
+        let last_height = committee.get_record().last_height;
+        let answers = tokio::join!(
+            client.get_certificate(last_height),
+            client.get_committee(last_height + 1)
+        );
+        let (Ok(certificate), Ok(record)) = answers else { return Ok((cursor, false)) };
+        let checkpoint_hash = Some(certificate.checkpoint.compute_hash());
+        committee = HandoffProof { certificate, committee: record }.verify(&scheme, &committee)?;
+        let min_confirmation_delay_ms = trusted.min_confirmation_delay_ms;
+        cursor = StreamCursor {
+            checkpoint_hash,
+            min_confirmation_delay_ms,
+            ..StreamCursor::from_committee(&committee)
+        };
+    }
+    Ok((cursor, true))
 }
 
 #[derive(Clone)]
@@ -169,23 +203,61 @@ impl Nodes {
         self.runtime.block_on(fetch_earlier_cursor(&self.clients, anchor, height))
     }
 
-    /// Returns `height`, or if every node has pruned it, the first height that any node retains.
-    async fn find_retained_height(&self, height: u64) -> u64 {
+    /// Returns the start of the latest term up to that of `height` that handoffs prove from the earlier
+    /// record `trusted`. Waits until a node answers.
+    pub fn fetch_later_cursor(&self, trusted: StreamCursor, height: u64) -> StreamCursor {
+        // The keys of an expired record prove no handoff.
+        if trusted.check_age().is_err() {
+            return trusted;
+        }
+        self.runtime.block_on(async {
+            loop {
+                let tasks =
+                    self.clients.iter().map(|it| follow_handoffs(it.clone(), trusted, height));
+                let (mut tasks, mut cursors) = (JoinSet::from_iter(tasks), Vec::new());
+                while let Some(result) = tasks.join_next().await {
+                    match result.expect("the task does not panic") {
+                        Ok((cursor, true)) => return cursor,
+                        Ok((cursor, false)) => cursors.push(cursor),
+                        Err(error) => tracing::debug!(%error, "a node has not proven the handoffs"),
+                    }
+                }
+                if let Some(cursor) = cursors.into_iter().max_by_key(|it| it.checkpoint_height) {
+                    return cursor;
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        })
+    }
+
+    /// Returns `height`, or if every answering node has pruned it, the first height that one retains.
+    /// Also returns whether a node that did not answer may retain more.
+    async fn find_retained_height(&self, height: u64) -> (u64, bool) {
         let mut calls = JoinSet::new();
         for client in self.clients.clone() {
             let request =
                 GetCheckpoints { height, limit: Some(1), include_committee: None, wait_ms: None };
-            calls.spawn(async move { client.call(request).await });
+            calls.spawn(async move { timeout(FIRST_ANSWER_TIMEOUT, client.call(request)).await });
         }
-        let mut min_height = u64::MAX;
+        let mut retained_heights = Vec::new();
         while let Some(result) = calls.join_next().await {
-            let Ok(Err(ClientError::Rpc(error))) = result else { return height };
-            let Some(retained_height) = error.data.and_then(|it| it.first_retained_height) else {
-                return height;
-            };
-            min_height = min_height.min(retained_height);
+            match result {
+                Ok(Ok(Ok(_))) => return (height, false),
+                Ok(Ok(Err(ClientError::Rpc(error)))) => {
+                    retained_heights.extend(error.data.and_then(|it| it.first_retained_height))
+                }
+                _ => {}
+            }
         }
-        min_height.max(height)
+        let is_uncertain = retained_heights.len() < self.clients.len();
+        (retained_heights.into_iter().min().unwrap_or(0).max(height), is_uncertain)
+    }
+
+    /// Waits until a node has the checkpoint at `height`, or every node has pruned it.
+    pub async fn wait_for_retention_answers(self, height: u64) {
+        while self.find_retained_height(height).await.1 {
+            sleep(RETRY_INTERVAL).await;
+        }
     }
 
     /// Waits for a proof of the position before the first retained checkpoint from `height` on. Returns
@@ -195,19 +267,19 @@ impl Nodes {
         anchor: StreamCursor,
         trusted: StreamCursor,
         height: u64,
-    ) -> StreamCursor {
+    ) -> RescanStart {
         loop {
-            let height = self.find_retained_height(height).await;
+            let (height, is_uncertain) = self.find_retained_height(height).await;
             if height > anchor.checkpoint_height {
-                return anchor;
+                return RescanStart { cursor: anchor, is_uncertain };
             }
             if height == trusted.checkpoint_height + 1 {
-                return trusted;
+                return RescanStart { cursor: trusted, is_uncertain };
             }
             // The nodes may prune `height` during this wait.
             let fetch = fetch_earlier_cursor(&self.clients, anchor, height);
             if let Ok(cursor) = timeout(FIRST_ANSWER_TIMEOUT, fetch).await {
-                return cursor;
+                return RescanStart { cursor, is_uncertain };
             }
         }
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use pawl_api::Deposit;
 use pawl_certificate::Receipt;
 use postgres::{
-    Client, Row,
+    Client, Row, SimpleQueryMessage,
     types::{ToSql, Type},
 };
 
@@ -29,8 +29,14 @@ const SET_TRANSACTION_OPTIONS: &str = "
     SELECT set_config('synchronous_commit', 'on', true)
         WHERE current_setting('synchronous_commit') = 'off';";
 
-/// The key is "pawl" in ASCII.
-const ACQUIRE_LOCK: &str = "SELECT pg_advisory_xact_lock(1885435756);";
+/// The key of the advisory lock: "pawl" in ASCII.
+const LOCK_KEY: u32 = 1885435756;
+
+/// The sessions that have waited for their client within a statement, which no timeout of the server ends.
+const SELECT_STALLED_SESSIONS: &str = "
+    SELECT pid FROM pg_stat_activity
+    WHERE datname = current_database() AND usename = current_user
+        AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '30s'";
 
 /// The rest of the path remains, for the operator's triggers.
 const PREPEND_SCHEMA: &str = "
@@ -188,11 +194,22 @@ fn collect_column<'a, T>(rows: &[&'a Deposit], get_field: impl Fn(&'a Deposit) -
 
 impl Database for PostgresDatabase {
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
-        let (level, lock) =
-            if is_exclusive { ("READ COMMITTED", ACQUIRE_LOCK) } else { ("REPEATABLE READ", "") };
-        self.client.batch_execute(&format!(
-            "BEGIN ISOLATION LEVEL {level}; {SET_TRANSACTION_OPTIONS} {lock}"
+        let level = if is_exclusive { "READ COMMITTED" } else { "REPEATABLE READ" };
+        let messages = self.client.simple_query(&format!(
+            "BEGIN ISOLATION LEVEL {level}; {SET_TRANSACTION_OPTIONS}
+             SELECT 'locked' WHERE {is_exclusive} AND NOT pg_try_advisory_xact_lock({LOCK_KEY})"
         ))?;
+        if messages
+            .iter()
+            .any(|it| matches!(it, SimpleQueryMessage::Row(row) if row.get(0) == Some("locked")))
+        {
+            self.client.batch_execute(&format!(
+                "SELECT pg_terminate_backend(pid) FROM pg_locks
+                 WHERE locktype = 'advisory' AND classid = 0 AND objid = {LOCK_KEY} AND granted
+                     AND pid IN ({SELECT_STALLED_SESSIONS});
+                 SELECT pg_advisory_xact_lock({LOCK_KEY})"
+            ))?;
+        }
         self.set_search_path()
     }
 

@@ -78,6 +78,31 @@ pub(crate) fn apply_recovery(
     move_cursor(new_cursor, store, state)
 }
 
+/// Moves `state` from a halted network, which ended at `last_height`, to `new_cursor` of one beside the
+/// same Bitcoin-family chain. An output has one key on both, so the unique index prevents a second row.
+pub(crate) fn move_to_recovered_network(
+    last_height: u64,
+    new_cursor: StreamCursor,
+    store: &mut Store,
+    state: &mut State,
+) -> Result<()> {
+    // The recovered network can mine a reversed credit again, which then needs a new row.
+    store
+        .require_no_conflict()
+        .context("after a conflict, use a new database instead of --previous-chain")?;
+    let height = state.cursor.checkpoint_height;
+    ensure!(
+        height >= last_height,
+        "the database ends at checkpoint {height} of the halted network, and --previous-chain at {last_height}; \
+         complete it from a node of that network, or book the deposits between them and give the lower height"
+    );
+    if take_unscanned_additions(state).is_some() || state.rescan.is_some() {
+        tracing::warn!("the move cancels the pending rescan of the halted network");
+    }
+    state.record_halted_chain();
+    move_cursor(new_cursor, store, state)
+}
+
 /// Ends all of `state` that refers to the heights of its chain, and continues at `new_cursor`.
 fn move_cursor(new_cursor: StreamCursor, store: &mut Store, state: &mut State) -> Result<()> {
     let missing_rows = &mut state.missing_rows;

@@ -35,6 +35,27 @@ pub(crate) fn recount_rows(store: &mut Store, state: &mut State) -> Result<()> {
     Ok(())
 }
 
+/// Release 0.3.0 did not store where a list ended and `--all-addresses` began. Takes the latest height
+/// that the credits allow, so that a repair credits no withdrawal.
+pub(crate) fn infer_address_list_range(store: &mut Store, state: &mut State) -> Result<()> {
+    let end_height = match state.watches_all_addresses {
+        true => state.cursor.checkpoint_height + 1,
+        false => state.all_addresses_end_height,
+    };
+    let end_height = state.address_list_ranges.first().map_or(end_height, |range| range.start);
+    let Some(change) = store.load_address_changes(0)?.into_iter().next() else { return Ok(()) };
+    let is_halted = change.id <= state.previous_chain_last_change_id;
+    let first_height = if is_halted { 0 } else { change.first_height };
+    if first_height < end_height {
+        let height =
+            store.find_unlisted_credit_height(first_height, state.previous_chain_last_credit_id)?;
+        state
+            .address_list_ranges
+            .insert(0, first_height..height.unwrap_or(end_height).min(end_height));
+    }
+    Ok(())
+}
+
 /// Fails if rows are missing and no rescan is pending.
 pub(crate) fn require_no_missing_rows(state: &State) -> Result<()> {
     let (MissingRows { previous_chains, .. }, count) =

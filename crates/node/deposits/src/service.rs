@@ -53,6 +53,8 @@ pub struct ServiceConfig {
     pub accepted_internal_transfer_height: Option<u64>,
     /// The history of the halted chains that the one of `initial_cursor` continues.
     pub recovery: Option<RecoveryConfig>,
+    /// The halted network beside the same Bitcoin-family chain, and the height of its last checkpoint.
+    pub previous_chain: Option<(Hash, u64)>,
     /// The checkpoint after which to return, once no rescan is pending.
     pub until_height: Option<u64>,
     /// How long the service may wait for anything before a warning is logged.

@@ -74,11 +74,14 @@ fn is_comment(text: &[u8]) -> bool {
     text.trim_ascii_start().starts_with(b"#")
 }
 
-/// Returns whether `text` starts with `# `. Such a line is a comment even if it has the form of a row,
-/// whereas `#1001` and `#N/A` are values.
-fn has_comment_prefix(text: &[u8]) -> bool {
-    let mut bytes = text.iter().skip_while(|byte| **byte == b' ');
-    bytes.next() == Some(&b'#') && bytes.find(|byte| **byte != b'#') == Some(&b' ')
+/// Returns whether `text` is what a spreadsheet shows for an error, such as `#N/A`, `#REF!` or `####`.
+fn is_error_value(text: &str) -> bool {
+    let is_code =
+        text.contains('/') || text.ends_with(['!', '?']) || ["#NV", "#NB"].contains(&text);
+    (is_code
+        && !text[1..].starts_with(char::is_numeric)
+        && !text.contains(|it: char| it.is_lowercase() || it == ' '))
+        || (text.len() > 2 && text.bytes().all(|byte| byte == b'#'))
 }
 
 /// Returns whether `field`, although it starts as a comment does, may be a value such as `#1001` or `#N/A`.
@@ -130,7 +133,7 @@ fn parse_address(text: &str) -> Result<ListedAddress> {
 }
 
 /// Where the data of a file starts, and how its rows are split.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Layout {
     /// `None` for one address per line.
     delimiter: Option<u8>,
@@ -139,6 +142,10 @@ pub(crate) struct Layout {
     /// The next row to read.
     offset: usize,
     line_number: u64,
+    /// Whether a first value has started with a digit, so that `#1001` may be a row that is commented out.
+    has_numeric_value: bool,
+    /// The first line with a first value such as `#1001`.
+    numbered_line_number: Option<u64>,
 }
 
 fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
@@ -151,8 +158,7 @@ fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
 fn iter_lines(bytes: &[u8]) -> impl Iterator<Item = (Layout, &[u8], [(u8, ByteRecord); 4])> {
     let (mut offset, mut line_number) = (0, 1);
     bytes.split_inclusive(|byte| b"\r\n".contains(byte)).map(move |line| {
-        let layout =
-            Layout { delimiter: None, column_count: 1, address_index: 0, offset, line_number };
+        let layout = Layout { column_count: 1, offset, line_number, ..Layout::default() };
         (offset, line_number) =
             (offset + line.len(), line_number + u64::from(line.ends_with(b"\n")));
         let line = &line[..line.len().min(MAX_LINE_BYTES)];
@@ -187,7 +193,7 @@ impl Layout {
     /// Finds the header that names the column `address`, or else the first row with an address.
     /// Earlier rows are titles.
     pub fn detect(bytes: &[u8]) -> Result<Option<Self>> {
-        let mut title_count = 0;
+        let (mut title_count, mut first_commented_row) = (0, None);
         for (layout, line, records) in iter_lines(bytes) {
             let line_number = layout.line_number;
             let result = layout.detect_columns(line, &records);
@@ -198,7 +204,15 @@ impl Layout {
                         "the lines above line {line_number} of the list are skipped as titles"
                     );
                 }
-                return Ok(Some(layout));
+                // Without a header, an earlier line that starts with `#` may be a row too.
+                let has_header = !records.iter().any(|(_, record)| has_valid_address(record));
+                let Self { offset, line_number, .. } = first_commented_row
+                    .filter(|_| !has_header && layout.address_index > 0)
+                    .unwrap_or(layout);
+                return Ok(Some(Self { offset, line_number, ..layout }));
+            }
+            if records.iter().any(|(_, record)| has_valid_address(record)) {
+                first_commented_row.get_or_insert(layout);
             }
             let text = trim_field(remove_comment(line));
             title_count += u64::from(!text.is_empty() && !text.eq_ignore_ascii_case("address"));
@@ -218,7 +232,7 @@ impl Layout {
             if is_comment(line) && !is_numbered_header {
                 ensure!(
                     !has_address || !is_hash_value(&record[0]) || resembles_address(&record[0]),
-                    "a leading `#` may mark a comment or be part of a value; start a comment with `# `, or add a header that names the column `address`"
+                    "a leading `#` may mark a comment or be part of a value; delete the row, or add a header that names the column `address`"
                 );
                 continue;
             }
@@ -266,11 +280,43 @@ impl Layout {
                 !record.iter().any(hides_rows),
                 "line {line_number}: a quote is not closed before the next address"
             );
-            if !has_comment_prefix(&bytes[offset..]) {
+            if self.is_data_row(&record, bytes[offset..].starts_with(b"\""))? {
                 visit_row(&record).map_err(|error| anyhow!("line {line_number}{error:#}"))?;
             }
         }
         Ok(())
+    }
+
+    /// Returns false for a comment, and fails if `record` may be a comment or data. `is_quoted` refers to
+    /// its first value.
+    fn is_data_row(&mut self, record: &ByteRecord, is_quoted: bool) -> Result<bool> {
+        let has_marker = !is_quoted && is_comment(&record[0]);
+        let address = remove_comment(record.get(self.address_index).unwrap_or_default());
+        if self.address_index == 0 || !resembles_address(address) {
+            return Ok(!has_marker);
+        }
+        let (text, mut ambiguous_line_number) = (String::from_utf8_lossy(&record[0]), None);
+        let text = text.trim_matches(is_padding);
+        self.has_numeric_value |= text.starts_with(char::is_numeric);
+        if has_marker && !is_error_value(text) {
+            if !text[1..].trim_start().starts_with(char::is_numeric) {
+                ambiguous_line_number = Some(self.line_number);
+            } else if self.numbered_line_number.is_none() {
+                self.numbered_line_number = Some(self.line_number);
+                tracing::warn!(
+                    self.line_number,
+                    "rows of the list that start with `#` and a number are read as data"
+                );
+            }
+        }
+        match ambiguous_line_number.or(self.numbered_line_number.filter(|_| self.has_numeric_value))
+        {
+            Some(line_number) => bail!(
+                "line {line_number}: a leading `#` may mark a comment or be part of a value; delete the row to skip its \
+                 address, or put its first value in double quotes to read it"
+            ),
+            None => Ok(true),
+        }
     }
 
     /// Returns `None` for a row without data: an empty one, a comment, a header or a total.

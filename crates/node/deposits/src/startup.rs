@@ -1,23 +1,23 @@
 //! The first transaction: creates or migrates the tables, and stores what the options request.
 
-use std::mem;
+use std::{collections::HashMap, mem};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_client::{RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, ServiceConfig,
-    automatic_rescan::{record_additions, take_unscanned_additions},
+    automatic_rescan::{record_additions, resume_deferred_rescan, take_unscanned_additions},
     database::CREDITS_TABLE,
     history_scan::HistoryScan,
-    recovery::{apply_recovery, credit_history, rescan_history},
-    repair::{recount_rows, require_no_missing_rows},
+    recovery::{apply_recovery, credit_history, move_to_recovered_network, rescan_history},
+    repair::{infer_address_list_range, recount_rows, require_no_missing_rows},
     state::{MissingRows, Rescan, State, StoredState},
     store::{RESTORE_ADVICE, Store},
     watch_list::WatchList,
 };
 
-/// The position before this height is needed, and precedes the committee record.
+/// The position before this height is needed, and a node must prove it.
 #[derive(Debug, thiserror::Error)]
 #[error("the position before checkpoint {0} is unknown")]
 struct MissingCursor(u64);
@@ -25,14 +25,13 @@ struct MissingCursor(u64);
 struct Startup<'a> {
     config: &'a ServiceConfig,
     history: Option<RecoveryHistory>,
-    /// The positions before the committee record that nodes have proven.
-    earlier_cursors: Vec<StreamCursor>,
+    /// For some heights, an earlier position that nodes have proven.
+    earlier_cursors: HashMap<u64, StreamCursor>,
     /// With `--prune-addresses`, the last checkpoint that is scanned for the pruned addresses.
     pruning_height: Option<u64>,
 }
 
-/// Returns the committed state. `fetch_cursor` returns the position before a height that precedes
-/// the committee record.
+/// Returns the committed state. `fetch_cursor` returns a proven position before a height.
 pub(crate) fn initialize_database(
     config: &ServiceConfig,
     store: &mut Store,
@@ -48,7 +47,7 @@ pub(crate) fn initialize_database(
     let mut startup = Startup {
         config,
         history: history.transpose()?,
-        earlier_cursors: Vec::new(),
+        earlier_cursors: HashMap::new(),
         pruning_height,
     };
     let plan = loop {
@@ -60,7 +59,7 @@ pub(crate) fn initialize_database(
                 let MissingCursor(height) = error.downcast()?;
                 // Other instances must not wait for this one's nodes.
                 store.roll_back_transaction()?;
-                startup.earlier_cursors.push(fetch_cursor(height));
+                startup.earlier_cursors.insert(height, fetch_cursor(height));
             }
         }
     };
@@ -83,8 +82,16 @@ impl Startup<'_> {
     /// Returns the latest known position that precedes the checkpoint at `height`.
     fn get_cursor_before(&self, height: u64) -> Result<StreamCursor, MissingCursor> {
         let trusted = Some(self.config.initial_cursor).filter(|it| it.checkpoint_height < height);
-        let earlier = self.earlier_cursors.iter().find(|it| it.checkpoint_height + 1 == height);
+        let earlier = self.earlier_cursors.get(&height);
         trusted.or(earlier.copied()).ok_or(MissingCursor(height))
+    }
+
+    /// As [`Self::get_cursor_before`], but skips the terms below `height`, which the nodes may have pruned.
+    fn get_start_cursor(&self, height: u64) -> Result<StreamCursor, MissingCursor> {
+        if height <= self.config.initial_cursor.checkpoint_height + 1 {
+            return self.get_cursor_before(height);
+        }
+        self.earlier_cursors.get(&height).copied().ok_or(MissingCursor(height))
     }
 
     fn check_record_age(&self) -> Result<()> {
@@ -105,7 +112,7 @@ impl Startup<'_> {
                 );
                 self.check_record_age()?;
                 let first_height = config.start_height.unwrap_or(1).max(1);
-                let cursor = self.get_cursor_before(first_height)?;
+                let cursor = self.get_start_cursor(first_height)?;
                 tracing::info!(
                     first_height,
                     "the database has no cursor, and starts at this checkpoint"
@@ -119,7 +126,8 @@ impl Startup<'_> {
             store.require_no_conflict()?;
             self.apply_start_height(&mut state)?;
             ensure!(
-                !(config.is_repair() && state.has_history() && self.history.is_none()),
+                !(config.is_repair() && state.has_history() && self.history.is_none())
+                    || state.has_previous_network(),
                 "the database has deposits from before a recovery; add --recovery-history to rescan them too, \
                  or use --rescan-from 1 to skip them"
             );
@@ -128,8 +136,9 @@ impl Startup<'_> {
             }
         } else {
             ensure!(
-                self.history.is_some(),
-                "the database is for chain {stored}, the committee record for {trusted}; after a recovery, add --recovery-history"
+                self.history.is_some() || config.previous_chain.is_some_and(|(id, _)| id == stored),
+                "the database is for chain {stored}, the committee record for {trusted}; after a recovery, add --recovery-history, \
+                 or --previous-chain beside a Bitcoin-family chain"
             );
             self.check_record_age()?;
             recovered_cursor = Some(self.get_cursor_before(1)?);
@@ -151,10 +160,11 @@ impl Startup<'_> {
         // A newer record avoids the checkpoints below `first_height`, which the nodes may have pruned.
         let cursor_height = state.cursor.checkpoint_height;
         if cursor_height + 1 < state.first_height
-            && cursor_height < self.config.initial_cursor.checkpoint_height
+            && (cursor_height < self.config.initial_cursor.checkpoint_height
+                || cursor_height < self.get_start_cursor(state.first_height)?.checkpoint_height)
         {
             self.check_record_age()?;
-            let cursor = self.get_cursor_before(state.first_height)?;
+            let cursor = self.get_start_cursor(state.first_height)?;
             let min_confirmation_delay_ms =
                 cursor.min_confirmation_delay_ms.max(state.cursor.min_confirmation_delay_ms);
             state.cursor = StreamCursor { min_confirmation_delay_ms, ..cursor };
@@ -174,6 +184,7 @@ impl Startup<'_> {
         let unscanned_change_id = take_unscanned_additions(state);
         let cursor = match state.rescan {
             Some(pending) if pending.cursor.checkpoint_height < first_height => pending.cursor,
+            _ if request == RescanRequest::Complete => self.get_start_cursor(first_height)?,
             _ => self.get_cursor_before(first_height)?,
         };
         state.rescan_request_count += 1;
@@ -195,6 +206,7 @@ impl Startup<'_> {
         mut watch_list: Option<&mut WatchList>,
     ) -> Result<State> {
         let (config, Plan { mut state, is_version_1, recovered_cursor }) = (self.config, plan);
+        resume_deferred_rescan(&mut state);
         ensure!(
             watch_list.is_some() || take_unscanned_additions(&mut state).is_none(),
             "the rescan for added addresses is pending; complete it with --addresses before you change to --all-addresses"
@@ -208,6 +220,7 @@ impl Startup<'_> {
         if is_version_1 || config.is_repair() {
             let internal_count = state.internal_transfers.row_count;
             recount_rows(store, &mut state)?;
+            infer_address_list_range(store, &mut state)?;
             ensure!(
                 watch_list.is_some() || state.internal_transfers.row_count >= internal_count,
                 "pawl_internal_transfers lacks rows, and --all-addresses would write them as credits; \
@@ -266,6 +279,14 @@ impl Startup<'_> {
                 rescan_history(recovery, &scan, store, &mut state)?;
             }
         }
+        if let Some(((_, last_height), cursor)) = config.previous_chain.zip(recovered_cursor) {
+            move_to_recovered_network(last_height, cursor, store, &mut state)?;
+        }
+        ensure!(
+            !(config.should_defer_indexes && state.has_previous_network())
+                || state.credits.last_id > state.previous_chain_last_credit_id,
+            "the recovered network may repeat credits; start without --defer-indexes until it has a new one"
+        );
         if let Some(list) = watch_list {
             list.remove_unlisted_addresses(store, &mut state, 0)?;
         }

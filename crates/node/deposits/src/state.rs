@@ -70,6 +70,9 @@ pub(crate) struct State {
     /// The addresses that were added from this row of the log on await an automatic rescan.
     #[serde(default)]
     pub first_unscanned_change_id: Option<i64>,
+    /// As that, for a rescan that has omitted checkpoints which only a node that did not answer may retain.
+    #[serde(default)]
+    pub first_deferred_change_id: Option<i64>,
     /// The height from which the first address list applies on this chain.
     #[serde(default)]
     pub first_listed_height: u64,
@@ -111,6 +114,7 @@ impl State {
             halted_chains: Vec::new(),
             reported_confirmation_delay_ms: 0,
             first_unscanned_change_id: None,
+            first_deferred_change_id: None,
             first_listed_height: 0,
             first_rescanned_height: None,
             has_unscanned_history: false,
@@ -153,7 +157,14 @@ impl State {
 
     /// Returns whether a halted chain was scanned into the database.
     pub fn has_history(&self) -> bool {
-        self.history_start.is_some() || self.previous_chain_last_credit_id > 0
+        self.history_start.is_some()
+            || self.previous_chain_last_credit_id > 0
+            || !self.halted_chains.is_empty()
+    }
+
+    /// Returns whether `--previous-chain` has moved the database. No file has the history of that chain.
+    pub fn has_previous_network(&self) -> bool {
+        self.history_start.is_none() && !self.halted_chains.is_empty()
     }
 
     /// Returns whether the checkpoint at `height` was scanned with an address list, if one applies now.

@@ -372,6 +372,23 @@ impl Store {
         Ok(keys.contains(&get_transfer_key(transfer)))
     }
 
+    /// Returns the least height from `first_height` on at which a credit after the row `last_id` pays
+    /// an address that was never listed.
+    pub fn find_unlisted_credit_height(
+        &mut self,
+        first_height: u64,
+        last_id: i64,
+    ) -> Result<Option<u64>> {
+        let query = format!(
+            "SELECT CAST(checkpoint_height AS text) AS height_text
+             FROM pawl_credits LEFT JOIN pawl_address_changes ON address = recipient
+             WHERE address IS NULL AND pawl_credits.id > {last_id} AND checkpoint_height >= {first_height}
+             ORDER BY checkpoint_height LIMIT 1"
+        );
+        let row = self.scan_database(|database| database.query_rows(&query, &[]))?.pop();
+        Ok(row.map(|row| row[0].parse()).transpose()?)
+    }
+
     pub fn load_credited_addresses(&mut self) -> Result<Vec<Address>> {
         let query = "SELECT DISTINCT recipient FROM pawl_credits";
         let rows = self.scan_database(|database| database.query_rows(query, &[]))?;

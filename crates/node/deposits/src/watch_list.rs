@@ -296,7 +296,7 @@ impl WatchList {
                 last_time_ms: earlier.map_or(0, |it| it.last_time_ms).max(last_time_ms),
                 last_height: None,
             });
-            if state.has_history() {
+            if state.has_history() && !state.has_previous_network() {
                 tracing::warn!(
                     "deposits to the added addresses from before the recovery need --rescan and --recovery-history"
                 );

@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     Credit, ServiceConfig,
     address_file::AddressFile,
-    automatic_rescan::apply_rescan_start,
+    automatic_rescan::{RescanStart, apply_rescan_start, resume_deferred_rescan},
     classification::{Scan, ScanKind},
     failure::is_temporary_failure,
     metrics::Metrics,
@@ -45,7 +45,9 @@ struct Batch {
     checkpoints: Vec<VerifiedCheckpoint>,
     is_rescan: bool,
     /// The result of `Worker::rescan_start_task`, in a batch without checkpoints.
-    rescan_start: Option<StreamCursor>,
+    rescan_start: Option<RescanStart>,
+    /// Whether `Worker::deferred_rescan_task` has ended, in a batch without checkpoints.
+    should_resume_rescan: bool,
 }
 
 struct Worker {
@@ -63,7 +65,9 @@ struct Worker {
     /// The stored cursor and first height, while an automatic rescan is due or pending.
     automatic_rescan_bounds: Option<(StreamCursor, u64)>,
     /// At most one task, which finds the position from which an automatic rescan can read.
-    rescan_start_task: JoinSet<StreamCursor>,
+    rescan_start_task: JoinSet<RescanStart>,
+    /// At most one task, which waits for the nodes whose checkpoints an automatic rescan has omitted.
+    deferred_rescan_task: JoinSet<()>,
     /// The greatest height that a node had reported when `stream` delivered its first checkpoint.
     initial_node_height: Option<u64>,
     /// A node can deny a recovery without proof, so each one is asked until it answers.
@@ -140,6 +144,13 @@ pub(crate) fn run_worker(
     // Refuses a bad file or URL before the database is changed.
     let nodes = Nodes::new(&config.rpc_urls, runtime.clone())?;
     nodes.report_other_chains(config.initial_cursor.chain_id);
+    ensure!(
+        config.previous_chain.is_none()
+            || !nodes
+                .fetch_networks(true)
+                .is_ok_and(|networks| networks.iter().all(Option::is_none)),
+        "the nodes run the built-in chain, which needs --recovery-history instead of --previous-chain"
+    );
     let open_file =
         || config.address_file.as_deref().map(|it| open_address_file(it, &nodes)).transpose();
     let watch_list =
@@ -166,7 +177,12 @@ impl Worker {
     ) -> Result<Self> {
         let mut store = Store::open(&config, watchdog.clone())?;
         let fetch_cursor = |height| {
-            let fetch = || nodes.fetch_earlier_cursor(config.initial_cursor, height);
+            let fetch = || match config.initial_cursor {
+                trusted if trusted.checkpoint_height < height => {
+                    nodes.fetch_later_cursor(trusted, height)
+                }
+                trusted => nodes.fetch_earlier_cursor(trusted, height),
+            };
             watchdog.run_operation(
                 "a node that has the first checkpoint to read",
                 Duration::MAX,
@@ -204,6 +220,7 @@ impl Worker {
             rescan_stream: None,
             automatic_rescan_bounds: None,
             rescan_start_task: JoinSet::new(),
+            deferred_rescan_task: JoinSet::new(),
             initial_node_height: None,
             recovery_checks: JoinSet::new(),
             rescan_request_count: 0,
@@ -256,7 +273,10 @@ impl Worker {
                     pending_batch = Some(batch);
                     continue;
                 }
-                Ok(false) if batch.checkpoints.is_empty() && batch.rescan_start.is_none() => {}
+                Ok(false)
+                    if batch.checkpoints.is_empty()
+                        && batch.rescan_start.is_none()
+                        && !batch.should_resume_rescan => {}
                 Ok(_) => {
                     let reported_delay_ms = match self.inspect_chain(&batch) {
                         Err(error) if error.is::<NoAnswer>() => {
@@ -367,8 +387,11 @@ impl Worker {
                 let rescan_start = Some(result.expect("the task does not panic"));
                 return Ok(Batch { rescan_start, ..Batch::default() });
             }
+            Some(_) = self.deferred_rescan_task.join_next() => {
+                return Ok(Batch { should_resume_rescan: true, ..Batch::default() });
+            }
         };
-        Ok(Batch { checkpoints, is_rescan, rescan_start: None })
+        Ok(Batch { checkpoints, is_rescan, ..Batch::default() })
     }
 
     /// Returns whether the file has new addresses.
@@ -546,6 +569,9 @@ impl Worker {
         if let Some(start) = batch.rescan_start {
             apply_rescan_start(&mut state, start);
         }
+        if batch.should_resume_rescan {
+            resume_deferred_rescan(&mut state);
+        }
         if state != *stored {
             self.store.save_state(&state)?;
         }
@@ -602,6 +628,11 @@ impl Worker {
             self.rescan_start_task = JoinSet::new();
         } else if state.rescan.is_none() {
             self.request_rescan_start();
+        }
+        if state.first_deferred_change_id.is_some() && self.deferred_rescan_task.is_empty() {
+            let wait =
+                self.nodes.clone().wait_for_retention_answers(state.get_first_certain_height());
+            self.deferred_rescan_task.spawn_on(wait, &self.runtime);
         }
         match state.rescan {
             Some(rescan) => {

@@ -70,11 +70,18 @@ fn address_of_any_type_is_read_at_any_index_unless_it_is_commented_out() {
         for (layout, index) in LAYOUTS.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
             let row = layout.1.replace('$', &text);
             let mut expected = vec![Address([1; 32]), Address([2; 32])];
-            // Before another value than the address, a `#` without a space is part of that value.
-            let markers = ["# ", " # ", "## ", "#", "##"].into_iter();
-            for marker in markers.filter(|it| it.ends_with(' ') || layout.1.starts_with('$')) {
-                let (list, _) = format_list(layout, index, format!("{marker}{row}"));
-                assert_eq!(read_addresses(&list).as_ref(), Ok(&expected), "{list}");
+            for marker in ["# ", " # ", "## ", "#", "##"] {
+                let (list, line_number) = format_list(layout, index, format!("{marker}{row}"));
+                // Before another value than the address, a `#` may be part of that value.
+                if layout.1.starts_with('$') {
+                    assert_eq!(read_addresses(&list).as_ref(), Ok(&expected), "{list}");
+                } else {
+                    let error = read_addresses(&list).expect_err(&list);
+                    assert!(
+                        error.starts_with(&format!("line {line_number}: a leading `#`")),
+                        "{list}: {error}"
+                    );
+                }
             }
             expected.insert(index, address);
             let (list, _) = format_list(layout, index, row);
@@ -103,6 +110,12 @@ fn row_that_may_be_data_or_a_comment_is_an_error() {
     for (template, expected) in [
         ("#N/A,$\nname,$\n", "line 1"),
         ("#1 Crypto Ltd,$\nname,$\n", "line 1"),
+        ("name,address\na,$\n#former wallet,$\n", "line 3"),
+        ("name,address\n# of units,$\n", "line 2"),
+        ("name,address\n#,$\n", "line 2"),
+        ("id,address\n#1,$\n2,$\n", "line 2"),
+        ("id,address\n1,$\n# 2,$\n", "line 3"),
+        ("date,address\n1/2/2026,$\n#1/3/2026,$\n", "line 3"),
         ("address,name\n$,a\naddress,$\n", "line 3"),
     ] {
         let list = template.replace('$', &Address([1; 32]).to_string());
@@ -114,9 +127,13 @@ fn row_that_may_be_data_or_a_comment_is_an_error() {
 #[test]
 fn balance_that_is_commented_out_is_skipped() {
     let [first, second] = [1, 2].map(|byte| Address([byte; 32]));
-    let text =
-        format!("name,address,balance\na,{first},1\n# b,{second},2\n# \"c, d\",{second},3\n");
+    let text = format!("address,name,balance\n{first},a,1\n# {second},b,2\n#{second},\"c, d\",3\n");
     assert_eq!(read_balance_list(write_list(&text).path()).unwrap(), [(first, Amount(1))]);
+    let text = format!("name,address,balance\n\"#c, d\",{first},1\n");
+    assert_eq!(read_balance_list(write_list(&text).path()).unwrap(), [(first, Amount(1))]);
+    let error =
+        read_balance_list(write_list(&format!("{text}# b,{second},2\n")).path()).unwrap_err();
+    assert!(error.to_string().starts_with("line 3: a leading `#`"), "{error}");
 }
 
 /// Asserts that `template` yields its addresses `$1` and `$2`.
@@ -133,6 +150,8 @@ fn first_value_may_start_with_a_hash_sign() {
         "#1 Crypto Ltd",
         "\"# 1\"",
         "#1001",
+        "# 2",
+        "#DIV/0!",
         "#3fa9",
         "#N/A",
         "#\u{41d}/\u{414}",
@@ -163,7 +182,6 @@ fn long_words_are_no_mistyped_addresses() {
 }
 
 #[test]
-#[ignore = "the row equals one whose first value starts with `#`, which must be read"]
-fn open_defect_row_that_is_commented_out_without_a_space_is_skipped() {
-    assert_both_addresses("name,address\na,$1\n#former wallet,$1\nb,$2\n");
+fn comment_above_a_plain_list_may_hold_a_separator_and_an_address() {
+    assert_both_addresses("# former wallet, $2\n$1\n$2\n");
 }

@@ -76,6 +76,10 @@ pub struct Arguments {
     /// The halted chain and the checkpoint at which the database started, if release 0.2.0 moved it
     #[arg(long, value_name = "CHAIN_ID:HEIGHT", requires = "recovery_history", value_parser = parse_history_start)]
     history_start: Option<(Hash, u64)>,
+    /// Beside a Bitcoin-family chain, move the database from this halted network, whose last checkpoint
+    /// has this height, to the recovered network of --committee
+    #[arg(long, value_name = "CHAIN_ID:HEIGHT", conflicts_with = "recovery_history", value_parser = parse_history_start)]
+    previous_chain: Option<(Hash, u64)>,
     /// Exit once this checkpoint is credited, and any rescan is complete
     #[arg(long, value_name = "HEIGHT")]
     until_height: Option<u64>,
@@ -125,6 +129,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             accepted_lost_credit_count: arguments.accept_lost_credits,
             history_start: arguments.history_start,
         }),
+        previous_chain: arguments.previous_chain,
         until_height: arguments.until_height,
         stall_timeout: arguments.stall_timeout,
     };

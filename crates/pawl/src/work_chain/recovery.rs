@@ -30,8 +30,14 @@ pub async fn build_recovery(
         "--last-certificate certifies block {}, which is not on the chain of {client}",
         pivot.hash
     );
-    let (mut guard_hashes, mut certified_height, mut signed_height) =
-        (BTreeSet::new(), pivot.height, pivot.height);
+    let anchor_height = genesis.anchor.height;
+    ensure!(
+        anchor_height == pivot.height,
+        "--anchor-height is {anchor_height}, but --last-certificate certifies block {}; another anchor would \
+         repeat or skip deposits",
+        pivot.height
+    );
+    let (mut guard_hashes, mut signed_height) = (BTreeSet::new(), pivot.height);
     let (last_height, last_pivot_height) = (checkpoint.height, pivot.height);
     for path in guard_files {
         let (record, name) = (read_guard_export(path)?, path.display());
@@ -52,10 +58,12 @@ pub async fn build_recovery(
             certified.chain(record.signed.iter().map(|it| (&it.checkpoint, false)))
         {
             let (height, pivot) = (checkpoint.height, checkpoint.get_pivot());
+            let may_extend_history = height > last_height
+                && pivot.height > last_pivot_height
+                && !abandoned_blocks.contains(&pivot.hash);
             if !has_active_block(client, pivot).await? {
-                let may_extend_history = height > last_height && pivot.height > last_pivot_height;
                 ensure!(
-                    !may_extend_history || abandoned_blocks.contains(&pivot.hash),
+                    !may_extend_history,
                     "{name} records checkpoint {height}, which is later than --last-certificate. Its block at \
                      height {} is not on the chain of {client}, which may be behind. Use a node that has caught \
                      up, or, if the block is on a history that the survivors discard, add --abandon-block {}",
@@ -69,15 +77,15 @@ pub async fn build_recovery(
                 continue;
             }
             signed_height = signed_height.max(pivot.height);
-            certified_height = certified_height.max(if is_certified { pivot.height } else { 0 });
+            ensure!(
+                !(is_certified && may_extend_history),
+                "{name} has the certificate of checkpoint {height}, which is later than --last-certificate, so this \
+                 anchor would repeat or skip deposits. Use the newest certificate, or, if that checkpoint is on a \
+                 history that the survivors discard, add --abandon-block {}",
+                pivot.hash
+            );
         }
     }
-    let anchor_height = genesis.anchor.height;
-    ensure!(
-        (certified_height..=signed_height).contains(&anchor_height),
-        "--anchor-height is {anchor_height}, but the last certified block is between {certified_height} \
-         and {signed_height}; another anchor would repeat or skip deposits"
-    );
     if signed_height > anchor_height {
         STANDARD_ERROR.write_line(format_args!(
             "A lost signer may have certified block {signed_height}. Configure no border node until the new network has finalized it."

@@ -147,7 +147,6 @@ fn deposit_service_starts_at_a_retained_height_with_the_record_of_its_term() {
 }
 
 #[test]
-#[ignore = "the service reads every checkpoint from the record's term on, also below --start-height"]
-fn open_defect_deposit_service_starts_at_a_retained_height_with_the_record_of_a_pruned_term() {
+fn deposit_service_starts_at_a_retained_height_with_the_record_of_a_pruned_term() {
     scan_retained_checkpoint(true);
 }

@@ -113,3 +113,21 @@ fn open_defect_wallet_that_was_listed_during_downtime_needs_no_decision() {
     let (setup, _) = create_backdated_setup(&database, -3_600_000);
     assert_eq!(setup.run_until(&database, 3).unwrap(), []);
 }
+
+#[test]
+fn unreachable_node_delays_only_the_pruned_part_of_an_automatic_rescan() {
+    let [setup, archive] = [(); 2].map(|()| Setup::new(TestChain::create_sample(12)));
+    let database = TestDatabase::create_sqlite();
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 9).unwrap();
+    setup.node.set_first_retained_height(4);
+    setup.watch_recipients(&[0]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let failing_url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    for (url, expected) in [(&failing_url, [60, 72]), (&archive.node.url, [20, 32])] {
+        let mut config = setup.create_config(&database, 9);
+        config.rpc_urls.push(url.parse().unwrap());
+        assert_eq!(run_with(config, |_| {}).unwrap(), expected.map(create_receipt));
+    }
+}

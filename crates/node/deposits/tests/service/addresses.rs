@@ -479,3 +479,27 @@ fn open_defect_deposit_from_an_address_that_was_listed_by_mistake_is_credited() 
     run_pruning(&setup, &database, 1);
     assert_eq!(setup.run_until(&database, 2).unwrap().len(), 1);
 }
+
+#[test]
+fn repair_credits_no_withdrawal_if_the_end_of_the_list_was_not_stored() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(7)), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[2]);
+    setup.run_until(&database, 3).unwrap();
+    run_with(ServiceConfig { address_file: None, ..setup.create_config(&database, 7) }, |_| {})
+        .unwrap();
+    run_pruning(&setup, &database, 7);
+    crate::recovery::edit_state(&database, |state| drop(state.remove("address_list_ranges")));
+    database.execute_sql("DELETE FROM pawl_credits WHERE checkpoint_height IN (3, 7)");
+    assert_eq!(setup.run_rescan(&database, 7).unwrap(), [30, 70, 71, 72].map(create_receipt));
+}
+
+#[test]
+fn start_height_and_its_rescan_need_no_checkpoint_of_an_earlier_term() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
+    setup.node.set_first_retained_height(7);
+    let config = ServiceConfig { start_height: Some(8), ..setup.create_config(&database, 9) };
+    assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(90)]);
+    assert_eq!(setup.run_rescan(&database, 9).unwrap(), []);
+}

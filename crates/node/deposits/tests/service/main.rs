@@ -65,6 +65,7 @@ impl Setup {
             metrics_address: None,
             rescan: None,
             recovery: None,
+            previous_chain: None,
             until_height: Some(until_height),
             stall_timeout: Duration::from_secs(30),
         }

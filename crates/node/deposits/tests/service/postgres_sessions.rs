@@ -93,3 +93,17 @@ fn a_role_that_cannot_create_tables_uses_existing_ones() {
     setup.run_rescan(&restricted, 7).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(7));
 }
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn instance_that_is_suspended_within_a_statement_loses_the_lock() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_postgres());
+    setup.run_until(&database, 1).unwrap();
+    let mut client = postgres::Client::connect(&database.location, postgres::NoTls).unwrap();
+    client.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1885435756)").unwrap();
+    let _writer = client.copy_in("COPY pawl_credits FROM STDIN").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(31));
+    setup.run_until(&database, 3).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(3));
+}

@@ -315,7 +315,7 @@ fn a_database_with_a_missing_row_does_not_move(database: TestDatabase) {
     assert_error(setup.run_recovery(&database, Some(2)), "--accept-lost-credits 3");
 }
 
-fn edit_state(
+pub fn edit_state(
     database: &TestDatabase,
     edit: impl FnOnce(&mut serde_json::Map<String, serde_json::Value>),
 ) {
@@ -459,4 +459,26 @@ fn listing_a_wallet_credits_no_sweep_of_the_halted_chain() {
         setup.run_recovery(&database, None).unwrap();
         assert_eq!(database.read_credits(), []);
     }
+}
+
+#[test]
+fn recovered_network_repeats_no_credit_and_needs_a_complete_database() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    chain.append_checkpoint(create_receipts(30..34));
+    let next = Setup::new(chain);
+    let previous_chain = Some((previous.chain.committees[0].get_record().chain_id, 2));
+    let config = ServiceConfig { previous_chain, ..next.create_config(&database, 1) };
+    previous.run_until(&database, 1).unwrap();
+    assert_error(run_with(config.clone(), |_| {}), "the nodes run the built-in chain");
+    next.node.set_network("litecoin");
+    assert_error(run_with(config.clone(), |_| {}), "the database ends at checkpoint 1");
+    previous.run_until(&database, 3).unwrap();
+    let deferred =
+        ServiceConfig { address_file: None, should_defer_indexes: true, ..config.clone() };
+    assert_error(run_with(deferred, |_| {}), "without --defer-indexes");
+    assert_eq!(run_with(config.clone(), |_| {}).unwrap(), [create_receipt(33)]);
+    let rescan = Some(RescanRequest::Complete);
+    assert_eq!(run_with(ServiceConfig { rescan, ..config }, |_| {}).unwrap(), []);
 }

@@ -25,13 +25,13 @@ fn wait_for_finality(node: &WorkNode, url: &str) {
     });
 }
 
-/// Credits all checkpoints at `url` into `NAME.sqlite`, and returns the transactions without `0x`.
-fn credit_deposits(directory: &Path, url: &str, name: &str) -> BTreeSet<String> {
+/// Credits all checkpoints at `url` with the further `options`, and returns the transactions without `0x`.
+fn credit_deposits(directory: &Path, url: &str, options: &str) -> BTreeSet<String> {
     let record = call_pawl(url, GetCommittee { height: Some(1) }).unwrap();
     fs::write(directory.join("record.json"), json!(record).to_string()).unwrap();
     let height = call_pawl(url, GetStatus {}).unwrap().checkpoint_height;
     let arguments = format!(
-        "deposits --committee record.json --rpc-url {url} --addresses addresses.txt --database {name}.sqlite \
+        "deposits --committee record.json --rpc-url {url} --addresses addresses.txt {options} \
          --min-confirmation-delay 200ms --until-height {height}"
     );
     let text = run_command(&mut create_command(directory, &arguments), 0);
@@ -78,7 +78,7 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     let (anchor_height, height) = (status.finalized_height, Some(status.checkpoint_height));
     let certificate = call_pawl(url, GetCertificate { height }).unwrap();
     fs::write(directory.join("last.json"), json!(certificate).to_string()).unwrap();
-    assert_eq!(credit_deposits(directory, url, "old"), to_set(&[&early_hash]));
+    assert_eq!(credit_deposits(directory, url, "--database old.sqlite"), to_set(&[&early_hash]));
 
     drop(survivor);
     let key = "--keystore-file second/keystore.json --guard-directory second/guard";
@@ -106,11 +106,18 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     assert_refused(directory, node, &early, "may be behind");
     let export =
         pawl_node::signer_files::read_guard_export(&directory.join("export.json")).unwrap();
+    let certified_height = export.parent_certificate.as_ref().unwrap().checkpoint.pivot_height;
     let [certified, signed] =
         [export.parent_certificate.unwrap().checkpoint, export.signed.unwrap().checkpoint]
             .map(|it| it.pivot_hash);
     run_with_wallet(directory, node, &format!("{early} --abandon-block {certified} {signed}"), 0);
     call_node(node, "reconsiderblock", first_missing);
+    // A discarded history can certify blocks of the node's chain. The exchanges have not credited those.
+    fs::remove_file(directory.join("early-genesis.json")).unwrap();
+    assert_refused(directory, node, &early, &format!("--abandon-block {certified}"));
+    let late = format!("{} {}", new.replace("last.json", "early.json"), certified_height);
+    assert_refused(directory, node, &late, "would repeat or skip deposits");
+    run_with_wallet(directory, node, &format!("{early} --abandon-block {certified}"), 0);
     run_with_wallet(directory, node, &format!("{new} {anchor_height}"), 0);
     run_with_wallet(directory, node, "genesis check", 0);
     assert_refused(
@@ -122,13 +129,16 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     run_with_wallet(directory, node, &format!("key renew-guard genesis.json {key}"), 0);
     let _survivor = spawn_pawl(directory, "node --config second.toml", "second.log");
     wait_for_finality(node, url);
-    assert_eq!(credit_deposits(directory, url, "new"), to_set(&[&late_hash, &block["tx"][0]]));
+    assert_eq!(
+        credit_deposits(directory, url, "--database new.sqlite"),
+        to_set(&[&late_hash, &block["tx"][0]])
+    );
 }
 
 /// The lost signer has a quorum, and certifies a deposit in a checkpoint that only the exchange receives.
 #[test]
-#[ignore = "the new database starts at the anchor, and has no record of the old database's credits"]
-fn open_defect_recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lack() {
+#[ignore = "needs litecoind"]
+fn recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lack() {
     let (directory, ports) = (TempDir::new().unwrap(), reserve_ports(5).unwrap());
     let (directory, port) = (directory.path(), ports.base_port);
     let node = &WorkNode::new("node".into(), "node".into(), port + 2, 1);
@@ -162,9 +172,16 @@ fn open_defect_recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lac
     call_node(node, "sendtoaddress", json!([address, 1]));
     mine_blocks(1);
     wait_for_finality(node, url);
-    let old_credits = credit_deposits(directory, url, "old");
+    let old_credits = credit_deposits(directory, url, "--database old.sqlite");
     assert_eq!(old_credits.len(), 1);
     drop(lost_signer);
+    // A payment from the deposit's output would be internal.
+    let output = &call_node(node, "listunspent", json!([0, 9999, [address]]))[0];
+    call_node(
+        node,
+        "lockunspent",
+        json!([false, [{"txid": output["txid"], "vout": output["vout"]}]]),
+    );
 
     let key_options = "--keystore-file survivor/keystore.json --guard-directory survivor/guard";
     run_pawl(&format!("key export-guard export.json {key_options}"));
@@ -175,8 +192,13 @@ fn open_defect_recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lac
     ));
     run_pawl(&format!("key renew-guard genesis.json {key_options}"));
     let _survivor = start_pawl(directory, "survivor", node, port, None);
+    let late_hash = call_node(node, "sendtoaddress", json!([address, 1]));
     mine_blocks(1);
     wait_for_finality(node, url);
-    let new_credits = credit_deposits(directory, url, "new");
-    assert!(new_credits.is_disjoint(&old_credits), "both databases credit {old_credits:?}");
+    let options =
+        format!("--database old.sqlite --previous-chain {}:1", certificate.checkpoint.chain_id);
+    assert_eq!(
+        credit_deposits(directory, url, &options),
+        [late_hash.as_str().unwrap().into()].into()
+    );
 }
