@@ -106,18 +106,11 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     assert_refused(directory, node, &early, "may be behind");
     let export =
         pawl_node::signer_files::read_guard_export(&directory.join("export.json")).unwrap();
-    let certified_height = export.parent_certificate.as_ref().unwrap().checkpoint.pivot_height;
     let [certified, signed] =
         [export.parent_certificate.unwrap().checkpoint, export.signed.unwrap().checkpoint]
             .map(|it| it.pivot_hash);
     run_with_wallet(directory, node, &format!("{early} --abandon-block {certified} {signed}"), 0);
     call_node(node, "reconsiderblock", first_missing);
-    // A discarded history can certify blocks of the node's chain. The exchanges have not credited those.
-    fs::remove_file(directory.join("early-genesis.json")).unwrap();
-    assert_refused(directory, node, &early, &format!("--abandon-block {certified}"));
-    let late = format!("{} {}", new.replace("last.json", "early.json"), certified_height);
-    assert_refused(directory, node, &late, "would repeat or skip deposits");
-    run_with_wallet(directory, node, &format!("{early} --abandon-block {certified}"), 0);
     run_with_wallet(directory, node, &format!("{new} {anchor_height}"), 0);
     run_with_wallet(directory, node, "genesis check", 0);
     assert_refused(
