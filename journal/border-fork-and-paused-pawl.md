@@ -1,6 +1,6 @@
 # Two open defects beside Litecoin: a fork's payments, and a paused pawl
 
-**Found by** an independent tester (a model). Release 0.3.0 has both. No fix was attempted.
+**Found by** an independent tester (a model). Release 0.3.0 has both. Neither was fixed at first.
 
 **A payment that the border node's heavier fork mines while pawl is down** never reaches the miners. It has left the border node's mempool, and rule S5 refuses the fork without a request for its bodies.
 A fix needs an exception to that rule, with a bound on the reads. The payer or payee can send the payment with `pawl_sendTransaction`.

@@ -15,7 +15,7 @@ use pawl_finality::receipt_tables::load_position;
 use pawl_gadget::{CheckpointChain, EngineError, Gadget};
 use pawl_store::Store;
 use serde::de::IgnoredAny;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
 
 use crate::{
     RpcConfig, RpcServer, ServedEngine,
@@ -73,6 +73,8 @@ type RetentionRequest = (ClientTransaction, oneshot::Sender<RetentionResult>);
 struct MempoolNode {
     client: RpcClient,
     permits: Semaphore,
+    /// A check of outputs makes thousands of calls, so such checks use only one of `permits`.
+    output_check_lock: Mutex<()>,
     retention_requests: mpsc::Sender<RetentionRequest>,
     store: Arc<dyn Store>,
 }
@@ -91,6 +93,7 @@ impl RpcServer<BitcoinGadget> {
         let node = Arc::new(MempoolNode {
             client,
             permits: Semaphore::new(MAX_NODE_CALLS),
+            output_check_lock: Mutex::new(()),
             retention_requests,
             store: store.clone(),
         });
@@ -454,6 +457,7 @@ async fn get_transaction(
     };
     let is_retained = match handle.inspect_engine(LookupKind::Point, list_outputs).await? {
         Some(outputs) => {
+            let _guard = node.output_check_lock.lock().await;
             node.run_calls(node.has_unspent_outputs(&outputs)).await.map_err(report_unavailable)?
         }
         None => false,

@@ -643,12 +643,32 @@ fn relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
     assert_within_timeout("the replacement is restored", || is_in_mempool(miner, &hash));
 }
 
-/// Forwards connections to `node_address`, and returns its own address. Runs `callback` before it
-/// forwards the first `getrawtransaction` call that is not in a batch.
+fn configure_proxy(cluster: &Cluster, node_address: &str, proxy_address: &str) {
+    let path = cluster.launcher.network_directory.join("nodes/node-0/config.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(node_address, proxy_address))
+        .unwrap();
+}
+
+/// As [`start_observing_proxy`]. Runs `callback` before the first `getrawtransaction` call that is not in a batch.
 fn start_rpc_proxy(node_address: String, callback: impl FnOnce() + Send + 'static) -> String {
+    let callback = Mutex::new(Some(callback));
+    start_observing_proxy(node_address, move |request| {
+        let is_match = request.contains("getrawtransaction") && request.ends_with('}');
+        let due_callback = callback.lock().unwrap().take_if(|_| is_match);
+        if let Some(callback) = due_callback {
+            callback();
+        }
+    })
+}
+
+/// Forwards connections to `node_address`, and returns its own address. Passes each part of a request to
+/// `callback` first.
+fn start_observing_proxy(
+    node_address: String,
+    callback: impl Fn(&str) + Send + Sync + 'static,
+) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (address, callback) =
-        (listener.local_addr().unwrap(), Arc::new(Mutex::new(Some(callback))));
+    let (address, callback) = (listener.local_addr().unwrap(), Arc::new(callback));
     thread::spawn(move || {
         for mut client in listener.incoming().flatten() {
             let Ok(mut node) = TcpStream::connect(&node_address) else { continue };
@@ -659,12 +679,7 @@ fn start_rpc_proxy(node_address: String, callback: impl FnOnce() + Send + 'stati
             let (callback, mut buffer) = (callback.clone(), vec![0; 1 << 16]);
             thread::spawn(move || {
                 while let Ok(length @ 1..) = client.read(&mut buffer) {
-                    let request = String::from_utf8_lossy(&buffer[..length]);
-                    let is_match = request.contains("getrawtransaction") && request.ends_with('}');
-                    let due_callback = callback.lock().unwrap().take_if(|_| is_match);
-                    if let Some(callback) = due_callback {
-                        callback();
-                    }
+                    callback(&String::from_utf8_lossy(&buffer[..length]));
                     node.write_all(&buffer[..length])?;
                 }
                 node.shutdown(Shutdown::Both)
@@ -686,9 +701,7 @@ fn delayed_send_of_a_payment_does_not_remove_its_replacement() {
         pause_sender.send(()).unwrap();
         resume_receiver.recv().unwrap()
     });
-    let path = cluster.launcher.network_directory.join("nodes/node-0/config.toml");
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&node_address, &proxy_address))
-        .unwrap();
+    configure_proxy(&cluster, &node_address, &proxy_address);
     let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
     create_funded_wallet(node);
     let [payment, replacement] = [(); 2].map(|()| create_payment(node));
@@ -760,7 +773,37 @@ fn miners_get_templates_beyond_the_lifetime_of_a_connection() {
     }
 }
 
-/// Like [`wait_until`], with a timeout of 20 s for a test that is expected to fail.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn slow_status_queries_do_not_delay_a_payment() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (gate, (query_sender, query_receiver)) = (Arc::new(Mutex::new(())), mpsc::channel());
+    let (node_address, proxy_gate) = (node.get_rpc_address().to_string(), gate.clone());
+    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
+        if request.contains("\"gettxout\"") {
+            _ = query_sender.send(());
+            drop(proxy_gate.lock());
+        }
+    });
+    configure_proxy(&cluster, &node_address, &proxy_address);
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (hash, replacement) = create_evicted_payment(&cluster);
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    let get_transaction =
+        || call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash }).is_ok();
+    thread::scope(|scope| {
+        let _guard = gate.lock();
+        let queries = [(); 4].map(|()| scope.spawn(get_transaction));
+        query_receiver.recv_timeout(Duration::from_secs(20)).unwrap();
+        // A second query would occupy the last of the calls that may wait for the node.
+        assert!(query_receiver.recv_timeout(Duration::from_secs(1)).is_err());
+        send_through_pawl(&cluster, replacement.as_str().unwrap());
+        assert!(queries.iter().any(|it| !it.is_finished()));
+    });
+}
+
+/// Like [`wait_until`], with a timeout of 20 s.
 #[track_caller]
 fn assert_within_timeout(description: &str, mut is_true: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(20);
