@@ -57,9 +57,9 @@ fn signer_without_its_enforcing_node_is_not_ready_and_does_not_count_for_can_sto
 
 #[test]
 fn signer_whose_connected_node_accepts_no_block_is_not_ready() {
-    // The delay keeps the final height below the node's tip, and the pause is too short to end its session.
-    let mut simulation = BitcoinSimulation::new(create_config(seconds(30), 0));
-    simulation.run_for(seconds(40));
+    // A checkpoint would show the signer to be behind. The pause is too short to end the node's session.
+    let mut simulation = BitcoinSimulation::new(create_config(seconds(180), 0));
+    simulation.run_for(seconds(20));
     assert!(is_ready_to_vote(&simulation, 3));
     simulation.apply_action(PauseNode { machine: 3, role: ENFORCING, duration: seconds(10) });
     simulation.run_for(seconds(9));
