@@ -65,6 +65,11 @@ pub(crate) fn read_content(directory: &Path) -> StoreResult<Content> {
     classify_files(directory).map_err(|error| convert_error(directory, &error))
 }
 
+/// Returns whether `directory` holds a store of any format version. It changes nothing.
+pub fn contains_store(directory: &Path) -> StoreResult<bool> {
+    Ok(read_content(directory)? != Content::Empty)
+}
+
 fn classify_files(directory: &Path) -> io::Result<Content> {
     let is_incomplete = fs::exists(directory.join(INCOMPLETE_MARKER_NAME))?;
     let has_store = !is_incomplete && !list_files(directory, is_store_file)?.is_empty();

@@ -380,6 +380,16 @@ fn read_standard_error(fixture: &Fixture, command: &str) -> String {
 }
 
 #[test]
+fn recovery_creates_no_file_in_a_directory_without_a_store() {
+    let fixture = extract_fixture();
+    let command = format!("{} --data-directory guard", export_guard(&fixture));
+    let count_files = || fs::read_dir(fixture.get_path("guard")).unwrap().count();
+    let expected_count = count_files();
+    fixture.expect_failure(&command, "data_directory guard has no chain store");
+    assert_eq!(count_files(), expected_count);
+}
+
+#[test]
 fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records() {
     let fixture = extract_fixture();
     let command = export_guard(&fixture);

@@ -17,7 +17,7 @@ use pawl_certificate::{
 };
 use pawl_chain::{Genesis, Recovery, ledger::FinalReader};
 use pawl_client::RecoveryHistory;
-use pawl_disk::{DiskStore, migrate_data_directory};
+use pawl_disk::{DiskStore, contains_store, migrate_data_directory};
 use pawl_finality::certificate_chain::Conflict;
 pub use pawl_finality::trusted_history::CheckpointId;
 use pawl_signer::GuardRecord;
@@ -73,10 +73,11 @@ pub fn recover_chain(
     let (previous, scheme) = (request.genesis, Bls::default());
     let (chain_id, data_directory) = (previous.compute_chain_id(), request.data_directory);
     let mut exports = GuardExports::new(chain_id, request.guard_exports)?;
-    let mut entries = data_directory
-        .read_dir()
-        .with_context(|| format!("data_directory {}", data_directory.display()))?;
-    ensure!(entries.next().is_some(), "data_directory {} is empty", data_directory.display());
+    ensure!(
+        contains_store(data_directory)?,
+        "data_directory {} has no chain store",
+        data_directory.display()
+    );
     migrate_data_directory(data_directory, |rows| verify_rows(rows, &previous, chain_id))?;
     let store = Arc::new(DiskStore::open(request.scratch_directory)?);
     let mut replay =
