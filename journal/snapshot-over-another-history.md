@@ -9,10 +9,10 @@ without that setting, in place of `conflict`, and a test confirmed it. Another t
 That is a conflict, or with an unlinked trusted checkpoint an exit. A peer can withhold these certificates, so an installation over an unlinked history also deletes that history's handoffs and records.
 A record does not commit to the checkpoints of its own term, so a peer must serve the trusted checkpoint before it is asked for the handoff of that term.
 
-**What cannot be checked.** A pruned peer has no hash of a checkpoint between two handoffs, and no accumulator path. If the histories differ only after the node's last handoff, and no peer retains that height, the difference stays unknown.
+**What cannot be checked.** A pruned peer that lacks [the certificates of the trusting period](returning-node-in-its-trusted-term.md) has no hash of a checkpoint between two handoffs, and no accumulator path. If the histories differ only after the node's last handoff, and no peer retains that height, the difference stays unknown.
 The node deletes those checkpoints and serves none of them. A peer that holds a quorum of the trusted term's keys can also serve that checkpoint and then the handoff of a fork. Refusing every unlinked history was rejected: each node that returns after the trusting period has one, and could never continue beside pruned peers.
 
-**Cost.** Up to three round trips before the manifest. A node that stopped in the term of its trusted checkpoint, which its peers have pruned since, needs a newer one. The messages are those of release 0.3.0. A quorum of retired keys can make a returning node exit, if it is about to replace its history anyway.
+**Cost.** Up to three round trips before the manifest. A node that stopped in the term of its trusted checkpoint, whose certificate no peer holds, needs a newer one. The messages are those of release 0.3.0. A quorum of retired keys can make a returning node exit, if it is about to replace its history anyway.
 
 **Tests.** `history_that_contradicts_the_handoffs_of_a_pruned_peer_is_an_error`, `snapshot_keeps_no_handoff_that_is_not_linked_to_the_trusted_checkpoint`, `snapshot_of_a_conflicting_history_causes_a_conflict_and_replaces_nothing`,
 `snapshot_of_a_peer_without_the_trusted_checkpoint_of_the_current_term_is_not_installed`.

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use pawl_certificate::Checkpoint;
 use pawl_finality::{
     certificate_chain::CertificateChain,
-    retention::{prune_checkpoint, save_first_retained_height},
+    retention::{prune_certificates, prune_checkpoint, save_first_retained_height},
 };
 use pawl_store::{Batch, StoreError, StoreResult, Table};
 use tracing::warn;
@@ -65,7 +65,8 @@ impl Pruner {
         checkpoints: &mut CheckpointChain,
         backend: &mut impl ChainBackend,
     ) -> StoreResult<()> {
-        let term_length = checkpoints.election.get_context().parameters.term_length;
+        let parameters = &checkpoints.election.get_context().parameters;
+        let term_length = parameters.term_length;
         let end_height =
             reported.height.saturating_sub(MIN_RETAINED_TERMS.saturating_mul(term_length));
         let end_time = Duration::from_millis(reported.time_ms).saturating_sub(self.retention);
@@ -85,6 +86,10 @@ impl Pruner {
             }
             return Ok(());
         }
+        let expiry_time_ms = reported.time_ms.saturating_sub(parameters.stake.trusting_period_ms);
+        if prune_certificates(store, chain, term_length, expiry_time_ms)? {
+            self.deadline = Some(now + STEP_INTERVAL);
+        }
         for height in first_height..end_height {
             if height - first_height == MAX_CHECKPOINTS_PER_STEP
                 || receipt_count >= MAX_RECEIPTS_PER_STEP
@@ -100,13 +105,7 @@ impl Pruner {
             if Duration::from_millis(time_ms) >= end_time {
                 break;
             }
-            prune_checkpoint(
-                store,
-                &checkpoint,
-                term_length,
-                chain.get_trusted_height(),
-                &mut batch,
-            )?;
+            prune_checkpoint(store, &checkpoint, term_length, &mut batch)?;
             receipt_count += checkpoint.receipt_count;
             newest = Some(checkpoint);
         }

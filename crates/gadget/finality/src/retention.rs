@@ -1,12 +1,17 @@
 //! Deletes the oldest checkpoints. Each term's record and last certificate stay, so that a client or
-//! a node can still follow the handoffs. Rule N1.
+//! a node can still follow the handoffs. The other certificates stay for the trusting period, so that a
+//! returning node can compare its history with them. Rules N1 and N8.
 
 use pawl_certificate::Checkpoint;
 use pawl_store::{Batch, Store, StoreReader, StoreResult, Table, decode_value};
 
-use crate::{accumulator::prune_path, receipt_tables::delete_receipts};
+use crate::{
+    accumulator::prune_path, certificate_chain::CertificateChain, receipt_tables::delete_receipts,
+};
 
 const FIRST_RETAINED_HEIGHT_KEY: &[u8] = b"retention/v1/first_height";
+/// The next height for [`prune_certificates`]. Without this row, it is the first retained height.
+const FIRST_CERTIFICATE_HEIGHT_KEY: &[u8] = b"retention/v1/first_certificate_height";
 const CERTIFICATES_PER_BATCH: usize = 1024;
 
 /// Returns the oldest checkpoint whose certificate and receipts are stored, or 0 if none is pruned.
@@ -22,31 +27,57 @@ fn is_certificate_kept(height: u64, term_length: u64, trusted_height: u64) -> bo
     height.is_multiple_of(term_length) || height == trusted_height
 }
 
-/// Adds to `batch` the deletion of `checkpoint`, which is the oldest retained one.
+/// Adds to `batch` the deletion of `checkpoint`, which is the oldest retained one, but for its certificate.
 pub fn prune_checkpoint(
     store: &dyn StoreReader,
     checkpoint: &Checkpoint,
     term_length: u64,
-    trusted_height: u64,
     batch: &mut Batch,
 ) -> StoreResult<()> {
-    let (height, key) = (checkpoint.height, checkpoint.height.to_be_bytes());
+    let height = checkpoint.height;
     if checkpoint.receipt_count > 0 {
         delete_receipts(store, height, batch)?;
     }
     if height.is_multiple_of(term_length) {
         batch.delete(Table::StakeTables, &(height / term_length - 1).to_be_bytes());
     }
-    if !is_certificate_kept(height, term_length, trusted_height) {
-        batch.delete(Table::Certificates, &key);
-    }
     // A snapshot of `height` is still served, with the peaks of the first `height` checkpoints.
     prune_path(height - 1, batch);
     Ok(())
 }
 
+/// Deletes one batch of the certificates of pruned checkpoints, from a term that ended before
+/// `end_time_ms`. Returns whether there was one. The first call must precede [`prune_checkpoint`].
+pub fn prune_certificates(
+    store: &dyn Store,
+    chain: &CertificateChain,
+    term_length: u64,
+    end_time_ms: u64,
+) -> StoreResult<bool> {
+    let retained_height = chain.get_first_retained_height().max(1);
+    let stored_height = store.load(Table::Metadata, FIRST_CERTIFICATE_HEIGHT_KEY)?;
+    let start_height = stored_height.unwrap_or(retained_height);
+    let handoff = chain.get_certificate(chain.find_term_end(start_height))?;
+    let end_height = handoff
+        .filter(|it| it.checkpoint.time_ms < end_time_ms)
+        .map_or(start_height, |it| it.checkpoint.height + 1)
+        .min(retained_height)
+        .min(start_height + CERTIFICATES_PER_BATCH as u64);
+    if stored_height != Some(end_height) {
+        let mut batch = Batch::default();
+        for height in start_height..end_height {
+            if !is_certificate_kept(height, term_length, chain.get_trusted_height()) {
+                batch.delete(Table::Certificates, &height.to_be_bytes());
+            }
+        }
+        batch.put(Table::Metadata, FIRST_CERTIFICATE_HEIGHT_KEY, &end_height);
+        store.write(batch)?;
+    }
+    Ok(end_height > start_height)
+}
+
 /// Deletes the history that a snapshot of `end_height` replaces, but for the certificates that
-/// [`prune_checkpoint`] keeps.
+/// [`prune_certificates`] never deletes.
 pub fn delete_history(
     store: &dyn Store,
     end_height: u64,
@@ -57,6 +88,9 @@ pub fn delete_history(
     for table in [Receipts, ReceiptChunks, TransactionIndex, StakeTables, Accumulator] {
         store.clear_table(table)?;
     }
+    let mut batch = Batch::default();
+    batch.delete(Metadata, FIRST_CERTIFICATE_HEIGHT_KEY);
+    store.write(batch)?;
     delete_rows(store, Certificates, end_height, |height| {
         is_certificate_kept(height, term_length, trusted_height)
     })

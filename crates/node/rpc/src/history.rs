@@ -46,7 +46,7 @@ pub(crate) fn load_certificate(view: &NodeView, height: u64) -> QueryResult<Cert
     require_final_height(&view.status, height)?;
     let certificate = view.history.get_certificate(height)?;
     // The last certificate of each term outlasts the rest of it.
-    if certificate.is_none() {
+    if certificate.is_none() || !height.is_multiple_of(view.status.term_length) {
         require_retained(&view.status, height)?;
     }
     certificate.ok_or_else(|| report_corruption(format!("certificate {height}")))

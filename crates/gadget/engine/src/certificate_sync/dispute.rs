@@ -58,6 +58,8 @@ pub(super) fn find_disputed_height(
         true => Some(checkpoints.election.get_context().parent_hash),
         false => checkpoints.certificates.get_certificate(height)?.map(|own| own.checkpoint_hash),
     };
-    Ok((height > 0 && own_hash.is_some_and(|hash| hash != status.checkpoint_hash))
+    // A certificate of a pruned height is ignored (rule N1), so a search could only close the link.
+    let is_retained = height >= checkpoints.certificates.get_first_retained_height().max(1);
+    Ok((is_retained && own_hash.is_some_and(|hash| hash != status.checkpoint_hash))
         .then_some(height))
 }

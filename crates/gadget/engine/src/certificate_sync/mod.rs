@@ -190,6 +190,16 @@ impl<M: BorshSerialize + Clone> CertificateSync<M> {
             return Ok(());
         };
         match (certificates.first().map(|first| first.checkpoint.height), purpose) {
+            // The peer has pruned `expected`, so only a later height can show the conflict.
+            (None, Purpose::Probe(range)) => {
+                let range = SearchRange { agreed_height: expected, ..range };
+                match range.get_midpoint() {
+                    Some(height) => {
+                        self.send_request(context, connection, Purpose::Probe(range), height)
+                    }
+                    None => self.fail_fetch(context, connection, purpose),
+                }
+            }
             (None, _) => self.fail_fetch(context, connection, purpose),
             (Some(actual), _) if actual != expected => {
                 let reason = format!(

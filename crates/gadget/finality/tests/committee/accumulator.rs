@@ -41,7 +41,7 @@ fn pruning_keeps_the_peaks_of_the_last_pruned_height_and_all_later_paths() {
     let (unpruned, genesis) = (store.clone(), Checkpoint::create_genesis(CHAIN_ID, Hash::ZERO));
     for height in 1..SIZE {
         let (checkpoint, mut batch) = (Checkpoint { height, ..genesis.clone() }, Batch::default());
-        prune_checkpoint(&store, &checkpoint, 8, 0, &mut batch).unwrap();
+        prune_checkpoint(&store, &checkpoint, 8, &mut batch).unwrap();
         store.write(batch).unwrap();
         let load_hashes = |store: &MemoryStore| {
             let paths = (height + 1..SIZE).map(|index| load_path(store, index, SIZE).unwrap());

@@ -6,7 +6,7 @@ use pawl_certificate::{Address, Amount, Certificate, Hash, hash_value};
 use pawl_chain::GenesisAccount;
 use pawl_engine::*;
 use pawl_status::FinalityState;
-use pawl_store::{MemoryStore, Store, StoreReader, Table};
+use pawl_store::{Batch, MemoryStore, Store, StoreReader, Table};
 
 use crate::{network::*, raw_peers::*};
 
@@ -18,7 +18,15 @@ fn set_retention(config: &mut EngineConfig) {
 
 /// Returns a network whose state has `account_chunk_count` chunks of accounts, after 80 checkpoints.
 fn create_network(account_chunk_count: u32, configure: fn(&mut EngineConfig)) -> Network {
-    let mut network = Network::new(0);
+    start_network(Network::new(0), account_chunk_count, configure)
+}
+
+/// As [`create_network`], from the genesis of `network`, which has no node.
+fn start_network(
+    mut network: Network,
+    account_chunk_count: u32,
+    configure: fn(&mut EngineConfig),
+) -> Network {
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.reference_depth) = (TERM_LENGTH, 16);
     parameters.is_test_network = true;
@@ -67,7 +75,9 @@ fn find_first_execution(network: &Network, index: usize) -> Option<u64> {
 
 #[test]
 fn pruned_node_keeps_a_constant_number_of_rows_and_every_handoff() {
-    let mut network = create_network(1, set_retention);
+    let mut network = Network::new(0);
+    network.genesis.parameters.stake.trusting_period_ms = 20_000;
+    let mut network = start_network(network, 1, set_retention);
     run_to_height(&mut network, 320);
     let first_height = network.get_status(0).first_retained_height;
     assert!((320 - 4 * TERM_LENGTH..=324 - 3 * TERM_LENGTH).contains(&first_height));
@@ -81,6 +91,74 @@ fn pruned_node_keeps_a_constant_number_of_rows_and_every_handoff() {
             (handoff_count..handoff_count + 120).contains(&row_count),
             "{table:?}: {row_count}"
         );
+    }
+}
+
+#[test]
+fn pruned_certificates_expire_with_their_term_also_after_a_snapshot() {
+    let mut network = Network::new(0);
+    network.genesis.parameters.stake.trusting_period_ms = 100_000;
+    let mut network = start_network(network, 1, set_retention);
+    let store = MemoryStore::clone(&network.stores[0]);
+    run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
+    network.open_node(store, set_retention).unwrap();
+    run_to_height(&mut network, 400);
+    for (index, engine) in network.engines.iter().enumerate() {
+        let chain = engine.get_certificates();
+        for height in (1..392_u64).filter(|it| !it.is_multiple_of(TERM_LENGTH)) {
+            let handoff = chain.get_certificate(chain.find_term_end(height)).unwrap().unwrap();
+            let age_ms = chain.get_newest().time_ms - handoff.checkpoint.time_ms;
+            // A node prunes at its ticks, from its newest durable checkpoint.
+            let expected_ages = match chain.get_certificate(height).unwrap() {
+                Some(_) => 0..105_000,
+                None => 100_001..u64::MAX,
+            };
+            assert!(expected_ages.contains(&age_ms), "node {index}, height {height}: {age_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn pruned_trusted_checkpoint_is_checked_within_the_trusting_period() {
+    let mut network = create_network(1, set_retention);
+    run_to_height(&mut network, 82);
+    let trusted = get_newest_checkpoint(&network);
+    run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
+    let store = MemoryStore::clone(&network.stores[0]);
+    open_trusting_node(&mut network, store.clone(), trusted);
+    expect_node_to_follow(&mut network, 1);
+    let foreign = Some(CheckpointId { hash: Hash([1; 32]), ..trusted });
+    let result = network.open_node(store, |config| config.trusted_checkpoint = foreign);
+    assert!(matches!(result, Err(EngineError::UntrustedHistory { .. })), "{result:?}");
+}
+
+#[test]
+fn pruned_nodes_find_a_conflict_before_a_retained_handoff() {
+    let mut network = create_network(1, set_retention);
+    let mut other = create_network(1, set_retention);
+    assert_eq!(get_newest_checkpoint(&network), get_newest_checkpoint(&other));
+    other.engines[0].set_hash_rate(other.now, 3.0 * DIFFICULTY as f64);
+    run_to_height(&mut network, 80 + 2 * TERM_LENGTH + 2);
+    run_to_height(&mut other, 80 + 2 * TERM_LENGTH + 2);
+    network.open_node(MemoryStore::clone(&other.stores[0]), set_retention).unwrap();
+    network.run_for(3.0);
+    assert_eq!(
+        [0, 1].map(|index| network.get_status(index).finality),
+        [FinalityState::Conflict; 2]
+    );
+}
+
+/// A search would close the link before the peer has compared its history.
+#[test]
+fn pruned_node_disputes_no_pruned_height() {
+    let mut network = create_network(1, set_retention);
+    let hello = network.create_hello();
+    network.attach_peer(0, hello.clone());
+    for checkpoint_height in [3, TERM_LENGTH] {
+        let status =
+            PeerStatus { checkpoint_height, checkpoint_hash: Hash([1; 32]), ..hello.status };
+        network.send_message(0, Message::Link(LinkMessage::Status(status)));
+        assert_eq!(network.take_certificate_requests(), []);
     }
 }
 
@@ -426,6 +504,17 @@ fn create_foreign_store(network: &Network, height: u64) -> MemoryStore {
     MemoryStore::clone(&other.stores[0])
 }
 
+/// Leaves node 0 with only the handoffs of its pruned terms, as after a snapshot or with release 0.3.0.
+fn delete_pruned_certificates(network: &mut Network) {
+    let mut batch = Batch::default();
+    for height in 1..network.get_status(0).first_retained_height {
+        if !height.is_multiple_of(TERM_LENGTH) {
+            batch.delete(Table::Certificates, &height.to_be_bytes());
+        }
+    }
+    network.stores[0].write(batch).unwrap();
+}
+
 /// Opens an isolated node with a retention on another history, which trusts checkpoint 80 of node 0.
 fn open_foreign_node(network: &mut Network) -> usize {
     let certificate = network.engines[0].get_certificates().get_certificate(80).unwrap().unwrap();
@@ -438,18 +527,24 @@ fn open_foreign_node(network: &mut Network) -> usize {
 
 #[test]
 fn history_that_contradicts_the_handoffs_of_a_pruned_peer_is_an_error() {
-    let mut network = create_network(1, set_retention);
-    let index = open_foreign_node(&mut network);
-    let result = serve_snapshot_requests(&mut network, index);
-    assert!(
-        matches!(result, Err(EngineError::UntrustedHistory { own, .. }) if own.height == TERM_LENGTH),
-        "{result:?}"
-    );
+    for has_only_handoffs in [true, false] {
+        let mut network = create_network(1, set_retention);
+        if has_only_handoffs {
+            delete_pruned_certificates(&mut network);
+        }
+        let index = open_foreign_node(&mut network);
+        let result = serve_snapshot_requests(&mut network, index);
+        assert!(
+            matches!(result, Err(EngineError::UntrustedHistory { own, .. }) if own.height == TERM_LENGTH),
+            "{result:?}"
+        );
+    }
 }
 
 #[test]
 fn snapshot_keeps_no_handoff_that_is_not_linked_to_the_trusted_checkpoint() {
     let mut network = create_network(1, set_retention);
+    delete_pruned_certificates(&mut network);
     let index = open_foreign_node(&mut network);
     let is_served =
         |it: &SnapshotRequest| !matches!(it, SnapshotRequest::Checkpoint { height: ..80 });
@@ -467,17 +562,23 @@ fn snapshot_keeps_no_handoff_that_is_not_linked_to_the_trusted_checkpoint() {
 
 #[test]
 fn snapshot_of_a_conflicting_history_causes_a_conflict_and_replaces_nothing() {
-    expect_conflict_with_peer(|_| {});
+    expect_conflict_with_peer(create_network(1, |_| {}));
 }
 
 #[test]
-#[ignore = "a pruned peer has no hash of a checkpoint between two handoffs"]
-fn open_defect_snapshot_of_a_pruned_fork_from_the_current_term_causes_a_conflict() {
-    expect_conflict_with_peer(set_retention);
+fn snapshot_of_a_pruned_fork_from_the_current_term_causes_a_conflict() {
+    expect_conflict_with_peer(create_network(1, set_retention));
 }
 
-fn expect_conflict_with_peer(configure_peer: fn(&mut EngineConfig)) {
-    let mut network = create_network(1, configure_peer);
+#[test]
+#[ignore = "no peer has a certificate between the node's last handoff and its newest checkpoint"]
+fn open_defect_fork_from_the_current_term_causes_a_conflict_if_the_peer_has_only_handoffs() {
+    let mut network = create_network(1, set_retention);
+    delete_pruned_certificates(&mut network);
+    expect_conflict_with_peer(network);
+}
+
+fn expect_conflict_with_peer(mut network: Network) {
     let store = create_foreign_store(&network, 3);
     let index = open_isolated_node(&mut network, store, set_retention);
     serve_snapshot_requests(&mut network, index).unwrap();
@@ -541,6 +642,7 @@ fn pages_of_closed_links_cause_no_backlog_of_verifications() {
 #[test]
 fn snapshot_of_a_peer_without_the_trusted_checkpoint_of_the_current_term_is_not_installed() {
     let mut network = create_network(1, set_retention);
+    delete_pruned_certificates(&mut network);
     let store = create_foreign_store(&network, 3);
     let certificate: Certificate =
         <dyn Store>::load(&store, Table::Certificates, &3_u64.to_be_bytes()).unwrap().unwrap();
@@ -565,12 +667,13 @@ fn open_trusting_node(network: &mut Network, store: MemoryStore, trusted: Checkp
 }
 
 /// Returns a network whose node 1 stopped in the term of its trusted checkpoint, and restarted after node 0 had pruned that term.
-fn restart_in_pruned_trusted_term() -> Network {
+fn restart_in_pruned_trusted_term(prepare_peer: fn(&mut Network)) -> Network {
     let mut network = create_network(1, set_retention);
     run_to_height(&mut network, 82);
     let (store, trusted) =
         (MemoryStore::clone(&network.stores[0]), get_newest_checkpoint(&network));
     run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
+    prepare_peer(&mut network);
     open_trusting_node(&mut network, store, trusted);
     network.run_for(20.0);
     network
@@ -578,7 +681,7 @@ fn restart_in_pruned_trusted_term() -> Network {
 
 #[test]
 fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_with_a_recent_one() {
-    let mut network = restart_in_pruned_trusted_term();
+    let mut network = restart_in_pruned_trusted_term(delete_pruned_certificates);
     let reason = network.get_status(1).reason;
     assert!(
         reason.contains("keep data_directory, and set a recent trusted_checkpoint"),
@@ -591,9 +694,8 @@ fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_with_a_recent_one
 }
 
 #[test]
-#[ignore = "a pruned peer cannot show that its history contains a trusted checkpoint between two handoffs"]
-fn open_defect_node_in_the_pruned_term_of_its_trusted_checkpoint_continues_from_a_snapshot() {
-    expect_node_to_follow(&mut restart_in_pruned_trusted_term(), 1);
+fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_from_a_snapshot() {
+    expect_node_to_follow(&mut restart_in_pruned_trusted_term(|_| {}), 1);
 }
 
 #[test]
