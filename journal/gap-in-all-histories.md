@@ -11,6 +11,9 @@
 
 **Prevention** would make signers wait until a node without a retention has each checkpoint. Peers do not say whether they have one, a peer without stake could claim it falsely, and without such a node the signers' disks would fill. It was not built.
 
+**No node can decide this alone.** Take two networks in which every reachable peer has pruned the next checkpoint. In one it is lost. In the other a node without a retention holds it, and is unreachable for longer than any timeout.
+The inputs are equal. Continuing is right in the first, and in the second leaves a gap in a node that must hold everything, unless it later fetches the gap. Waiting loses nothing, so the node waits.
+
 A fix needs ranges of retained heights in the store, the DAG and the RPC, and a decision by the operator to accept the gap. Until then the operator continues on a new directory, as docs/pruning.md says.
 
 **Test.** `open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history`.
