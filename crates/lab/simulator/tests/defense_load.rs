@@ -8,18 +8,38 @@ use pawl_sim::{Action, Config, Hardware, NodeConfig, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// One update of a signer's monitor takes longer than the interval between updates.
-#[test]
-fn finality_continues_after_a_reorg_that_displaces_many_transfers_on_slow_signers() {
-    let delay = 30 * SECOND;
+/// Returns four signers, and a 75% miner that releases a private fork at second 28.
+fn create_reorg_config(delay: Duration, deposits_per_second: f64) -> Config {
     let mut config = Config::with_equal_signers(4, delay);
     config.nodes.iter_mut().for_each(|node| node.block_rate *= 0.25);
     let fork =
         PrivateForkConfig { release: ReleaseTrigger::After(27 * SECOND), ..Default::default() };
     let miner = MinerConfig { start: SECOND, ..MinerConfig::new(Strategy::PrivateFork(fork)) };
     config.nodes.push(NodeConfig::create_malicious_miner(miner, 1.5));
-    (config.traffic.account_count, config.traffic.deposits_per_second) = (1000, 400.0);
-    let mut simulation = Simulation::new(config);
+    (config.traffic.account_count, config.traffic.deposits_per_second) =
+        (1000, deposits_per_second);
+    config
+}
+
+#[test]
+fn waits_are_bounded_after_a_reorg_on_signers_that_are_slow_throughout() {
+    let delay = 30 * SECOND;
+    let hardware = Hardware { cpu_share: 0.02, ..Hardware::UNLIMITED };
+    let mut simulation = Simulation::new(Config { hardware, ..create_reorg_config(delay, 150.0) });
+    simulation.schedule_action(27 * SECOND, Action::SetDepositRate { deposits_per_second: 1.0 });
+    simulation.run_for(4 * delay);
+    let outcome = simulation.finish();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    assert!(outcome.iter_releases().any(|release| release.displaced_depth >= 8));
+    let wait = outcome.report.compute_excess_wait(..).max;
+    assert!(wait <= 45.0, "{wait} s");
+}
+
+/// One update of a signer's monitor takes longer than the interval between updates.
+#[test]
+fn finality_continues_after_a_reorg_that_displaces_many_transfers_on_slow_signers() {
+    let delay = 30 * SECOND;
+    let mut simulation = Simulation::new(create_reorg_config(delay, 400.0));
     simulation.schedule_action(27 * SECOND, Action::SetDepositRate { deposits_per_second: 1.0 });
     let hardware = Hardware { cpu_share: 0.005, ..Hardware::UNLIMITED };
     for node in 0..4 {
