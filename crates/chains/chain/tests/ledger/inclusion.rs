@@ -340,14 +340,13 @@ fn best_block_is_required_above_an_overdue_base_although_none_is_sufficient() {
 }
 
 /// The base advances, so it is never overdue. Only the decoy's own funding lets it consume the oldest nonce.
-#[test]
-fn transfer_that_only_decoys_consume_outweighs_a_deposit_for_at_most_two_delays() {
+fn expect_deposit_to_outweigh_decoy(deposit_age_s: u32) {
     let mut signer = Signer::new(true);
     signer.node.observe_body(&signer.create_transfers(1, 1));
     signer.mine_empty_blocks(400);
     let deposit = signer.create_transfers(4, 1);
     signer.add_side_block(2, &deposit);
-    signer.mine_empty_blocks(360);
+    signer.mine_empty_blocks(deposit_age_s);
     let base_hash = signer.node.dag.get_tip().hash;
     signer.context.base_hash = base_hash;
     signer.extend_tip(&[signer.node.sign_transfer(2, 0, 2, 1)]);
@@ -360,6 +359,18 @@ fn transfer_that_only_decoys_consume_outweighs_a_deposit_for_at_most_two_delays(
     assert_eq!(signer.monitor.get_selected_block(), Some(honest));
     assert_eq!(signer.check_block(honest, 0), Ok(()));
     assert_eq!(signer.check_block(decoy, 0), Err(Objection::Premature));
+}
+
+#[test]
+fn transfer_that_only_decoys_consume_outweighs_a_deposit_for_at_most_two_delays() {
+    expect_deposit_to_outweigh_decoy(360);
+}
+
+/// docs/security.md allows a first attack 1.3 delays.
+#[test]
+#[ignore = "a transaction that only decoys consume keeps a lateness of one delay (rules I2 and I8)"]
+fn open_defect_decoys_delay_a_deposit_by_no_more_than_a_first_attack() {
+    expect_deposit_to_outweigh_decoy(234);
 }
 
 #[test]
