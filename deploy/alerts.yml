@@ -24,8 +24,12 @@ groups:
           summary: "No quorum is certifying blocks. pawl status on {{ $labels.instance }} gives the reason."
 
       # Also covers a chain on which nothing is mined, where the state is "waiting".
+      # One block in 500 million takes 20 intervals. A clock that is ahead overstates the age.
       - alert: PawlNoCheckpoint
-        expr: pawl_checkpoint_age_seconds > pawl_confirmation_delay_seconds + 120
+        expr: >
+          pawl_checkpoint_age_seconds > pawl_confirmation_delay_seconds + 120
+          unless pawl_checkpoint_age_seconds < 20 * pawl_block_interval_seconds
+          unless delta(pawl_checkpoint_height[2m]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has finalized nothing for longer than the confirmation delay."
@@ -72,7 +76,9 @@ groups:
           summary: "Most of the stake of {{ $labels.instance }} stops counting within 30 days, or has stopped. Lock other coins for its key."
 
       - alert: PawlSignerNotSigning
-        expr: pawl_signer_seats > 0 and pawl_checkpoint_height - pawl_signer_last_signed_height > 60
+        expr: >
+          pawl_signer_seats > 0 and pawl_checkpoint_height - pawl_signer_last_signed_height > 60
+          unless ignoring (state, public_key) pawl_signer_state{state="standby"} == 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -95,10 +101,13 @@ groups:
           summary: "{{ $labels.instance }} credits nothing. After exit status 1, its last log line says what to do."
 
       # A restart resets the age, so the second condition compares the heights of all processes.
+      # The service takes up to 40 s to detect a node that hangs between slow blocks.
       - alert: PawlDepositsStalled
         expr: >
-          pawl_deposits_checkpoint_age_seconds > 120
-          or (pawl_deposits_checkpoint_age_seconds and up offset 2m unless changes(pawl_deposits_checkpoint_height[2m]) > 0)
+          (
+            pawl_deposits_checkpoint_age_seconds > 120
+            or (pawl_deposits_checkpoint_age_seconds and up offset 2m unless changes(pawl_deposits_checkpoint_height[2m]) > 0)
+          ) unless max_over_time(pawl_deposits_awaiting_block[80s]) == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has credited no checkpoint for two minutes. Its log names the database or the nodes."
@@ -110,8 +119,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is behind its nodes. Check the load of the database."
 
+      # The service exits after one scrape has shown them.
       - alert: PawlDepositsMissingRows
-        expr: pawl_deposits_missing_rows > 0
+        expr: last_over_time(pawl_deposits_missing_rows[1d]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "The database of {{ $labels.instance }} lacks credits until its rescan ends."
+          summary: "The database of {{ $labels.instance }} lacks credits until a restore or a complete --rescan."

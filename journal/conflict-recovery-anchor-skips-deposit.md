@@ -10,4 +10,4 @@
 
 **Cost.** An anchor above that certificate is no longer possible.
 
-**Test.** `recover_network`, in the tests beside Litecoin.
+**Test.** `recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lack`.

@@ -10,6 +10,14 @@ use rusqlite::ErrorCode;
 #[error("{0}")]
 pub(crate) struct TemporaryFailure(pub String);
 
+/// The tables lack at least `count` rows that precede the cursor.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub(crate) struct MissingRowsError {
+    pub count: u64,
+    pub message: String,
+}
+
 /// The prefixes of the SQLSTATE codes of a lost connection, a standby, an ended session, a deadlock,
 /// exhausted resources, a lock timeout, a shutdown and an I/O error.
 const TEMPORARY_SQL_STATES: [&str; 8] = ["08", "25006", "25P03", "40", "53", "55P03", "57", "58"];

@@ -5,16 +5,22 @@ use std::{
     time::{Duration, Instant},
 };
 
+use pawl_api::FinalityState;
 use pawl_certificate::Checkpoint;
 use pawl_client::StreamHealth;
 use prometheus_client::{
     encoding::prometheus_text::encode, metrics::gauge::ConstGauge, registry::Registry,
 };
+use tokio::sync::Notify;
 
 use crate::state::State;
 
 /// The service is not ready while the nodes are more checkpoints ahead.
 const MAX_READY_LAG: u64 = 30;
+/// One block in 500 million takes more block intervals, so a longer wait is a stall.
+const MAX_IDLE_INTERVAL_COUNT: u64 = 20;
+/// For how long the nodes' report that no block is eligible counts, unless the stall timeout is shorter.
+const MAX_IDLE_REPORT_AGE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 struct Values {
@@ -24,12 +30,18 @@ struct Values {
     last_checkpoint: Option<(Instant, u64)>,
     /// The checkpoint heights that the nodes reported in their last answers, in ascending order.
     node_heights: Vec<u64>,
+    /// The time of the last check of the nodes' answers, if most had nothing to credit.
+    idle_time: Option<Instant>,
+    /// The missing rows that have stopped the worker.
+    fatal_missing_row_count: Option<u64>,
 }
 
 pub(crate) struct Metrics {
     start_time: Instant,
     stall_timeout: Duration,
     values: Mutex<Values>,
+    /// Notified when a scrape reads `fatal_missing_row_count`.
+    final_scrape: Notify,
 }
 
 impl Values {
@@ -42,7 +54,12 @@ impl Values {
 
 impl Metrics {
     pub fn new(stall_timeout: Duration) -> Self {
-        Self { start_time: Instant::now(), stall_timeout, values: Mutex::default() }
+        Self {
+            start_time: Instant::now(),
+            stall_timeout,
+            values: Mutex::default(),
+            final_scrape: Notify::new(),
+        }
     }
 
     fn lock_values(&self) -> MutexGuard<'_, Values> {
@@ -65,8 +82,46 @@ impl Metrics {
         self.lock_values().node_heights = heights;
     }
 
+    /// Records whether most of the current nodes have no checkpoint after the cursor, and report no pause.
+    /// Call it only if no batch waits to be stored.
+    pub fn record_idle_nodes(&self, health: &StreamHealth) {
+        use FinalityState::*;
+        let mut values = self.lock_values();
+        let own_height = values.state.as_ref().map_or(0, |it| it.cursor.checkpoint_height);
+        let (idle_answers, other_answers): (Vec<_>, Vec<_>) = (health.nodes.iter())
+            .filter_map(|node| node.outcome.clone()?.ok())
+            .filter(|(state, height)| *state != Syncing && *height >= own_height)
+            .partition(|(state, height)| {
+                matches!(state, Waiting | Advancing) && *height == own_height
+            });
+        values.idle_time = (idle_answers.len() > other_answers.len()).then(Instant::now);
+    }
+
+    /// Returns whether only the time between blocks delays the next checkpoint.
+    pub fn is_awaiting_block(&self) -> bool {
+        let values = self.lock_values();
+        let interval_ms = values.state.as_ref().map_or(0, |it| it.block_interval_ms);
+        let commit_age = values.last_checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
+        commit_age < Duration::from_millis(interval_ms.saturating_mul(MAX_IDLE_INTERVAL_COUNT))
+            && values
+                .idle_time
+                .is_some_and(|it| it.elapsed() < self.stall_timeout.min(MAX_IDLE_REPORT_AGE))
+    }
+
+    /// Reports that `count` missing rows have stopped the worker, and waits until a scrape reads that.
+    pub async fn report_missing_rows(&self, count: u64) {
+        self.lock_values().fatal_missing_row_count = Some(count);
+        self.final_scrape.notified().await
+    }
+
     /// Returns why new deposits are not being credited promptly.
     pub fn check_readiness(&self) -> Result<(), String> {
+        if self.lock_values().fatal_missing_row_count.is_some() {
+            return Err("rows are missing".into());
+        }
+        if self.is_awaiting_block() {
+            return Ok(());
+        }
         let values = self.lock_values();
         let (commit_time, _) = values.last_checkpoint.ok_or("no checkpoint since the start")?;
         if commit_time.elapsed() >= self.stall_timeout {
@@ -79,6 +134,7 @@ impl Metrics {
     }
 
     pub fn render_text(&self) -> String {
+        let is_awaiting_block = self.is_awaiting_block();
         let (is_ready, values) = (self.check_readiness().is_ok(), self.lock_values());
         let (state, checkpoint) = (values.state.as_ref(), values.last_checkpoint);
         let commit_age = checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
@@ -86,9 +142,17 @@ impl Metrics {
             state.rescan.map_or(0, |it| it.end.checkpoint_height - it.cursor.checkpoint_height)
         };
         let certified_time_ms = checkpoint.map(|(_, time_ms)| time_ms).filter(|it| *it > 0);
+        if values.fatal_missing_row_count.is_some() {
+            self.final_scrape.notify_one();
+        }
         let mut registry = Registry::with_prefix("pawl_deposits");
         for (name, help, value) in [
             ("ready", "1 while the service passes /ready", Some(is_ready.into())),
+            (
+                "awaiting_block",
+                "1 while the nodes have no eligible block",
+                Some(is_awaiting_block.into()),
+            ),
             (
                 "checkpoint_height",
                 "Newest credited checkpoint",
@@ -123,7 +187,7 @@ impl Metrics {
             (
                 "missing_rows",
                 "Rows that a rescan must write again",
-                state.map(|it| it.missing_rows.compute_total()),
+                values.fatal_missing_row_count.or(state.map(|it| it.missing_rows.compute_total())),
             ),
             (
                 "rescan_checkpoints",
@@ -148,7 +212,6 @@ impl Metrics {
 
 #[cfg(test)]
 mod tests {
-    use pawl_api::FinalityState;
     use pawl_client::{NodeReport, SecretUrl, StreamCursor};
     use pawl_fixtures::TestChain;
 

@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 
 use crate::{
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    failure::MissingRowsError,
     state::{MissingRows, State, TableSummary},
     store::Store,
 };
@@ -70,7 +71,8 @@ pub(crate) fn require_no_missing_rows(state: &State) -> Result<()> {
              a credit that the recovery has lost nor one to an unlisted address; restore a complete backup"
         ),
     };
-    bail!(
+    let message = format!(
         "the rescan has not written {count} missing rows again: {advice}. To continue without them, add --accept-missing-rows {count}"
-    )
+    );
+    bail!(MissingRowsError { count, message })
 }

@@ -11,16 +11,20 @@ use tokio::{
     runtime,
     signal::unix::{SignalKind, signal},
     sync::{oneshot, watch},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{
-    RecoveryConfig, metrics::Metrics, metrics_server::serve_metrics, watchdog::Watchdog,
-    worker::run_worker,
+    RecoveryConfig, failure::MissingRowsError, metrics::Metrics, metrics_server::serve_metrics,
+    watchdog::Watchdog, worker::run_worker,
 };
 
 /// How long a transaction in progress may delay the exit after a signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the exit waits for a scrape that shows missing rows.
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(65);
+/// The time in which the response to that scrape is sent.
+const RESPONSE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct ServiceConfig {
@@ -110,6 +114,7 @@ pub fn run_service(
                 .with_context(|| format!("cannot listen on --metrics-address {address}"))?;
             tokio::spawn(serve_metrics(listener, metrics.clone()));
         }
+        let served_metrics = config.metrics_address.is_some().then(|| metrics.clone());
         let (shutdown_sender, shutdown_receiver) = watch::channel(());
         let (result_sender, result_receiver) = oneshot::channel();
         let (worker_runtime, worker_watchdog) = (runtime.clone(), watchdog.clone());
@@ -127,7 +132,19 @@ pub fn run_service(
         })?;
         let mut result = Box::pin(async { result_receiver.await.context("the worker panicked")? });
         tokio::select! {
-            result = &mut result => return result,
+            result = &mut result => {
+                if let (Err(error), Some(metrics)) = (&result, served_metrics)
+                    && let Some(MissingRowsError { count, .. }) = error.downcast_ref()
+                {
+                    tracing::error!("exiting after the next scrape of /metrics: {error:#}");
+                    tokio::select! {
+                        _ = timeout(SCRAPE_TIMEOUT, metrics.report_missing_rows(*count)) => sleep(RESPONSE_DELAY).await,
+                        _ = interrupt.recv() => {}
+                        _ = terminate.recv() => {}
+                    }
+                }
+                return result;
+            }
             error = watchdog.wait_for_timeout(stall_timeout) => return Err(error),
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}

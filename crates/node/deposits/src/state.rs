@@ -67,6 +67,9 @@ pub(crate) struct State {
     /// The greatest confirmation delay that a node reported in protocol version 1, whose records lack it.
     #[serde(default)]
     pub reported_confirmation_delay_ms: u64,
+    /// The mean time between blocks in the term of the cursor, or 0 if its record has none.
+    #[serde(default)]
+    pub block_interval_ms: u64,
     /// The addresses that were added from this row of the log on await an automatic rescan.
     #[serde(default)]
     pub first_unscanned_change_id: Option<i64>,
@@ -113,6 +116,7 @@ impl State {
             previous_chain_last_change_id: 0,
             halted_chains: Vec::new(),
             reported_confirmation_delay_ms: 0,
+            block_interval_ms: 0,
             first_unscanned_change_id: None,
             first_deferred_change_id: None,
             first_listed_height: 0,

@@ -12,6 +12,7 @@ use crate::{
         CREDITS_TABLE, Database, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, format_certified_time,
         get_transfer_key, open_database,
     },
+    failure::MissingRowsError,
     state::{AddressChange, SCHEMA_VERSION, State, StoredState, TableSummary},
     watchdog::{OPERATION_TIMEOUT, Watchdog},
 };
@@ -251,7 +252,12 @@ impl Store {
             let query = format!("SELECT transaction_hash FROM {table} WHERE id = {last_id}");
             ensure!(
                 self.query_value(&query)?.as_ref() == Some(expected),
-                "{table} lacks row {last_id} with transaction {expected}, which precedes the cursor: {RESTORE_ADVICE}"
+                MissingRowsError {
+                    count: 1,
+                    message: format!(
+                        "{table} lacks row {last_id} with transaction {expected}, which precedes the cursor: {RESTORE_ADVICE}"
+                    )
+                }
             );
         }
         if !self.has_indexes {
@@ -283,7 +289,12 @@ impl Store {
             let actual = self.count_rows(table, *last_id)?;
             ensure!(
                 actual == *row_count,
-                "{table} has {actual} rows up to id {last_id}, expected {row_count}: {RESTORE_ADVICE}"
+                MissingRowsError {
+                    count: actual.abs_diff(*row_count),
+                    message: format!(
+                        "{table} has {actual} rows up to id {last_id}, expected {row_count}: {RESTORE_ADVICE}"
+                    )
+                }
             );
         }
         self.commit_transaction()

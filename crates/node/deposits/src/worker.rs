@@ -295,6 +295,7 @@ impl Worker {
                     )?;
                 }
             }
+            self.metrics.record_idle_nodes(&self.stream.get_health());
             // The nodes may have pruned the rescan's next checkpoint.
             if retention_check_time.elapsed() >= RELOAD_INTERVAL
                 && self.rescan_stream.as_ref().is_some_and(has_only_failed_nodes)
@@ -359,7 +360,8 @@ impl Worker {
 
     /// Returns whether it logged a warning.
     fn report_stalls(&self) -> bool {
-        let live_stream = (!self.has_reached_end()).then_some(&self.stream);
+        let live_stream =
+            (!self.has_reached_end() && !self.metrics.is_awaiting_block()).then_some(&self.stream);
         let mut is_stalled = false;
         for (name, stream) in
             [("crediting", live_stream), ("the rescan", self.rescan_stream.as_ref())]
@@ -561,6 +563,10 @@ impl Worker {
         if batch.is_rescan {
             let new_count = state.count_rows() - stored.count_rows();
             state.missing_rows.add_rewritten_rows(new_count, state.rescan.is_none());
+        }
+        if let Some(last) = new_checkpoints.last().filter(|_| !batch.is_rescan) {
+            state.block_interval_ms =
+                last.committee.get_record().parameters.map_or(0, |it| it.block_interval_ms);
         }
         if let Some(delay_ms) = reported_delay_ms {
             state.reported_confirmation_delay_ms =

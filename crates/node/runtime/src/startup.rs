@@ -291,7 +291,7 @@ impl OpenedNode {
             rpc,
             signals: self.signals,
             logger: Logger::default(),
-            metrics: Metrics::new(),
+            metrics: Metrics::new(Duration::from_millis(parameters.block_interval_ms)),
             heap_policy: Default::default(),
         })
     }

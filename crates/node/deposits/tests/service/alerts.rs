@@ -1,24 +1,71 @@
-//! Evaluates `deploy/alerts.yml` on the series of a service.
+//! Evaluates `deploy/alerts.yml` on the series of a node or a service.
 
 use std::{fs, process::Command};
 
 use serde_json::json;
 
-/// Asserts whether `PawlDepositsStalled` fires after 150 s, with a sample every 30 s and a constant height.
-fn assert_stall_alert(ages: &str, is_firing: bool) {
-    let series = [
-        ("up", "1+0x5"),
-        ("pawl_deposits_checkpoint_height", "7+0x5"),
-        ("pawl_deposits_checkpoint_age_seconds", ages),
-    ]
-    .map(|(name, values)| json!({"series": format!("{name}{{job=\"pawl-deposits\"}}"), "values": values}));
+const RULES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/alerts.yml");
+
+/// The only alert that fires or "", after this many seconds, with these series. A series has a sample
+/// every 30 s, in promtool's notation, and `NAME:VALUE` sets its label `state`.
+type Case = (&'static str, u64, &'static [&'static str]);
+
+#[rustfmt::skip]
+const NODE_CASES: &[Case] = &[
+    ("PawlConflict", 0, &["pawl_finality_state:conflict 1"]),
+    ("PawlNodeDown", 60, &["up 0x2"]),
+    ("PawlFinalityPaused", 60, &["pawl_finality_state:paused 1x2"]),
+    ("", 30, &["up 0x2", "pawl_finality_state:paused 1x2", "pawl_signer_state:standby 1x2"]),
+    ("PawlNoCheckpoint", 330, &["pawl_checkpoint_age_seconds 0+30x11", "pawl_confirmation_delay_seconds 180x11", "pawl_block_interval_seconds 0.5x11", "pawl_checkpoint_height 7x11"]),
+    ("", 2970, &["pawl_checkpoint_age_seconds 0+30x101", "pawl_confirmation_delay_seconds 600x101", "pawl_block_interval_seconds 150x101"]),
+    ("PawlNoCheckpoint", 3030, &["pawl_checkpoint_age_seconds 0+30x101", "pawl_confirmation_delay_seconds 600x101", "pawl_block_interval_seconds 150x101"]),
+    // The clock is 6 minutes ahead.
+    ("", 330, &["pawl_checkpoint_age_seconds 360x11", "pawl_confirmation_delay_seconds 180x11", "pawl_checkpoint_height 7+30x11"]),
+    ("PawlNodeSyncing", 600, &["pawl_finality_state:syncing 1x20"]),
+    ("PawlNodeNotCurrent", 600, &["pawl_current 0x10 1x10"]),
+    ("PawlSignerFailed", 0, &["pawl_signer_state:failed 1"]),
+    ("PawlSignerUnused", 60, &["pawl_signer_state:standby 1x2"]),
+    ("PawlNoSpareSigner", 300, &["pawl_signer_tolerated_failures 0x10"]),
+    ("PawlStakeEnding", 0, &["pawl_signer_stake_end_time_seconds 86400"]),
+    ("", 0, &["pawl_signer_stake_end_time_seconds 0"]),
+    ("PawlSignerNotSigning", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 100+30x10", "pawl_signer_last_signed_height 0x10", "pawl_signer_state:standby 0x10"]),
+    ("PawlSignerUnused", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 100+30x10", "pawl_signer_last_signed_height 0x10", "pawl_signer_state:standby 1x10"]),
+    ("PawlForkRefused", 30, &["pawl_forks_refused_total 0 1"]),
+];
+
+#[rustfmt::skip]
+const SERVICE_CASES: &[Case] = &[
+    ("PawlDepositsDown", 60, &["up 0x2"]),
+    ("PawlDepositsStalled", 150, &["pawl_deposits_checkpoint_age_seconds 0+30x5", "pawl_deposits_awaiting_block 1 0x4"]),
+    // Restarts reset the age.
+    ("PawlDepositsStalled", 150, &["up 1x5", "pawl_deposits_checkpoint_height 7x5", "pawl_deposits_checkpoint_age_seconds 0 30 60 28 58 26"]),
+    ("", 900, &["up 1x30", "pawl_deposits_checkpoint_height 7x30", "pawl_deposits_checkpoint_age_seconds 0+30x30", "pawl_deposits_awaiting_block 1x29 0"]),
+    ("PawlDepositsStalled", 900, &["pawl_deposits_checkpoint_age_seconds 0+30x30", "pawl_deposits_awaiting_block 1x27 0x2"]),
+    ("PawlDepositsBehind", 600, &["pawl_deposits_lag_checkpoints 31x20"]),
+    // The service has exited.
+    ("PawlDepositsMissingRows", 900, &["pawl_deposits_missing_rows 0 1 stale"]),
+    ("", 90, &["pawl_deposits_missing_rows 0 1 stale 0"]),
+];
+
+fn assert_case(job: &str, case @ (alert, seconds, series): &Case) {
+    let series = Vec::from_iter(series.iter().map(|text| {
+        let (name, values) = text.split_once(' ').unwrap();
+        let series = match name.split_once(':') {
+            Some((name, state)) => {
+                format!("{name}{{job={job:?},state={state:?},public_key=\"key\"}}")
+            }
+            None => format!("{name}{{job={job:?}}}"),
+        };
+        json!({"series": series, "values": values})
+    }));
+    let expected = json!({"labels": format!("{{alertname={alert:?}}}"), "value": 1});
     let query = json!({
-        "expr": "count(ALERTS{alertname=\"PawlDepositsStalled\", alertstate=\"firing\"}) or vector(0)",
-        "eval_time": "150s",
-        "exp_samples": [{"labels": "{}", "value": u8::from(is_firing)}],
+        "expr": "count by (alertname) (ALERTS{alertstate=\"firing\"})",
+        "eval_time": format!("{seconds}s"),
+        "exp_samples": Vec::from_iter((!alert.is_empty()).then_some(expected)),
     });
     let test = json!({
-        "rule_files": [concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/alerts.yml")],
+        "rule_files": [RULES_PATH],
         "evaluation_interval": "30s",
         "tests": [{"interval": "30s", "input_series": series, "promql_expr_test": [query]}],
     });
@@ -26,17 +73,25 @@ fn assert_stall_alert(ages: &str, is_firing: bool) {
     fs::write(&file, test.to_string()).unwrap();
     let output =
         Command::new("promtool").args(["test", "rules"]).arg(file.path()).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    assert!(output.status.success(), "{case:?}: {output:?}");
 }
 
 #[test]
 #[ignore = "needs promtool, from the Debian package prometheus"]
-fn a_stall_fires_its_alert_although_restarts_reset_the_age() {
-    assert_stall_alert("0 30 60 28 58 26", true);
+fn node_alerts_fire_only_for_their_faults() {
+    NODE_CASES.iter().for_each(|case| assert_case("pawl", case));
 }
 
 #[test]
-#[ignore = "the rule and /ready assume a checkpoint every few seconds"]
-fn open_defect_a_block_interval_of_150_s_is_no_stall() {
-    assert_stall_alert("0+30x5", false);
+#[ignore = "needs promtool, from the Debian package prometheus"]
+fn service_alerts_fire_only_for_their_faults() {
+    SERVICE_CASES.iter().for_each(|case| assert_case("pawl-deposits", case));
+}
+
+#[test]
+fn each_rule_has_a_case_in_which_it_fires() {
+    let rules = fs::read_to_string(RULES_PATH).unwrap();
+    for name in rules.lines().filter_map(|line| line.trim().strip_prefix("- alert: ")) {
+        assert!(NODE_CASES.iter().chain(SERVICE_CASES).any(|case| case.0 == name), "{name}");
+    }
 }

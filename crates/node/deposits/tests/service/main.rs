@@ -7,6 +7,7 @@ mod classification_model;
 mod credits;
 mod migration;
 mod min_delay;
+mod monitoring;
 mod open_defects;
 mod postgres_sessions;
 mod recovery;

@@ -167,6 +167,9 @@ fn recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lack() {
     wait_for_finality(node, url);
     let old_credits = credit_deposits(directory, url, "--database old.sqlite");
     assert_eq!(old_credits.len(), 1);
+    // The lost signer's guard then has the certificate of checkpoint 2.
+    mine_blocks(1);
+    wait_for_finality(node, url);
     drop(lost_signer);
     // A payment from the deposit's output would be internal.
     let output = &call_node(node, "listunspent", json!([0, 9999, [address]]))[0];
@@ -179,6 +182,18 @@ fn recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lack() {
     let key_options = "--keystore-file survivor/keystore.json --guard-directory survivor/guard";
     run_pawl(&format!("key export-guard export.json {key_options}"));
     fs::remove_file(directory.join("genesis.json")).unwrap();
+    // An export of a discarded history can certify later blocks of the same chain.
+    run_pawl(
+        "key export-guard discarded.json --keystore-file lost/keystore.json --guard-directory lost/guard",
+    );
+    let command = format!(
+        "{genesis_command} --guard export.json discarded.json --last-certificate last.json --output other.json --anchor-height"
+    );
+    let block_hash = call_node(node, "getblockhash", json!([114]));
+    let option = format!("--abandon-block 0x{}", block_hash.as_str().unwrap());
+    assert_refused(directory, node, &format!("{command} 114"), "certifies block 113");
+    assert_refused(directory, node, &format!("{command} 113"), &option);
+    run_pawl(&format!("{command} 113 {option}"));
     run_pawl(&format!(
         "{genesis_command} --guard export.json --last-certificate last.json --anchor-height {}",
         certificate.checkpoint.pivot_height

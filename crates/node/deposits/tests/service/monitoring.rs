@@ -1,0 +1,83 @@
+//! What `/metrics` and `/ready` show.
+
+use std::{
+    io::{self, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::{Arc, Mutex},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use pawl_api::FinalityState;
+use pawl_certificate::Receipt;
+use pawl_deposits::ServiceConfig;
+use pawl_fixtures::*;
+
+use crate::{Setup, assert_error, run_with};
+
+/// Returns the metrics address. No other test uses the loopback `host`, so the port stays free.
+fn start_service(
+    config: ServiceConfig,
+    host: &str,
+) -> (String, JoinHandle<anyhow::Result<Vec<Receipt>>>) {
+    let address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
+    let config = ServiceConfig { metrics_address: Some(address.clone()), ..config };
+    (address, thread::spawn(|| run_with(config, |_| {})))
+}
+
+fn wait_for_metrics(address: &str, is_expected: impl Fn(&str) -> bool) {
+    let fetch_text = || {
+        let (mut socket, mut text) = (TcpStream::connect(address)?, String::new());
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+        socket.read_to_string(&mut text)?;
+        io::Result::Ok(text)
+    };
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while let result = fetch_text()
+        && !result.as_ref().is_ok_and(|text| is_expected(text))
+    {
+        assert!(Instant::now() < deadline, "{result:?}");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn the_next_scrape_shows_missing_rows() {
+    for id in [2, 3] {
+        let (setup, database) =
+            (Setup::new(TestChain::create_sample(2)), TestDatabase::create_sqlite());
+        setup.run_until(&database, 2).unwrap();
+        database.execute_sql(&format!("DELETE FROM pawl_credits WHERE id = {id}"));
+        let (address, service) = start_service(setup.create_config(&database, 3), "127.0.26.1");
+        wait_for_metrics(&address, |text| text.contains("\npawl_deposits_missing_rows 1"));
+        assert_error(service.join().unwrap(), "the database is inconsistent");
+    }
+}
+
+#[test]
+fn service_is_ready_between_slow_blocks_until_finality_pauses() {
+    let mut chain = TestChain::create_sample(0);
+    chain.enable_version_3(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    chain.parameters.as_mut().unwrap().block_interval_ms = 150_000;
+    chain.extend_sample(5);
+    let (mut setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    let finality = Arc::new(Mutex::new(FinalityState::Waiting));
+    let shared = finality.clone();
+    let start = MockNode::start(&setup.chain, move |page| page.finality = *shared.lock().unwrap());
+    setup.node = setup._runtime.block_on(start);
+    setup.node.set_final_height(4);
+    let config = ServiceConfig {
+        stall_timeout: Duration::from_secs(2),
+        ..setup.create_config(&database, 5)
+    };
+    let (address, service) = start_service(config, "127.0.26.2");
+    wait_for_metrics(&address, |text| {
+        let has_age =
+            |age| text.contains(&format!("\npawl_deposits_checkpoint_age_seconds {age}.0"));
+        text.contains("\npawl_deposits_ready 1") && !(0..3).any(has_age)
+    });
+    *finality.lock().unwrap() = FinalityState::Paused;
+    wait_for_metrics(&address, |text| text.contains("\npawl_deposits_ready 0"));
+    setup.node.set_final_height(5);
+    service.join().unwrap().unwrap();
+}

@@ -1,0 +1,14 @@
+# A rewritten row has a new id, and a restore can reuse a lost one
+
+**Found by** an independent tester (a model). It is open. These designs were examined, and none was built.
+
+| Design | Why not |
+|---|---|
+| Write a missing row with its old id. | Rows 1 to 3 are committed, 2 is lost, and the reader has `:last` 3. If it read before the loss it has booked row 2, and otherwise not. The database is the same. The old id loses the credit in the second history, and breaks the commit order. A new id only repeats a key, on which readers must be idempotent. |
+| Do that only for the last rows. | The cursor names only the very last one, so the others would be guessed, and crediting would wait for the whole rescan. |
+| Derive ids from ledger positions. | A late deposit must still get an id above all others, so it can still collide. Ids would no longer start at 1, as the guide shows. |
+| Continue from the clock at each start. | No id would be reused, but every rewritten row would get a new one. Today a complete restore gives the same ids unless the address list or a rescan changes the rows. |
+
+A restored database equals one that never had the lost rows, so it cannot know their ids. The manual's two rules cover both cases: keep `:last` in the same database, and book by `transaction_hash` and `output_index`.
+
+**Test.** `open_defect_a_rewritten_row_keeps_its_id`.
