@@ -4,12 +4,13 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pawl_certificate::{PublicKey, Signature, SignatureScheme};
 use pawl_finality::{
+    election::HeightContext,
     inclusion::{InclusionMonitor, SignerCondition},
     signer_policy::SignerPolicy,
 };
-use pawl_signer::{GuardRecord, GuardState, SignResponse};
+use pawl_signer::{GuardError, GuardRecord, GuardState, SignResponse};
 use pawl_store::{StoreError, StoreResult};
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::{
     Environment, Misbehavior, RequestId, VerifyResponse, VoteKind, VoterCompletion, VoterConfig,
@@ -31,6 +32,9 @@ use crate::{
 /// The least distance of a deadline from the current time.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
+/// Exceeds each message of an honest signer. A checkpoint's `stake_updates` decode without a bound.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
+
 type Inbox = VecDeque<(PublicKey, VoterMessage)>;
 
 /// Runs on every node with a signing key, seated or not.
@@ -44,7 +48,7 @@ pub struct Voter {
     pub(crate) startup: Startup,
     pub(crate) vote_log: VoteLog,
     hints: HintLimiter,
-    future: FutureMessages,
+    pub(crate) future: FutureMessages,
     pinger: Pinger,
     inclusion: InclusionMonitor,
     attestations: AttestationCollector,
@@ -53,6 +57,8 @@ pub struct Voter {
     pub(crate) instance: Instance,
     pub(crate) outbox: Outbox,
     deadline: Option<Duration>,
+    /// Why the guard has found a request invalid, until it signs again.
+    guard_error: Option<GuardError>,
 }
 
 impl Voter {
@@ -76,6 +82,7 @@ impl Voter {
             instance: Instance::new(0, now),
             outbox: Outbox::default(),
             deadline: Some(now + TIMER_RESOLUTION),
+            guard_error: None,
         }
     }
 
@@ -103,7 +110,11 @@ impl Voter {
     ) -> StoreResult<()> {
         let mut inbox = self.enter_height(environment)?;
         // Another process with this key is not a second voter.
-        inbox.extend((sender != self.get_public_key()).then_some((sender, message)));
+        if sender != self.get_public_key()
+            && borsh::object_length(&message).is_ok_and(|length| length <= MAX_MESSAGE_BYTES)
+        {
+            inbox.push_back((sender, message));
+        }
         self.apply_rules(environment, inbox)
     }
 
@@ -122,6 +133,7 @@ impl Voter {
             (purpose, VoterCompletion::Signed(SignResponse { result, .. })) => {
                 match (purpose, result) {
                     (Some(purpose), Ok(Some(signature))) => {
+                        self.guard_error = None;
                         self.route_signature(environment, purpose, signature);
                     }
                     // The guard's state is the whole result of these.
@@ -130,6 +142,11 @@ impl Voter {
                     (Some(purpose), Err(error)) => {
                         debug!(?purpose, %error, "the guard refused a request");
                         self.outbox.requests.add_refusal(purpose);
+                        if matches!(error, GuardError::WrongQuorum | GuardError::WrongParent)
+                            && self.guard_error.replace(error.clone()).is_none()
+                        {
+                            warn!(%error, "the guard refuses this node's votes");
+                        }
                     }
                 }
             }
@@ -155,6 +172,7 @@ impl Voter {
         self.startup.update_guard(state, &mut self.outbox);
         if was_standby && !self.startup.is_standby() {
             self.startup.restart_at(now);
+            self.attestations = AttestationCollector::default();
             self.outbox.requests.clear_refusals();
             if self.startup.get_record().is_some_and(|record| self.instance.lacks_quorum(record)) {
                 self.outbox.requests.clear_requests();
@@ -206,9 +224,12 @@ impl Voter {
 
     pub fn get_status(&self) -> VoterStatus {
         let (state, record) = (self.get_state(), self.startup.get_record());
+        let guard_reason = self.guard_error.as_ref().map(|error| {
+            format!("the guard refused a vote: {error}; check that `pawl signer` runs this release")
+        });
         VoterStatus {
             state,
-            reason: self.startup.explain_state(state).or_else(|| {
+            reason: self.startup.explain_state(state).or(guard_reason).or_else(|| {
                 self.instance
                     .policy_violation
                     .map(|violation| format!("rejected a proposal: {violation}"))
@@ -216,6 +237,13 @@ impl Voter {
             round: self.instance.rounds.round,
             last_signed_height: record.map_or(0, |record| record.get_last_signed_height()),
         }
+    }
+
+    /// Returns whether this signer's state, guard and wall clock allow it to vote. Rule A20.
+    pub fn can_vote(&self, context: &HeightContext, now: Duration) -> bool {
+        self.get_state() == VoterState::Active
+            && self.guard_error.is_none()
+            && self.source.policy.accepts_certified_time(context, now)
     }
 
     pub fn get_timing(&self) -> VoterTiming {

@@ -97,6 +97,12 @@ impl<B: ChainBackend> Gadget<B> {
             let hash = change.compute_hash(&genesis.chain_id);
             if let (ChangeState::Inapplicable, reason) = classify_change(height_context, change) {
                 warn!(%hash, reason, "an approved change is not proposed");
+                // Only a change for a later revision, or after version 1, can still become applicable.
+                if height_context.get_version() > 1
+                    && change.parameters.revision <= height_context.parameters.revision + 1
+                {
+                    continue;
+                }
             }
             approved_hashes.push(hash);
         }
@@ -600,8 +606,13 @@ impl<B: ChainBackend> Gadget<B> {
             stake_actions.handle_tick(context, backend, voter, guard_queue)?;
         }
         let is_chain_ready = self.is_chain_ready();
-        let Self { context, links, signing, .. } = self;
+        let Self { context, backend, links, signing, .. } = self;
         if let Some(signing) = signing {
+            if signing.sync_monitor.is_probe_due(context.now)
+                && backend.get_newest_eligible()?.is_none()
+            {
+                context.persistence.request_sync();
+            }
             signing.send_heartbeat(context, is_chain_ready);
         }
         self.tick_at = context.now

@@ -18,6 +18,7 @@ mod job;
 mod lag;
 mod link_view;
 mod message;
+mod outage_monitor;
 mod persistence;
 mod pruner;
 mod replica;

@@ -21,6 +21,7 @@ use crate::{
     Verification, WritePosition,
     certificate_sync::CertificateSync,
     guard_queue::{GuardQueue, SignPurpose},
+    outage_monitor::OutageMonitor,
     stake_actions::StakeActions,
     sync_monitor::SyncMonitor,
     vote_quota::{MemberQuota, estimate_cost},
@@ -45,6 +46,7 @@ pub(crate) struct Signing {
     pub stake_actions: StakeActions,
     pub voting_members: VotingMembers,
     pub sync_monitor: SyncMonitor,
+    outage_monitor: OutageMonitor,
     scheme: Arc<dyn SignatureScheme>,
     member_quota: MemberQuota,
     /// The voter's `Persist` requests, each with the position that completes it.
@@ -62,6 +64,7 @@ impl Signing {
             stake_actions: StakeActions::new(scheme.clone()),
             voting_members: VotingMembers::default(),
             sync_monitor: SyncMonitor::default(),
+            outage_monitor: OutageMonitor::default(),
             scheme,
             member_quota: MemberQuota::default(),
             persist_requests: VecDeque::new(),
@@ -101,8 +104,15 @@ impl Signing {
         context: &mut Context<M>,
         is_chain_ready: bool,
     ) {
-        let can_vote = self.voter.get_status().state == VoterState::Active
+        let height_context = context.checkpoints.election.get_context();
+        if is_chain_ready && let Some(age) = context.peers.get_leases().get_age(context.lease_time)
+        {
+            let delay = Duration::from_millis(height_context.parameters.confirmation_delay_ms);
+            self.outage_monitor.record_lease(context.lease_time, age, delay);
+        }
+        let can_vote = self.voter.can_vote(height_context, context.now)
             && is_chain_ready
+            && !self.outage_monitor.may_vote_late(context.lease_time)
             && !self.guard_queue.is_overdue(context.now)
             && self.is_ready_to_vote(context, context.now);
         self.voting_members.send_heartbeat(context, &self.voter.get_public_key(), can_vote);

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use pawl_agreement::{Voter, VoterState};
-use pawl_certificate::{BlockId, Member, Seats};
+use pawl_certificate::{BlockId, Member, PublicKey, Seats};
+use pawl_finality::election::Election;
 use pawl_status::{FinalityState, RefusedPeer, SignerState, SignerStatus, Status};
 
 use crate::{
@@ -236,6 +237,37 @@ pub(crate) fn find_attested_height(voter: &Voter, checkpoints: &CheckpointChain)
     Some(signed_height.max(certified_height))
 }
 
+/// Returns whether the next term, if it is not drawn yet, will need `own_key` by the shares of its stake table.
+fn is_needed_after_draw(
+    election: &Election,
+    own_key: &PublicKey,
+    is_voting: impl Fn(&Member) -> bool,
+) -> bool {
+    let context = election.get_context();
+    // Version 1 draws only one cohort per term.
+    let is_drawn = election.get_upcoming_committee().is_some() || context.get_version() == 1;
+    let Some(table) = election.get_pending_stake().filter(|_| !is_drawn) else { return false };
+    let (committee, seat_count) = (&context.committee, context.committee.get_total_seats());
+    let seat_share = table.compute_seat_share(seat_count);
+    let (mut own_amount, mut voting_amount, mut total) = (0, 0, 0);
+    for entry in &table.entries {
+        let member =
+            committee.find_member(&entry.public_key).and_then(|it| committee.get_member(it).ok());
+        let amount = u128::from(entry.amount.0);
+        if entry.public_key == *own_key {
+            own_amount = amount;
+        } else if member.is_some_and(&is_voting) {
+            voting_amount += amount;
+        } else if member.is_none() && entry.amount < seat_share {
+            // It sends no heartbeats, so the small keys that have seats represent it.
+            continue;
+        }
+        total += amount;
+    }
+    own_amount > 0
+        && voting_amount * u128::from(seat_count) < total * u128::from(committee.get_quorum())
+}
+
 fn create_signer_status<M: BorshSerialize + Clone>(
     Signing { voter, voting_members, .. }: &Signing,
     context: &Context<M>,
@@ -258,7 +290,7 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         let others = committee.get_record().members.iter().filter(|it| it.public_key != public_key);
         let other_seats: Seats = others.filter(|it| is_voting(it)).map(|it| it.seats).sum();
         other_seats >= committee.get_quorum() || committee.find_member(&public_key).is_none()
-    });
+    }) && !is_needed_after_draw(&checkpoints.election, &public_key, is_voting);
     let tolerated_failure_count = committee.count_tolerated_failures(is_voting);
     SignerStatus {
         public_key,

@@ -8,17 +8,25 @@ pub(crate) const SYNC_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A disk counts as slow for this long after an overdue sync, so that two nodes with slow disks do not
 /// alternate.
 const SLOW_DISK_DURATION: Duration = Duration::from_secs(10);
+/// Only a sync shows that a disk hangs, so an idle signer starts one after this long without any.
+/// It has written its pivot clock since (rule T3).
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct SyncMonitor {
     /// When the outstanding sync started.
     started_at: Option<Duration>,
     slow_until: Duration,
+    probe_at: Duration,
 }
 
 impl SyncMonitor {
     pub fn start_sync(&mut self, now: Duration) {
-        self.started_at = Some(now);
+        (self.started_at, self.probe_at) = (Some(now), now + PROBE_INTERVAL);
+    }
+
+    pub fn is_probe_due(&self, now: Duration) -> bool {
+        self.started_at.is_none() && now >= self.probe_at
     }
 
     pub fn complete_sync(&mut self, now: Duration) {

@@ -123,6 +123,13 @@ impl SignerPolicy {
         }
     }
 
+    /// Returns whether this signer's clock accepts the newest certified time, if there is one.
+    pub fn accepts_certified_time(&self, context: &HeightContext, now: Duration) -> bool {
+        let (time_ms, clock_ms) = (context.parent.time_ms, self.read_clock_ms(now));
+        let accepted_times = clock_ms.saturating_sub(MAX_TIME_LAG_MS)..=clock_ms + MAX_TIME_LEAD_MS;
+        time_ms == 0 || accepted_times.contains(&time_ms)
+    }
+
     /// Yields the approved changes that the next checkpoint may make.
     fn iter_changes(&self, context: &HeightContext) -> impl Iterator<Item = &Announcement> {
         let record = context.committee.get_record();

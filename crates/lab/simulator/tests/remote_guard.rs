@@ -17,7 +17,11 @@ fn start_network(seed: u64) -> Simulation {
 }
 
 fn start_network_with_standbys(seed: u64, standby_count: usize) -> Simulation {
-    let mut config = Config::with_equal_signers(4, Duration::from_secs(5));
+    start_network_with_delay(seed, standby_count, Duration::from_secs(5))
+}
+
+fn start_network_with_delay(seed: u64, standby_count: usize, delay: Duration) -> Simulation {
+    let mut config = Config::with_equal_signers(4, delay);
     (config.seed, config.parameters.term_length) = (seed, 20);
     (config.nodes[0].stake, config.nodes[0].block_rate) = (300, 0.0);
     config.nodes[1..].iter_mut().for_each(|node| node.block_rate = 4.0);
@@ -157,4 +161,21 @@ fn no_partition_pause_or_restart_makes_the_key_sign_twice_or_lose_its_guard() {
         assert_eq!(simulation.finish().list_failures(), Vec::<String>::new(), "seed {seed}");
         assert!(failover_count >= 2, "seed {seed} had {failover_count} failovers");
     });
+}
+
+#[test]
+fn standby_that_missed_blocks_votes_on_time_after_it_takes_over() {
+    let (delay, outage) = (Duration::from_secs(30), Duration::from_secs(20));
+    let mut simulation = start_network_with_delay(0, 1, delay);
+    simulation.run_for(delay);
+    let node = find_active_node(&mut simulation).unwrap();
+    let standby = NODES.into_iter().find(|other| *other != node).unwrap();
+    simulation.apply_action(Action::Pause { node: standby, duration: outage });
+    simulation.run_for(outage + Duration::from_secs(5));
+    simulation.apply_action(Action::Kill { node });
+    for _ in 0..8 {
+        let height = simulation.get_final_height();
+        simulation.run_for(Duration::from_secs(5));
+        assert!(simulation.get_final_height() > height, "time {:?}", simulation.get_time());
+    }
 }

@@ -1,10 +1,10 @@
 //! What the status tells a signer's operator about changes, clocks and spare seats.
 
-use std::time::Duration;
+use std::{sync::mpsc, time::Duration};
 
 use pawl_api::{ChangeState, FinalityState, SignerState, Status};
 use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
-use pawl_engine::Message;
+use pawl_engine::{LinkMessage, Message};
 use pawl_sim::{Action, Config, Hardware, Medium, NodeConfig, Partition, Simulation};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -121,8 +121,7 @@ fn member_whose_process_or_disk_hangs_stops_counting() {
 }
 
 #[test]
-#[ignore = "only an outstanding sync shows that a disk hangs, and an idle node starts none"]
-fn open_defect_member_whose_disk_hangs_between_blocks_stops_counting() {
+fn member_whose_disk_hangs_between_blocks_stops_counting() {
     let mut config = create_config();
     config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
     config.traffic.deposits_per_second = 0.0;
@@ -130,6 +129,21 @@ fn open_defect_member_whose_disk_hangs_between_blocks_stops_counting() {
     simulation.apply_action(create_sync_delay(1, TIMEOUT));
     simulation.run_for(Duration::from_millis(3500));
     assert!(!get_can_stop(&mut simulation, 0));
+}
+
+#[test]
+fn member_that_missed_blocks_counts_only_once_they_are_eligible() {
+    let (delay, outage) = (Duration::from_secs(30), Duration::from_secs(20));
+    let mut simulation = Simulation::new(Config::with_equal_signers(4, delay));
+    simulation.run_for(2 * delay);
+    assert!(get_can_stop(&mut simulation, 0));
+    simulation.apply_action(Action::Pause { node: 1, duration: outage });
+    simulation.run_for(outage);
+    assert!(simulation.wait_until(delay + Duration::from_secs(8), |it| get_can_stop(it, 0)));
+    simulation.apply_action(Action::Kill { node: 0 });
+    let has_paused =
+        simulation.wait_until(2 * delay, |it| get_status(it, 2).finality == FinalityState::Paused);
+    assert!(!has_paused);
 }
 
 #[test]
@@ -172,6 +186,11 @@ fn signer_cannot_stop_for_lack_of_a_seat_in_an_outdated_or_ending_term() {
     simulation.apply_action(Action::TakeBackup { node: 4 });
     simulation.apply_action(Action::LockStake { node: 4, stake: 400, private_miner: None });
     let key = simulation.get_public_key(4).unwrap();
+    let is_listed = |it: &mut Simulation| {
+        it.get_engine(4).unwrap().get_election().get_pending_stake().unwrap().contains_key(&key)
+    };
+    assert!(simulation.wait_until(TIMEOUT, is_listed));
+    assert!(!get_can_stop(&mut simulation, 4), "the next draw gives it half of the seats");
     let is_drawn =
         |it: &mut Simulation| it.get_engine(4).unwrap().get_checkpoints().is_member(&key);
     assert!(simulation.wait_until(TIMEOUT, is_drawn));
@@ -242,5 +261,31 @@ fn pause_names_the_wall_clock() {
         let status = get_status(&mut simulation, node);
         assert_eq!(status.finality, FinalityState::Paused);
         assert!(status.reason.contains("wall clock"), "{}", status.reason);
+    }
+}
+
+#[test]
+fn member_whose_clock_refuses_the_certified_time_does_not_count() {
+    let mut simulation = start_simulation(create_config());
+    simulation.apply_action(Action::SetWallClock { node: 1, origin: Duration::from_secs(1 << 32) });
+    simulation.run_for(Duration::from_secs(3));
+    assert!(!simulation.wait_until(TIMEOUT / 3, |it| get_can_stop(it, 0)));
+}
+
+#[test]
+fn refused_change_is_not_advertised_as_approved() {
+    for (term_length, expected_count) in [(16, 0), (8, 1)] {
+        let mut config = create_config();
+        let parameters = Parameters { revision: 1, term_length, ..config.parameters };
+        config.changes.push((Announcement { version: PROTOCOL_VERSION, parameters }, vec![0]));
+        let (mut simulation, (count_sender, counts)) = (Simulation::new(config), mpsc::channel());
+        simulation.set_frame_filter(Some(Box::new(move |_, sender, _, message| {
+            if let (0, Message::Link(LinkMessage::Hello(hello))) = (sender, message) {
+                count_sender.send(hello.approved_changes.len()).unwrap();
+            }
+            Some(Duration::ZERO)
+        })));
+        simulation.run_for(Duration::from_secs(5));
+        assert_eq!(counts.try_iter().max(), Some(expected_count));
     }
 }

@@ -300,7 +300,11 @@ impl Stakes {
         if self.version < 4 {
             return stake_table;
         }
-        remove_small_new_keys(&mut stake_table, &handoff.drawn_table, handoff.previous_seat_count);
+        remove_small_new_keys(
+            &mut stake_table,
+            &handoff.drawn_table,
+            handoff.parameters.seat_count,
+        );
         let total = stake_table.sum_amounts();
         let previous_total = match handoff.drawn_table.sum_amounts() {
             // The locks have ended before version 4, and the seats have kept their holders.
@@ -370,7 +374,6 @@ mod tests {
         let handoff = Handoff {
             version: 4,
             parameters: Parameters { seat_count: 300, ..genesis.parameters },
-            previous_seat_count: 300,
             time_ms: genesis.time_ms,
             drawn_table: StakeTable { entries: entries.collect() },
             ..Handoff::default()

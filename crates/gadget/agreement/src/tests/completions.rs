@@ -185,3 +185,22 @@ fn recovery_and_handoffs_survive_delayed_and_lost_completions() {
         );
     }
 }
+
+#[test]
+fn guard_that_refuses_a_valid_vote_is_reported() {
+    let mut harness = Harness::new(is_disk_request);
+    let request = harness.request_prepare();
+    let (id, mut completion) = harness.node.execute_request(request);
+    let VoterCompletion::Signed(response) = &mut completion else { panic!("expected Signed") };
+    response.result = Err(pawl_signer::GuardError::WrongQuorum);
+    harness.node.deliver_completion((id, completion));
+    let get_status = |node: &Node| {
+        let has_reason =
+            node.voter.get_status().reason.is_some_and(|it| it.contains("pawl signer"));
+        (node.voter.can_vote(node.election.get_context(), node.chain.now), has_reason)
+    };
+    assert_eq!(get_status(&harness.node), (false, true));
+    harness.node.is_deferred = |_| false;
+    assert_eq!(list_signed(&harness.deliver_proposal(1)), [VoteKind::Prepare]);
+    assert_eq!(get_status(&harness.node), (true, false));
+}

@@ -323,3 +323,19 @@ fn oversized_sign_votes_do_not_displace_evidence() {
     }
     assert_eq!(evidence_heights, [(5, 6)]);
 }
+
+#[test]
+fn oversized_vote_for_a_later_height_is_not_kept() {
+    let signers = Signers::new(&[1; 4], 100);
+    let (mut node, public_key) = (Node::new_active(&signers, 0, 0), signers.get_key(1));
+    for (update_count, is_kept) in [(1000, false), (16, true)] {
+        let kind = pawl_certificate::StakeUpdateKind::Resume;
+        let mut checkpoint = signers.create_checkpoint(0, 1);
+        (checkpoint.version, checkpoint.height) = (3, 5);
+        checkpoint.stake_updates =
+            vec![pawl_certificate::StakeUpdate { public_key, kind }; update_count];
+        let vote = Box::new(signers.create_sign_vote(1, &checkpoint));
+        node.deliver_message(public_key, VoterMessage::Sign { vote, commit_quorum: None });
+        assert_eq!(node.voter.future != Default::default(), is_kept);
+    }
+}

@@ -1,0 +1,40 @@
+//! Decides whether a signer's pivot times may trail those of the other members (rule A20).
+//!
+//! After a suspension or a partition, a signer times the blocks that it missed from its return (rule T6).
+//! It votes late until the last of them is eligible.
+
+use std::time::Duration;
+
+use pawl_peers::LEASE_DURATION;
+
+/// All times are readings of the lease clock, which also runs while the machine is suspended.
+#[derive(Default)]
+pub(crate) struct OutageMonitor {
+    /// The latest time at which this process is known to have followed the chain.
+    synced_at: Option<Duration>,
+    late_until: Duration,
+}
+
+impl OutageMonitor {
+    /// Records that the node can validate blocks, and holds a lease of `lease_age`.
+    pub fn record_lease(
+        &mut self,
+        now: Duration,
+        lease_age: Duration,
+        confirmation_delay: Duration,
+    ) {
+        let synced_at = now.saturating_sub(lease_age);
+        if self.has_outage(synced_at) {
+            self.late_until = now + confirmation_delay;
+        }
+        self.synced_at = Some(synced_at);
+    }
+
+    pub fn may_vote_late(&self, now: Duration) -> bool {
+        self.has_outage(now) || now < self.late_until
+    }
+
+    fn has_outage(&self, time: Duration) -> bool {
+        self.synced_at.is_some_and(|synced_at| time > synced_at + LEASE_DURATION)
+    }
+}
