@@ -42,6 +42,16 @@ use crate::{
 /// Outside test networks. A mistyped unit, such as `6m` for months, would delete history for good.
 const MIN_RETENTION: Duration = Duration::from_secs(24 * 3600);
 
+/// Ends a start that SIGTERM or SIGINT has interrupted. It is no failure.
+#[derive(Debug)]
+struct StopRequested;
+
+impl std::fmt::Display for StopRequested {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a signal has stopped the node during its start")
+    }
+}
+
 /// Runs the node that the file at `config_path` describes, until SIGTERM, SIGINT or a fatal error.
 ///
 /// It takes over the process: it installs signal handlers and a log subscriber, and a panic exits.
@@ -83,7 +93,10 @@ pub(crate) fn run_event_loop<C: HostedChain>(
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // The loop yields by elapsed time. Tokio's budget would interrupt a broadcast after 128 writes.
     runtime.block_on(tokio::task::unconstrained(async {
-        let result = start_node(config).await?.run_until_stopped().await;
+        let result = match start_node(config).await {
+            Err(error) if error.is::<StopRequested>() => return Ok(()),
+            event_loop => event_loop?.run_until_stopped().await,
+        };
         result.inspect_err(|error| error!(error = format!("{error:#}"), "stopping after an error"))
     }))
 }
@@ -180,7 +193,7 @@ impl OpenedNode {
             Some(KeySource::Remote { address, secret_file }) => {
                 let guard = tokio::select! {
                     guard = RemoteGuard::connect(address, secret_file, chain_id) => guard?,
-                    () = signals.wait_for_stop() => bail!("stopped while waiting for signer.address"),
+                    () = signals.wait_for_stop() => bail!(StopRequested),
                 };
                 (seed, remote_guard) = (guard.transport_seed, Some(guard));
             }

@@ -78,6 +78,18 @@ fn standby_votes_after_a_pause_or_kill_of_the_other_node_and_a_restart_of_the_si
 }
 
 #[test]
+fn node_that_waits_for_its_signer_exits_with_status_0_on_sigterm() {
+    let fixture = Fixture::new();
+    let (signer, address) = start_signer(&fixture, "127.0.0.1:0");
+    signer.send_signal("STOP");
+    write_node_config(&fixture, "data", &address, &[]);
+    let mut process = fixture.spawn_pawl("node --config node.toml");
+    process.wait_for_log("waiting for the signer");
+    process.send_signal("TERM");
+    assert_eq!(process.wait_for_exit().code(), Some(0));
+}
+
+#[test]
 fn node_with_another_secret_or_chain_or_with_two_key_sources_is_refused() {
     let fixture = Fixture::new();
     let (_signer, address) = start_signer_on_chain(&fixture, "127.0.0.1:0", Hash([1; 32]));
