@@ -6,7 +6,7 @@ A stated limit of the [fix for concurrent withdrawals](wallet-lock-queue.md).
 
 **Fix.** The lock is a numbered file beside the salt log. After a stall the waiting commands move to the next number, and still take turns. Later commands do not wait for the stalled one at all.
 
-**Cost.** One empty file per account and per stall. Commands of release 0.3.0 lock the log itself, so the two releases do not take turns with each other. After two stalls a command continues without the lock, or a node that answers no send would delay it by 10 s per command before it.
+**Cost.** One empty file per account and per stall. Commands of release 0.3.0 lock the log itself, so the two releases did not take turns with each other until [a later fix](mixed-releases-took-one-nonce.md). After two stalls a command continues without the lock, or a node that answers no send would delay it by 10 s per command before it.
 
 **What no fix can remove.**
 

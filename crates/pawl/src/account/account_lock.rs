@@ -1,7 +1,8 @@
 //! Makes the concurrent commands of one account read their nonces one after another.
 //!
 //! The lock is the file with the highest of consecutive generation numbers. If its holder stalls, the
-//! waiting commands create the next one, and so still exclude each other.
+//! waiting commands create the next one, and so still exclude each other. Generation 0 is the salt log,
+//! which is also the lock of release 0.3.0.
 
 use std::{
     fs::{File, TryLockError},
@@ -25,7 +26,10 @@ pub struct AccountLock(File);
 impl AccountLock {
     /// The lock files are named after `log_path`. Returns `None` after [`MAX_STALL_COUNT`] stalls.
     pub async fn acquire(log_path: &Path) -> io::Result<Option<Self>> {
-        let get_path = |generation: u64| log_path.with_extension(format!("lock-{generation}"));
+        let get_path = |generation: u64| match generation {
+            0 => log_path.to_owned(),
+            _ => log_path.with_extension(format!("lock-{generation}")),
+        };
         let mut generation = 0;
         for _ in 0..MAX_STALL_COUNT {
             while get_path(generation + 1).exists() {

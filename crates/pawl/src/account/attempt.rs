@@ -25,6 +25,10 @@ const LOOKUP_MISS_CODES: &[ErrorCode] = &[
     ErrorCode::MissingRecoveryHistory,
 ];
 
+pub fn is_lookup_miss(error: &ClientError) -> bool {
+    LOOKUP_MISS_CODES.iter().any(|code| error.has_code(*code))
+}
+
 /// Where a command's transaction comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Origin {
@@ -97,9 +101,7 @@ impl AttemptSigner<'_> {
         let find_or_sign_unsalted = async |halted_attempts: &[Transaction]| {
             let fetch_status =
                 async |transaction_hash| pool.call(GetTransaction { transaction_hash }).await;
-            let is_miss =
-                |error: &ClientError| LOOKUP_MISS_CODES.iter().any(|code| error.has_code(*code));
-            let live = find_live_transaction(halted_attempts, fetch_status, is_miss).await?;
+            let live = find_live_transaction(halted_attempts, fetch_status, is_lookup_miss).await?;
             anyhow::Ok(live.map_or_else(|| self.sign_for_chain(&self.chain_id, None), |it| it.0))
         };
         let salts = self.list_salts(&halted_ids)?;

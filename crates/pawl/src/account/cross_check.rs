@@ -21,17 +21,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RELAY_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns whether another node has the transaction that the preferred node of `pool` has refused.
-pub async fn is_stored_elsewhere(
-    pool: &NodePool,
-    transaction_hash: Hash,
-    remaining_time: Duration,
-) -> bool {
+pub async fn is_stored_elsewhere(pool: &NodePool, transaction_hash: Hash) -> bool {
     let query_node = async |client: &Client| {
         sleep(RELAY_DELAY).await;
         let info = client.call(GetTransaction { transaction_hash }).await.ok()?;
         (info.status != TransactionStatus::Failed).then(|| describe_status(info.status))
     };
-    check_other_nodes(pool, "has refused it", remaining_time, query_node).await.is_err()
+    check_other_nodes(pool, "has refused it", query_node).await.is_err()
 }
 
 fn describe_status(status: TransactionStatus) -> String {
@@ -39,16 +35,15 @@ fn describe_status(status: TransactionStatus) -> String {
 }
 
 /// Fails if `query_node` returns a contradiction of `claim` for a node other than the preferred one.
-/// A node that does not answer in time is ignored, so that failover still works.
+/// A node that exceeds [`OTHER_ANSWERS_TIMEOUT`] is ignored, so that failover still works. The
+/// command's deadline must not shorten that timeout: a check that it interrupts is undecided.
 async fn check_other_nodes(
     pool: &NodePool,
     claim: &str,
-    remaining_time: Duration,
     query_node: impl AsyncFn(&Client) -> Option<String>,
 ) -> Result<(), String> {
-    let query_timeout = OTHER_ANSWERS_TIMEOUT.min(remaining_time / 2);
     let describe_contradiction = async |client: &Client| {
-        let answer = timeout(query_timeout, query_node(client)).await.ok()??;
+        let answer = timeout(OTHER_ANSWERS_TIMEOUT, query_node(client)).await.ok()??;
         let url = SecretUrl::new(client.get_url());
         Some(format!("the nodes disagree: one {claim}, and {url} {answer}"))
     };
@@ -67,18 +62,14 @@ pub struct OutcomeClaim<'a> {
 impl OutcomeClaim<'_> {
     /// Waits until no other node of `pool` contradicts this claim of its preferred node. An honest
     /// node agrees with a true claim, or stops being current, within [`MAX_STALENESS`].
-    pub async fn wait_for_agreement(
-        &self,
-        pool: &NodePool,
-        remaining_time: Duration,
-    ) -> Result<(), String> {
+    pub async fn wait_for_agreement(&self, pool: &NodePool) -> Result<(), String> {
         let end_time = Instant::now() + MAX_STALENESS;
         let claim = describe_status(self.status);
         let query_node =
             async |client: &Client| self.find_contradiction(client, pool.get_chain_id()).await;
         loop {
             let is_last_round = Instant::now() >= end_time;
-            let result = check_other_nodes(pool, &claim, remaining_time, query_node).await;
+            let result = check_other_nodes(pool, &claim, query_node).await;
             if result.is_ok() || is_last_round {
                 return result;
             }
@@ -86,11 +77,10 @@ impl OutcomeClaim<'_> {
         }
     }
 
-    /// Returns `None` if `client` agrees, fails, or is not current.
+    /// Returns `None` if `client` agrees, fails, is not current, or does not serve `chain_id`.
     async fn find_contradiction(&self, client: &Client, chain_id: Option<Hash>) -> Option<String> {
-        let status = client.get_status().await.ok()?;
-        if Some(status.chain_id) != chain_id {
-            return status.is_current().then(|| format!("serves chain {}", status.chain_id));
+        if Some(client.get_status().await.ok()?.chain_id) != chain_id {
+            return None;
         }
         match client.call(GetTransaction { transaction_hash: self.transaction_hash }).await {
             Ok(info) if info.status == self.status => None,

@@ -3,7 +3,7 @@
 use std::{cell::Cell, time::Duration};
 
 use anyhow::Result;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{Stream, StreamExt, stream::FuturesUnordered};
 use pawl_api::{
     AccountInfo, ErrorCode, StateSelector, Status,
     methods::{GetAccount, GetStatus, Method},
@@ -100,11 +100,8 @@ pub fn is_answer(error: &ClientError) -> bool {
 }
 
 impl NodePool {
-    async fn call_node<M: Method>(
-        &self,
-        index: usize,
-        parameters: M,
-    ) -> Result<M::Output, ClientError> {
+    /// Fails unless the node at `index` serves the chain of the pool.
+    async fn get_checked_client(&self, index: usize) -> Result<&Client, ClientError> {
         let Node { client, has_chain } = &self.nodes[index];
         if !has_chain.get() {
             let actual = client.get_status().await?.chain_id;
@@ -119,7 +116,15 @@ impl NodePool {
             self.chain_id.set(Some(actual));
             has_chain.set(true);
         }
-        client.call(parameters).await
+        Ok(client)
+    }
+
+    async fn call_node<M: Method>(
+        &self,
+        index: usize,
+        parameters: M,
+    ) -> Result<M::Output, ClientError> {
+        self.get_checked_client(index).await?.call(parameters).await
     }
 
     /// Returns the first result of any node.
@@ -175,6 +180,18 @@ impl NodePool {
     /// Returns the node that gave the last result or refusal, for calls that must all reach one node.
     pub fn get_preferred_client(&self) -> &Client {
         &self.nodes[self.preferred_index.get()].client
+    }
+
+    /// Runs `query` concurrently on every node of the pool's chain. Yields whether the node is the
+    /// preferred one, and its result.
+    pub fn query_all_nodes<T>(
+        &self,
+        query: &impl AsyncFn(&Client) -> Result<T>,
+    ) -> impl Stream<Item = (bool, Result<T>)> + Unpin {
+        FuturesUnordered::from_iter((0..self.nodes.len()).map(|index| async move {
+            let result = async { query(self.get_checked_client(index).await?).await };
+            (index == self.preferred_index.get(), result.await)
+        }))
     }
 
     /// Yields every node but the preferred one.

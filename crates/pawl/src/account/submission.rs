@@ -228,8 +228,8 @@ async fn send_payment(
             WaitError::Unknown(_) => return describe_error(error),
         };
         let is_nonce_final = matches!(error, WaitError::Failed);
-        let (client, remaining_time) = (pool.get_preferred_client(), deadline.get_remaining_time());
-        let search = find_equal_transaction(client, &attempt, is_nonce_final, remaining_time);
+        let search =
+            find_equal_transaction(pool, &attempt, is_nonce_final, deadline.get_remaining_time());
         match deadline.run_step(search).await {
             Ok(Some(EqualTransaction::Retry(hash, status))) => {
                 describe_ambiguity(hash, nonce, status)

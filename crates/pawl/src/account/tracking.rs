@@ -131,12 +131,16 @@ impl<'a> TransactionTracker<'a> {
         loop {
             match self.run_step(deadline, Self::send_transaction).await {
                 Ok(false) => {}
-                Err(WaitError::Refused(_))
-                    if is_stored_elsewhere(self.pool, self.hash, deadline.get_remaining_time())
-                        .await =>
-                {
+                Err(refusal @ WaitError::Refused(_)) => {
+                    let lookup = async |tracker: &mut Self| {
+                        Ok(is_stored_elsewhere(tracker.pool, tracker.hash).await)
+                    };
+                    if !self.run_step(deadline, lookup).await? {
+                        return Err(refusal);
+                    }
+                    // A node has a relayed transaction only in memory until a client sends it.
                     self.may_be_stored = true;
-                    return Ok(());
+                    self.pool.prefer_next_node();
                 }
                 result => return result.map(drop),
             }
@@ -157,7 +161,7 @@ impl<'a> TransactionTracker<'a> {
             let poll = async |tracker: &mut Self| {
                 let info = tracker.poll_status(level).await?;
                 if info.as_ref().is_some_and(|info| info.status == TransactionStatus::Final) {
-                    tracker.cross_check_status(TransactionStatus::Final, deadline).await?;
+                    tracker.cross_check_status(TransactionStatus::Final).await?;
                     tracker.report_status(TransactionStatus::Final);
                 }
                 if info.is_none() {
@@ -174,7 +178,7 @@ impl<'a> TransactionTracker<'a> {
 
     async fn run_step<T>(
         &mut self,
-        deadline @ Deadline { time, is_default }: Deadline,
+        Deadline { time, is_default }: Deadline,
         step: impl AsyncFnOnce(&mut Self) -> Result<T, WaitError>,
     ) -> Result<T, WaitError> {
         let end_time =
@@ -182,7 +186,7 @@ impl<'a> TransactionTracker<'a> {
         let checked_step = async {
             let result = step(self).await;
             if matches!(result, Err(WaitError::Failed)) {
-                self.cross_check_status(TransactionStatus::Failed, deadline).await?;
+                self.cross_check_status(TransactionStatus::Failed).await?;
             }
             result
         };
@@ -195,17 +199,10 @@ impl<'a> TransactionTracker<'a> {
     }
 
     /// Fails if another node contradicts the one that has just reported `status`.
-    async fn cross_check_status(
-        &self,
-        status: TransactionStatus,
-        deadline: Deadline,
-    ) -> Result<(), WaitError> {
+    async fn cross_check_status(&self, status: TransactionStatus) -> Result<(), WaitError> {
         let body = self.transaction.map(Transaction::get_body);
         let claim = OutcomeClaim { transaction_hash: self.hash, body, status };
-        claim
-            .wait_for_agreement(self.pool, deadline.get_remaining_time())
-            .await
-            .map_err(WaitError::Unknown)
+        claim.wait_for_agreement(self.pool).await.map_err(WaitError::Unknown)
     }
 
     /// Returns whether a node has stored the transaction. Otherwise it has waited before a retry.
@@ -241,6 +238,9 @@ impl<'a> TransactionTracker<'a> {
         let history_codes = [ErrorCode::MissingRecoveryHistory, ErrorCode::Pruned];
         if !is_uncertain && history_codes.into_iter().any(|code| error.has_code(code)) {
             return Err(WaitError::Unknown(error.to_string()));
+        }
+        if self.is_refused {
+            self.pool.prefer_next_node();
         }
         self.report_error(&error);
         // The jitter spreads the retries of clients that were refused together.

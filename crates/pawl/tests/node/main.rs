@@ -7,6 +7,7 @@ mod guide;
 mod keys;
 mod lifecycle;
 mod logging;
+mod node_pairs;
 mod payments;
 mod peers;
 mod pruning;

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, Node, OWNER, Process, wait_until};
 
-const SEND: &str = "pawl_sendTransaction";
+pub const SEND: &str = "pawl_sendTransaction";
 
 /// Sends `request` to the node at `address`, and returns its response.
 fn forward_request(address: &str, request: &Value) -> Value {
@@ -33,10 +33,20 @@ fn forward_request(address: &str, request: &Value) -> Value {
 
 /// Returns the URL of a proxy to `node`. `intercept_call` answers each call of `method`, given
 /// a function that forwards it. A result of `None` closes the connection.
-fn start_proxy(
+pub fn start_proxy(
     node: &Node,
     method: &'static str,
     intercept_call: impl Fn(&dyn Fn() -> Value) -> Option<Value> + Send + 'static,
+) -> String {
+    start_request_proxy(node, move |name, forward| {
+        if name == method { intercept_call(forward) } else { Some(forward()) }
+    })
+}
+
+/// As [`start_proxy`], for every method. `intercept_call` also gets the method's name.
+pub fn start_request_proxy(
+    node: &Node,
+    intercept_call: impl Fn(&str, &dyn Fn() -> Value) -> Option<Value> + Send + 'static,
 ) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -55,9 +65,8 @@ fn start_proxy(
             }
             let request: Value = serde_json::from_slice(&body).unwrap();
             let forward = || forward_request(&address, &request);
-            let is_intercepted = request["method"] == method;
             if let Some(mut response) =
-                if is_intercepted { intercept_call(&forward) } else { Some(forward()) }
+                intercept_call(request["method"].as_str().unwrap(), &forward)
             {
                 (response["jsonrpc"], response["id"]) = ("2.0".into(), request["id"].clone());
                 let text = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}");
@@ -68,7 +77,7 @@ fn start_proxy(
     url
 }
 
-fn format_send(rpc_url: &str) -> String {
+pub fn format_send(rpc_url: &str) -> String {
     format!("wallet send --test-account 0 --to {OWNER} --amount 1 --rpc-url {rpc_url}")
 }
 
@@ -87,7 +96,7 @@ fn count_payments(fixture: &Fixture, node: &Node) -> usize {
 }
 
 /// Runs each pair of arguments and `XDG_DATA_HOME` as a process, all at once.
-fn run_concurrently(fixture: &Fixture, commands: &[(String, &str)]) -> Vec<Output> {
+pub fn run_concurrently(fixture: &Fixture, commands: &[(String, &str)]) -> Vec<Output> {
     let spawn_command = |(arguments, home): &(String, &str)| {
         let mut command = fixture.create_command(arguments);
         command.env("XDG_DATA_HOME", fixture.get_path(home));
@@ -329,12 +338,12 @@ fn recover_chain<'a>(fixture: &'a Fixture, mut node: Node) -> Node<'a> {
     node.process.wait_for_exit();
     fixture.run_pawl("key export-guard export.json");
     let time = humantime::format_rfc3339_millis(std::time::SystemTime::now());
-    fixture.run_pawl(&format!("genesis recover --guard export.json --time {time}"));
+    let chain_id = fixture.run_pawl(&format!("genesis recover --guard export.json --time {time}"));
     fixture.run_pawl("key renew-guard recovery/genesis.json");
     fixture.edit_file("node.toml", "'genesis.json'", "'recovery/genesis.json'");
     fixture.edit_file("node.toml", "'data'", "'recovered-data'");
     let node = fixture.start_node();
-    node.wait_for_checkpoint(1);
+    assert_eq!(node.wait_for_checkpoint(1).chain_id.to_string(), chain_id.trim());
     node
 }
 
@@ -656,7 +665,7 @@ fn open_defect_payment_that_one_node_falsely_reports_as_final_does_not_succeed()
 }
 
 /// Returns the response of a node that is still at checkpoint 0.
-fn create_error_response(code: i32) -> Option<Value> {
+pub fn create_error_response(code: i32) -> Option<Value> {
     Some(json!({ "error": { "code": code, "message": "", "data": { "checkpoint_height": 0 } } }))
 }
 
@@ -729,6 +738,16 @@ fn stale_absence_hides_no_earlier_retry() {
 
 #[test]
 fn retry_names_a_final_retry_whose_salt_only_another_machine_has() {
+    check_retry_with_unknown_salt(false);
+}
+
+#[test]
+#[ignore = "a node has no index by nonce, and the search of transfers covers only the present chain"]
+fn open_defect_retry_names_a_retry_with_an_unknown_salt_on_a_halted_chain() {
+    check_retry_with_unknown_salt(true);
+}
+
+fn check_retry_with_unknown_salt(has_recovery: bool) {
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
@@ -740,6 +759,8 @@ fn retry_names_a_final_retry_whose_salt_only_another_machine_has() {
     let hash = fixture.run_pawl(&retry);
     // This makes a newer equal transfer, with nonce 1.
     assert_eq!(count_payments(&fixture, &node), 1);
+    let node = if has_recovery { recover_chain(&fixture, node) } else { node };
+    let retry = format_send(&node.rpc_url) + " --nonce 0";
     let output = run_concurrently(&fixture, &[(retry, "other-home")]).remove(0);
     let error = String::from_utf8_lossy(&output.stderr);
     let expected = format!("cannot tell whether transaction {}, which is final,", hash.trim());
@@ -785,4 +806,19 @@ fn payments_behind_a_suspended_one_take_their_nonces_in_turn() {
     let suspended_payment = start_unaccepted_payment(&fixture, &node, 1012);
     suspended_payment.send_signal("STOP");
     check_slow_concurrent_payments(&fixture, &node, 3);
+}
+
+#[test]
+fn payment_waits_for_the_salt_log_lock_of_release_0_3_0() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    let chain_id = node.wait_for_checkpoint(1).chain_id;
+    let salt_directory = fixture.get_path(&format!("home/pawl/salts/{chain_id}"));
+    std::fs::create_dir_all(&salt_directory).unwrap();
+    let sender = AccountKey::derive_test_key(0).get_address();
+    let salt_log = std::fs::File::create(salt_directory.join(sender.to_string())).unwrap();
+    salt_log.lock().unwrap();
+    let output =
+        run_concurrently(&fixture, &[(format_short_send(&node.rpc_url), "home")]).remove(0);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was sent"), "{output:?}");
 }

@@ -40,3 +40,15 @@ fn acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final() {
     assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Failed));
     assert_eq!(node.count_rows(pawl_store::Table::ClientTransactions), 0);
 }
+
+#[test]
+#[ignore = "nothing records a resume_stake that has lost its effect"]
+fn open_defect_acknowledged_resume_has_a_state_after_an_equivalent_one_is_final() {
+    let mut node = Node::new(Limits::default());
+    node.end_term(&[0], &[0]);
+    let [acknowledged, mined] = [1, 2].map(|sender| node.sign(sender, 0, node.create_resume(0, 0)));
+    node.submit(&acknowledged).unwrap();
+    node.extend(node.dag.get_tip().hash, 1, &[mined]);
+    node.finalize_tip();
+    assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Failed));
+}

@@ -1,0 +1,163 @@
+//! The outcome of each wallet command for every ordered pair of node conditions.
+
+use std::{
+    net::TcpListener,
+    process::Command,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use serde_json::json;
+
+use crate::{
+    fixture::{Fixture, Node, OWNER},
+    payments::{
+        SEND, create_error_response, format_send, run_concurrently, start_proxy,
+        start_request_proxy,
+    },
+};
+use Condition::*;
+
+/// The time from a stale node's first request until it reports that it is not current.
+const LEASE_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Condition {
+    Healthy,
+    Pruned,
+    /// Just partitioned, with another pending transaction of nonce 0.
+    Stale,
+    Hung,
+    /// Serves another chain.
+    Foreign,
+}
+
+/// The state that the two mock nodes of a command share.
+#[derive(Default)]
+struct PairState {
+    /// The requests to nodes that are not `Foreign`. The first one selects the command's chain.
+    request_count: AtomicUsize,
+    /// Whether the real node has acknowledged the command's transaction.
+    is_stored: AtomicBool,
+}
+
+/// Returns the URL of a proxy that shows `node` in `condition`.
+fn start_mock_node(node: &Node, condition: Condition, state: Arc<PairState>) -> String {
+    let start_time = OnceLock::new();
+    start_request_proxy(node, move |method, forward| {
+        if condition != Foreign {
+            state.request_count.fetch_add(1, Ordering::SeqCst);
+        } else if state.request_count.load(Ordering::SeqCst) < 2 {
+            return None;
+        }
+        let has_lease = start_time.get_or_init(Instant::now).elapsed() < LEASE_DURATION;
+        let error_code = match (condition, method) {
+            (Pruned, "pawl_getTransaction") => Some(1007),
+            (Stale, "pawl_getTransaction" | "pawl_getAccount") if !has_lease => Some(1001),
+            (Stale | Foreign, "pawl_getTransaction") => Some(1004),
+            (Stale | Foreign, SEND) => Some(1013),
+            _ => None,
+        };
+        if let Some(code) = error_code {
+            return create_error_response(code);
+        }
+        let mut response = forward();
+        match (condition, method, response.get_mut("result")) {
+            (Stale, "pawl_getAccount", Some(account)) => account["nonce"] = json!(0),
+            (Foreign, "pawl_getStatus", Some(status)) => status["chain_id"] = json!(OWNER),
+            (_, SEND, Some(_)) => state.is_stored.store(true, Ordering::SeqCst),
+            _ => {}
+        }
+        Some(response)
+    })
+}
+
+/// Omits the pairs in which `Foreign` answers first, because that node selects the command's chain.
+fn list_condition_pairs() -> Vec<[Condition; 2]> {
+    let conditions = [Healthy, Pruned, Stale, Hung, Foreign];
+    let pairs = conditions.into_iter().flat_map(|first| conditions.map(|second| [first, second]));
+    pairs.filter(|pair| !matches!(pair, [Foreign, _] | [Hung, Foreign])).collect()
+}
+
+/// In each scenario, a retry without a salt is final with nonce 0.
+#[derive(Clone, Copy, Debug)]
+enum Scenario {
+    /// A retry on the machine of the first attempt, which has another hash.
+    SaltedRetry,
+    UnsaltedRetry,
+    RetryUntilAccepted,
+    /// A retry of another payment, with an unused nonce.
+    InsufficientBalance,
+    /// `--timeout` is below the 2 s for which the wallet waits for the other node.
+    ShortTimeout,
+}
+
+#[test]
+fn outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node() {
+    use Scenario::*;
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let first_attempt = format_send(&start_proxy(&node, SEND, |_| create_error_response(1013)));
+    assert!(!run_concurrently(&fixture, &[(first_attempt, "first-home")])[0].status.success());
+    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0")).trim().to_owned();
+    let hung_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+
+    let find_violation = |scenario: Scenario, pair: [Condition; 2]| {
+        let state = Arc::new(PairState::default());
+        let start_node = |condition| match condition {
+            Hung => format!("http://{}", hung_listener.local_addr().unwrap()),
+            _ => start_mock_node(&node, condition, state.clone()),
+        };
+        let (urls, is_decidable) = (pair.map(start_node).join(","), pair.contains(&Healthy));
+        let send =
+            format_send(&urls) + if is_decidable { " --timeout 40s" } else { " --timeout 4s" };
+        let arguments = match scenario {
+            SaltedRetry | UnsaltedRetry => send + " --nonce 0",
+            RetryUntilAccepted => send + " --nonce 0 --wait=accepted",
+            InsufficientBalance => {
+                send.replace("--amount 1", "--nonce 1 --amount 1000000000000000000")
+            }
+            ShortTimeout => format!("wallet track {hash} --rpc-url {urls} --timeout 1900ms"),
+        };
+        let home = format!("{scenario:?}-{:?}-{:?}", pair[0], pair[1]);
+        // A copy of the salt log has its own lock, so the pairs do not wait for each other.
+        if matches!(scenario, SaltedRetry) {
+            let paths = ["first-home", &home].map(|name| fixture.get_path(name));
+            assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
+        }
+        let output = run_concurrently(&fixture, &[(arguments, &home)]).remove(0);
+        let (is_success, log) = (output.status.success(), String::from_utf8_lossy(&output.stderr));
+        let is_refused = log.contains("the node refused") || log.contains("has no effect");
+        let (is_safe, is_decided) = match scenario {
+            SaltedRetry => (
+                !is_success && !is_refused,
+                log.contains(&format!("cannot tell whether transaction {hash}")),
+            ),
+            UnsaltedRetry | RetryUntilAccepted => {
+                (!is_refused && (!is_success || state.is_stored.load(Ordering::SeqCst)), is_success)
+            }
+            // A send that takes over 1 s also goes to the other node, and is then repeated.
+            InsufficientBalance => {
+                (!is_success, is_refused || log.contains("Retrying after an error"))
+            }
+            // A loaded machine can exceed this timeout with any pair.
+            ShortTimeout => (!(is_success && pair.contains(&Hung)), true),
+        };
+        (!is_safe || (is_decidable && !is_decided)).then(|| format!("{scenario:?} {pair:?}: {log}"))
+    };
+    let mut violations = Vec::new();
+    for scenario in
+        [SaltedRetry, UnsaltedRetry, RetryUntilAccepted, InsufficientBalance, ShortTimeout]
+    {
+        std::thread::scope(|scope| {
+            let spawn_check = |pair| scope.spawn(move || find_violation(scenario, pair));
+            let threads = Vec::from_iter(list_condition_pairs().into_iter().map(spawn_check));
+            violations.extend(threads.into_iter().filter_map(|thread| thread.join().unwrap()));
+        });
+    }
+    assert!(violations.is_empty(), "{}", violations.join("\n"));
+}
