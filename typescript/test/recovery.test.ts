@@ -2,8 +2,11 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
+import { syncBuiltinESMExports } from "node:module";
 import { dirname, join } from "node:path";
-import { test } from "node:test";
+import readline from "node:readline";
+import { text as readText } from "node:stream/consumers";
+import { mock, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { stringify } from "lossless-json";
@@ -23,6 +26,12 @@ import { callRpc } from "../src/rpc.js";
 import { startNode as startMockNode } from "./mock-node.js";
 import { collectBatches, createNetwork, runPawl, startPawl } from "./network.js";
 import { binaryTestOptions, createTemporaryDirectory, mutateLeaves, runBothVerifiers } from "./support.js";
+
+// Gives `readline` the line separators of Node.js 24, so that its use for a history fails on every version.
+mock.method(readline, "createInterface", async function* ({ input }: readline.ReadLineOptions) {
+  yield* (await readText(input)).split(/\r?\n|[\r\u2028\u2029]/);
+});
+syncBuiltinESMExports();
 
 const listAmounts = (batches: DepositBatch[]) =>
   batches.flatMap(({ receipts }) => receipts.map(({ amount }) => amount));
