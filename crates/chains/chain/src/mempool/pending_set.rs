@@ -86,6 +86,11 @@ impl PendingSet {
         self.by_hash.count_transactions()
     }
 
+    /// Returns an upper bound on the number of transactions that fit in `byte_limit`.
+    pub fn get_max_entry_count(&self) -> u64 {
+        (self.byte_limit / ENTRY_OVERHEAD_BYTES) as u64
+    }
+
     pub fn count_ready_transactions(&self) -> usize {
         self.ready_count
     }

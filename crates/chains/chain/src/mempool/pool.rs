@@ -11,7 +11,7 @@ use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
     Admission, AdmissionResult, MAX_PENDING_TRANSACTION_BYTES, Origin,
-    admission::{Decision, Projection, Sender, check_admission},
+    admission::{Decision, Placement, Projection, Sender, check_admission},
     client_queue::{ClientQueue, PruneAction, StoredEntry, WaitingTransaction},
     eviction::Priority,
     expiry::{CLIENT_ARRIVAL_HEIGHT, ExpiryClock},
@@ -30,6 +30,9 @@ use crate::{
 const DRAIN_STEP: usize = 16_384;
 /// Rows of the overflow table that one call reads and leaves there: about one per sender.
 const MAX_SKIPPED_SENDERS: usize = 256;
+/// While the overflow table is full, a client's blocked transaction must be among this many next nonces
+/// of a funded account.
+const BLOCKED_NONCE_WINDOW: u64 = 16;
 
 /// What becomes of a verified transaction that is offered to the mempool again.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -131,6 +134,9 @@ impl Pool {
                     let reason = format!("transaction {hash} conflicts and is pending");
                     return Ok(Err(TransactionError::Inapplicable(reason)));
                 }
+                if is_client && !self.has_storage_capacity(transaction, &placement) {
+                    return Ok(Err(TransactionError::MempoolFull));
+                }
                 if let Some(replaced) = placement.replaced {
                     self.move_to_overflow(&replaced)?;
                 }
@@ -143,6 +149,16 @@ impl Pool {
             self.store_client_transaction(ledger, transaction, batch)?;
         }
         Ok(Ok(admission))
+    }
+
+    /// Returns whether a client's `transaction` may be stored. It never expires, so without this limit
+    /// blocked transactions could evict each other to the overflow table without end. Rule L14.
+    fn has_storage_capacity(&self, transaction: &Transaction, placement: &Placement) -> bool {
+        let Placement { account, priority, .. } = placement;
+        let nonce_distance = transaction.get_body().nonce.saturating_sub(account.nonce);
+        priority.is_ready
+            || self.overflow_table.count_rows() < self.pending.get_max_entry_count()
+            || (account.balance.0 > 0 && nonce_distance < BLOCKED_NONCE_WINDOW)
     }
 
     /// Returns `error`, unless it would tell a client that this node lacks a transaction that the

@@ -185,3 +185,24 @@ fn blocked_transfers_do_not_expire_after_a_restart_or_a_reorg() {
         assert_eq!(node.mine(), transfers[1..], "has_reorg: {has_reorg}");
     }
 }
+
+#[test]
+fn flood_of_blocked_transfers_has_bounded_storage_and_spares_other_senders() {
+    let mut node = Node::new(SMALL_LIMITS);
+    for round in 0..12 {
+        let nonces = (0..8).map(|offset| (1 << (40 - 2 * round)) + offset);
+        let transfers = Vec::from_iter(nonces.map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
+        node.submit_batch(&transfers, Origin::Client);
+        if round == 6 {
+            node.restart();
+        }
+    }
+    // `SMALL_LIMITS` give the table a limit of 11 rows.
+    let row_count = node.count_rows(Table::OverflowTransactions);
+    assert!((11..=11 + 8).contains(&row_count), "row_count: {row_count}");
+    let transfers = [1, 0].map(|nonce| node.sign_transfer(2, nonce, 3, 1));
+    for transfer in transfers.iter().chain([&node.sign_transfer(1, 0, 3, 1)]) {
+        node.submit(transfer).unwrap();
+    }
+    assert_eq!(node.mine().len(), 3);
+}
