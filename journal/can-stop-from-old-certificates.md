@@ -11,6 +11,7 @@ The answer was inferred from the last eight certificates, which say who voted, n
 Members send heartbeats that say whether they can vote (rule A20). `can_stop` needs a quorum of the others in each of the two known terms in which the key has seats, and a node that is `advancing` or `waiting`. A standby follows the same rule.
 
 Another tester (a model) showed that the answer still ignored the next term until its draw, in the middle of the current one. Until then it now uses the shares of that term's stake table, which can differ from the seats by the draw's rounding.
+A key that joins sends no heartbeats before its draw. A fifth signer therefore makes four equal members say no for half a term; counting it without evidence could precede a pause.
 
 A heartbeat is a `Ping` with a value that no clock reaches, so 0.3.0 decodes it and the wire version stays 3. A member that sends none counts by its signatures, but only by those that are provably younger than its link, and only for as long as a heartbeat would.
 

@@ -6,8 +6,10 @@
 
 **Fix.** For one confirmation delay after its lease has lapsed, or its enforcing node was away for as long, a member's heartbeats say that it cannot vote.
 Adopting times after every outage was rejected: whoever can partition the signers could then lower the number of them that time a block.
-A standby with such an outage stalled its key's votes for as long after a takeover. A node now adopts times when it gets the guard lease, as after a start.
+
+**Open.** A standby with such an outage stalls its key's votes for as long after a takeover. Adopting times on getting the guard lease fixed that, and was undone.
+Another tester (a model) showed that a mere suspension then made a block final that only 101 seats had timed, although no signer had restarted.
 
 **Cost.** `Can stop no` for that long, even if the member missed no block. A shorter outage can still delay its votes by up to 5 s.
 
-**Tests.** `member_that_missed_blocks_counts_only_once_they_are_eligible` and `standby_that_missed_blocks_votes_on_time_after_it_takes_over`.
+**Tests.** `member_that_missed_blocks_counts_only_once_they_are_eligible` and the failing `open_defect_standby_that_missed_blocks_votes_on_time_after_it_takes_over`.

@@ -11,9 +11,10 @@ Seeds below 100,000,000 stay at version 3, since the chain id covers the version
 
 The first form of the fix also cut what a recovery had suspended. The lost signers then returned to the draw, and the recovered chain halted; the test of the recovery guide showed it. Stake that version 1 suspended would have done the same.
 The second form spared any total that already exceeded the cap. An independent tester (a model) showed that it never cut an excess from version 3, and that a recovered chain halted once a large stake had joined and left.
-Now a recovery's suspensions are identified exactly: they date from term 0, and their keys had no seat in it. Those of version 1 cannot be, since a stake records no version and a node that starts from a snapshot lacks the old records.
-So a chain with a genesis of version 1 keeps the second form too, and an excess stays there until its evidence period ends: `open_defect_excess_suspension_from_version_3_is_cut_on_a_chain_of_version_1`.
+Now a recovery's suspensions are identified exactly: they date from term 0, and their keys had no seat in it.
+Cutting an excess from version 3 was built and undone: another tester (a model) showed that the upgrade then gave a lost key 133 seats, and halted a healthy chain.
+Such an excess stays until its evidence period ends, as in 0.3.0: `open_defect_excess_suspension_from_version_3_is_cut`.
 
 **Cost.** An absent key gets seats again when the cap shrinks. An existing network must approve version 4.
 
-**Test.** `suspended_stake_shrinks_with_the_cap_from_version_4`, which also pins the result of version 3, `excess_suspension_from_version_3_is_cut`, `lost_key_stays_suspended_after_a_large_stake_has_joined_and_left` and `version_4_keeps_a_suspension_that_began_without_a_cap`.
+**Test.** `suspended_stake_shrinks_with_the_cap_from_version_4`, which also pins the result of version 3, `lost_key_stays_suspended_after_a_large_stake_has_joined_and_left` and `version_4_keeps_a_suspension_that_began_without_a_cap`.

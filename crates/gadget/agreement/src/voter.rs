@@ -172,7 +172,6 @@ impl Voter {
         self.startup.update_guard(state, &mut self.outbox);
         if was_standby && !self.startup.is_standby() {
             self.startup.restart_at(now);
-            self.attestations = AttestationCollector::default();
             self.outbox.requests.clear_refusals();
             if self.startup.get_record().is_some_and(|record| self.instance.lacks_quorum(record)) {
                 self.outbox.requests.clear_requests();

@@ -130,8 +130,7 @@ pub struct Handoff {
     pub time_ms: u64,
     /// The stake table from which the members of the term that starts were drawn.
     pub drawn_table: StakeTable,
-    /// The version and the members of term 0.
-    pub genesis_version: u16,
+    /// The members of term 0.
     pub genesis_keys: Vec<PublicKey>,
 }
 
@@ -293,7 +292,6 @@ impl Election {
             parameters,
             time_ms: next.time_ms,
             drawn_table: self.pending_stake.clone().unwrap_or_default(),
-            genesis_version: genesis_record.version,
             genesis_keys: genesis_record.members.iter().map(|member| member.public_key).collect(),
         })
     }

@@ -225,13 +225,12 @@ fn compute_cap(total: u128, handoff: &Handoff) -> u128 {
     total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100
 }
 
-/// Lowers the suspended amounts to `cap`, which shrinks when other stake leaves. What a recovery or
-/// version 1 suspended stays, because those keys could hold enough seats to halt finality.
+/// Lowers the suspended amounts to `cap`, which shrinks when other stake leaves. What a recovery suspended
+/// stays, and so does an excess from an earlier version: those keys could hold enough seats to halt finality.
 fn cut_suspensions(stakes: &mut [&mut Stake], cap: u128, handoff: &Handoff) {
     let suspended_total: u128 = stakes.iter().map(|it| u128::from(it.suspended_amount.0)).sum();
-    // A stake does not record the version that suspended it.
     let previous_cap = compute_cap(handoff.drawn_table.sum_amounts() + suspended_total, handoff);
-    if handoff.genesis_version == 1 && suspended_total > previous_cap {
+    if suspended_total > previous_cap {
         return;
     }
     // Only a member can be absent.

@@ -65,8 +65,8 @@ impl StakeChecker {
             (stakes.iter().filter(|it| it.unlocked_term.is_none() && !it.is_forfeited))
                 .map(|it| u128::from(it.suspended_amount.0))
                 .sum();
-        // Version 1 suspends without a cap.
-        let is_excess_inherited = genesis_version == 1
+        // Only a change can have brought an excess from an earlier version.
+        let is_excess_inherited = genesis_version < 4
             && suspended_total * 100
                 > (table.sum_amounts() + suspended_total)
                     * u128::from(limits.max_suspended_percent);
