@@ -7,6 +7,8 @@
 **Fix.** A signer without an eligible block starts a sync after a second without one.
 The first form did so in every state. It added syncs ahead of votes, and `full_blocks_that_exceed_the_epoch_limit_do_not_prevent_inclusion` then failed with 91.6 s against its limit of 90 s.
 
+**Open.** Another tester (a model) showed that this misses a guard on another disk, which only a vote writes to.
+
 **Cost.** One sync a second on an idle signer.
 
 **Test.** `member_whose_disk_hangs_between_blocks_stops_counting`.

@@ -613,7 +613,7 @@ impl<B: ChainBackend> Gadget<B> {
             {
                 context.persistence.request_sync();
             }
-            signing.send_heartbeat(context, is_chain_ready);
+            signing.send_heartbeat(context, backend, is_chain_ready);
         }
         self.tick_at = context.now
             + if links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };

@@ -12,6 +12,8 @@ use pawl_peers::LEASE_DURATION;
 pub(crate) struct OutageMonitor {
     /// The latest time at which this process is known to have followed the chain.
     synced_at: Option<Duration>,
+    /// Since when the node has been unable to validate blocks.
+    unavailable_since: Option<Duration>,
     late_until: Duration,
 }
 
@@ -28,6 +30,20 @@ impl OutageMonitor {
             self.late_until = now + confirmation_delay;
         }
         self.synced_at = Some(synced_at);
+    }
+
+    /// A node that cannot validate blocks after its start adopts no pivot times for them.
+    pub fn record_backend_state(
+        &mut self,
+        now: Duration,
+        can_validate_blocks: bool,
+        confirmation_delay: Duration,
+    ) {
+        self.unavailable_since =
+            (!can_validate_blocks).then(|| self.unavailable_since.unwrap_or(now));
+        if self.unavailable_since.is_some_and(|since| now > since + LEASE_DURATION) {
+            self.late_until = now + confirmation_delay;
+        }
     }
 
     pub fn may_vote_late(&self, now: Duration) -> bool {

@@ -102,12 +102,18 @@ impl Signing {
     pub fn send_heartbeat<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
+        backend: &impl ChainBackend,
         is_chain_ready: bool,
     ) {
         let height_context = context.checkpoints.election.get_context();
+        let delay = Duration::from_millis(height_context.parameters.confirmation_delay_ms);
+        self.outage_monitor.record_backend_state(
+            context.lease_time,
+            backend.can_validate_blocks(),
+            delay,
+        );
         if is_chain_ready && let Some(age) = context.peers.get_leases().get_age(context.lease_time)
         {
-            let delay = Duration::from_millis(height_context.parameters.confirmation_delay_ms);
             self.outage_monitor.record_lease(context.lease_time, age, delay);
         }
         let can_vote = self.voter.can_vote(height_context, context.now)

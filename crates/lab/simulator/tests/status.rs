@@ -144,6 +144,7 @@ fn member_that_missed_blocks_counts_only_once_they_are_eligible() {
     let has_paused =
         simulation.wait_until(2 * delay, |it| get_status(it, 2).finality == FinalityState::Paused);
     assert!(!has_paused);
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
 }
 
 #[test]
@@ -270,6 +271,7 @@ fn member_whose_clock_refuses_the_certified_time_does_not_count() {
     simulation.apply_action(Action::SetWallClock { node: 1, origin: Duration::from_secs(1 << 32) });
     simulation.run_for(Duration::from_secs(3));
     assert!(!simulation.wait_until(TIMEOUT / 3, |it| get_can_stop(it, 0)));
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
 }
 
 #[test]

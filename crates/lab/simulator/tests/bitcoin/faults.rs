@@ -56,6 +56,26 @@ fn signer_without_its_enforcing_node_is_not_ready_and_does_not_count_for_can_sto
 }
 
 #[test]
+fn signer_that_starts_long_before_its_enforcing_node_counts_only_after_the_delay() {
+    for (outage_s, expected) in [(1, true), (20, false)] {
+        let mut config = create_config(seconds(30), 0);
+        config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+        let mut simulation = BitcoinSimulation::new(config);
+        simulation.apply_action(KillNode { machine: 3, role: ENFORCING });
+        simulation.run_for(seconds(outage_s));
+        simulation.apply_action(StartNode { machine: 3, role: ENFORCING, disk: NodeDisk::Flushed });
+        for (duration_s, expected) in [(10, expected), (30, true)] {
+            simulation.run_for(seconds(duration_s));
+            assert_eq!(
+                get_status(&simulation, 0).signer.unwrap().can_stop,
+                expected,
+                "{outage_s} s"
+            );
+        }
+    }
+}
+
+#[test]
 fn signer_whose_connected_node_accepts_no_block_is_not_ready() {
     // A checkpoint would show the signer to be behind. The pause is too short to end the node's session.
     let mut simulation = BitcoinSimulation::new(create_config(seconds(180), 0));
