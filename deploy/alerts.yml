@@ -7,7 +7,7 @@ groups:
         expr: pawl_finality_state{state="conflict"} == 1
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} holds conflicting certificates. Stop crediting deposits."
+          summary: "{{ $labels.instance }} holds conflicting certificates, or one that its own execution contradicts. Stop crediting deposits."
 
       - alert: PawlNodeDown
         expr: up{job="pawl"} == 0

@@ -30,7 +30,7 @@ A record verifies every certificate of its own term. **No fix exists for its exp
 ## 4. A restarted signer never signs twice: not from a restored disk
 
 **No fix exists on one machine.** A signer that is restored and cut off has the state and inputs that it had at the backup, so it acts as it did then. It takes state outside that disk: a hardware counter, or the guard of a `pawl signer` elsewhere.
-With peers, [the rollback is detected](restored-disk-and-guard.md). Two processes with one key and no link are the same case.
+[The rollback is detected](restored-disk-and-guard.md) if the signer first reaches a member that holds one of its newer signatures. Two processes with one key and no link are the same case.
 
 ## 5. Miners produce and order blocks: in defense the committee chooses the fork
 
