@@ -9,4 +9,4 @@ The test is `open_defect_payment_that_a_border_fork_mines_during_a_restart_reach
 **While pawl is paused**, its enforcing node gives templates on an old tip. Miners are admitted by pawl's peer connection, which the kernel keeps open until the node's timeout of 20 minutes.
 A fix needs a second process that closes it. The test is `open_defect_miners_get_no_template_while_pawl_is_paused`.
 
-Both were fixed later: see [the fork](payment-in-a-missed-border-fork.md) and [the templates](templates-while-pawl-hangs.md).
+[The templates](templates-while-pawl-hangs.md) were fixed later. A repair for [the fork](payment-in-a-missed-border-fork.md) was undone.

@@ -4,9 +4,12 @@
 
 **Cause.** At a connection pawl read only the border node's mempool, which the fork had emptied.
 
-**Fix.** After it connects to the border or the enforcing node, pawl walks back from the border node's tip if that is on a refused fork, and retains the transactions that the pivot chain lacks.
-The fork is still refused at its first header, before any body is read. No block of it reaches the enforcing node, no peer is asked for one, and a fork that appears during a session is not read.
+**Attempt, undone before its release.** After it connected to the border or the enforcing node, pawl read up to 1,024 blocks or 16 MiB of a refused fork, and retained the transactions that the pivot chain lacked.
+That broke the promise that no body of a refused fork is requested, and a second tester (a model) showed two effects:
 
-**Cost.** Up to 1,024 blocks or 16 MiB from the operator's own node per connection. Older blocks of the fork are not read.
+- The fork held a double spend that no mempool had seen. After a kill of the miner's litecoind, pawl submitted it first, and it became final in place of an acknowledged payment.
+- Six fork blocks with 84,000 transactions evicted a retained deposit, and pawl's memory grew from 28 to 85 MiB.
 
-**Test.** `payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners`.
+**Why it is open.** A block does not show whether a transaction passed a mempool or was inserted by the fork's miner, who pays no fee. A smaller limit or a later submission would still let that miner revive a cancelled payment. The old bug only delays a payment until it is sent again.
+
+**Test.** `open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners`.

@@ -8,4 +8,4 @@
 
 **Cost.** Entries last one confirmation delay longer. A mined one gives way to a new one, so clients get no more refusals. A node that never saw a transaction unmined still gives 1004 until its block is dead.
 
-**Test.** `chained_payments_stay_pending_after_a_reorg`.
+**Test.** `chained_payments_stay_pending_after_a_reorg`. The remaining case is `open_defect_payments_that_pawl_never_saw_unmined_are_pending_after_a_reorg`.

@@ -1,7 +1,7 @@
 //! Keeps one session with each node, and executes the backend's commands in it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     convert::Infallible,
     net::SocketAddr,
     sync::{
@@ -36,7 +36,6 @@ use crate::{
         check_chain, check_own_peer, check_settings, check_tip_serialization, find_own_peer,
         list_other_peers,
     },
-    wallet_reader::read_recent_payments,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -56,6 +55,8 @@ const SETUP_ATTEMPT_COUNT: u32 = 3;
 const OPTIONAL_NODE_SETUP_PERIOD: Duration = Duration::from_secs(30);
 /// A replaced peer connection stays open this long, for the announcements that the node has queued on it.
 const CONNECTION_OVERLAP: Duration = Duration::from_secs(1);
+/// Below the 10 s for which the backend ignores a repeated announcement.
+const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_secs(8);
 /// Each is a response, of which a lane has one, or an `inv` of at most 1.6 MB.
 const MAX_QUEUED_EVENTS: usize = 64;
 
@@ -189,6 +190,7 @@ impl NodeLink {
                     result = self.maintain_connection(session, &peer, is_setup) => result,
                     result = self.execute_commands(session, &mut commands) => result,
                     result = self.check_health(&peer.is_connected, is_isolated) => result,
+                    result = self.poll_mempool(), if role == NodeRole::Enforcing => match result {},
                 };
                 warn!(?role, error = error.to_string(), "work-chain node disconnected");
                 self.send_report(NodeReport::Disconnected).await;
@@ -357,6 +359,22 @@ impl NodeLink {
         }
     }
 
+    /// Announces the transactions that have entered the mempool since its previous listing. The node
+    /// discards the announcements that it has queued on a connection when that is replaced.
+    async fn poll_mempool(&self) -> Infallible {
+        let mut listed_hashes: Option<HashSet<_>> = None;
+        loop {
+            // A failure to read the mempool must not end the session.
+            if let Ok(mut hashes) = list_mempool(&self.endpoint.client).await
+                && let Some(previous) = listed_hashes.replace(hashes.iter().copied().collect())
+            {
+                hashes.retain(|hash| !previous.contains(hash));
+                self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
+            }
+            sleep(MEMPOOL_POLL_INTERVAL).await;
+        }
+    }
+
     async fn execute_commands(
         &self,
         session: u64,
@@ -365,10 +383,7 @@ impl NodeLink {
         let (NodeEndpoint { role, client, .. }, mempool) =
             (&self.endpoint, MempoolReader::default());
         let has_chain_request = AtomicBool::new(false);
-        // A busy wallet must not occupy more than one of the node's threads.
-        let wallet_lock = tokio::sync::Mutex::new(());
         let execute_command = async |NodeCommand { lane, request, .. }| {
-            let start_time = Instant::now();
             let is_first = lane == Lane::Chain && !has_chain_request.swap(true, Ordering::Relaxed);
             // A failure to read the mempool must not prevent the request.
             if *role == NodeRole::Enforcing
@@ -393,13 +408,6 @@ impl NodeLink {
                 && let Ok(hashes) = list_mweb_transactions(client, hash).await
             {
                 self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
-            }
-            if matches!(request, NodeRequest::InvalidateBlock(_)) {
-                let _guard = wallet_lock.lock().await;
-                // A node with `-disablewallet` refuses the calls.
-                if let Ok(payments) = read_recent_payments(client, start_time).await {
-                    self.send_report(NodeReport::WalletsRead(payments)).await;
-                }
             }
             // A template omits MWEB transactions, and those that exceed one block.
             if *role == NodeRole::Border

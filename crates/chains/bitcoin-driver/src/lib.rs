@@ -9,7 +9,6 @@ mod node_check;
 mod peer_connection;
 mod requests;
 mod rpc_client;
-mod wallet_reader;
 
 pub use driver::{Driver, NodeEndpoint, SetupError};
 pub use node_check::identify_network;

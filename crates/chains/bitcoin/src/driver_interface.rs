@@ -149,8 +149,6 @@ pub enum NodeReport {
     /// Transactions of the enforcing node's mempool that no response has named, read before the first
     /// request of [`Lane::Chain`] and before an invalidation.
     MempoolRead(Vec<RawTransaction>),
-    /// The unconfirmed payments that the node's wallets have made during an invalidation.
-    WalletsRead(Vec<RawTransaction>),
     Response {
         lane: Lane,
         response: NodeResponse,

@@ -238,7 +238,6 @@ impl BitcoinBackend {
             NodeRole::Enforcing => {
                 self.enforcer.reset_session(&mut self.mirror);
                 self.miner_admission.reset_session();
-                self.border.reset_missed_fork();
             }
             NodeRole::Border => self.border = Feeder::new(role),
             NodeRole::FinalOnly => self.final_only = Feeder::new(role),
@@ -434,9 +433,6 @@ impl ChainBackend for BitcoinBackend {
                 return Ok(());
             }
             NodeReport::MempoolRead(list) => self.transactions.retain_mempool(context, list)?,
-            NodeReport::WalletsRead(list) => {
-                self.transactions.retain_wallet_payments(context, list)?
-            }
             NodeReport::Response { lane, response } => {
                 self.sessions.add_response(role, lane, response)
             }

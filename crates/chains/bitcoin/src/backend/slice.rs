@@ -123,10 +123,6 @@ impl BitcoinBackend {
         }
         self.border.run_step(step, &mut self.history)?;
         self.final_only.run_step(step, &mut self.history)?;
-        if let Some(transactions) = self.border.take_missed_transactions() {
-            self.transactions.add_node_transactions(context, NodeRole::Border, transactions);
-            self.is_slice_due = true;
-        }
         if context.checkpoints.is_behind() {
             self.wakeup_count += 1;
         }

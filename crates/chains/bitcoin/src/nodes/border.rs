@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
-use super::{Step, locator::Locator, missed_fork::MissedFork};
+use super::{Step, locator::Locator};
 use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, certified::Need};
 
 const ROLE: NodeRole = NodeRole::Border;
@@ -19,10 +19,6 @@ pub(crate) struct BorderReader {
     /// The need that the outstanding request on [`Lane::History`] serves.
     need: Option<Need>,
     need_retry_at: Duration,
-    /// `None` until the node has been located.
-    pub(super) missed_fork: Option<MissedFork>,
-    /// Whether `missed_fork` made the outstanding request on [`Lane::Chain`].
-    is_reading_fork: bool,
 }
 
 impl BorderReader {
@@ -37,13 +33,15 @@ impl BorderReader {
         locator: &Locator,
         common: BlockId,
     ) -> Option<NodeRequest> {
-        let tip = locator.get_tip()?;
-        let missed_fork = self.missed_fork.get_or_insert_with(|| MissedFork::new(tip));
-        missed_fork.record_common_block(common);
-        let first_hash = locator.iter_successors(common).next().filter(|_| common != tip)?;
+        let first_hash = locator.iter_successors(common).next()?;
         if step.mirror.tree.find_parent(&common.hash).is_none() {
-            step.relay.record_refused_fork(step.context, &step.mirror.tree, first_hash, tip);
-            return missed_fork.select_request().inspect(|_| self.is_reading_fork = true);
+            step.relay.record_refused_fork(
+                step.context,
+                &step.mirror.tree,
+                first_hash,
+                locator.get_tip()?,
+            );
+            return None;
         }
         let is_ready = step.context.now >= self.read_at
             && step.certified.admits_uncertified(step.context)
@@ -56,26 +54,19 @@ impl BorderReader {
         &mut self,
         step: &mut Step,
         hashes: &[Hash],
-        mut blocks: Vec<Option<RawBlock>>,
-    ) -> StoreResult<()> {
-        if std::mem::take(&mut self.is_reading_fork)
-            && let Some(fork) = &mut self.missed_fork
-        {
-            return fork.add_block(step.mirror, blocks.pop().flatten());
-        }
+        blocks: Vec<Option<RawBlock>>,
+    ) {
         let first_hash = blocks.first().and_then(|block| block.as_ref()?.compute_hash());
         let parent = blocks.first().and_then(|block| block.as_ref()?.get_header());
         if first_hash != hashes.first().copied()
             || parent.is_none_or(|it| step.mirror.tree.find_parent(&it.get_parent_hash()).is_none())
         {
-            self.delay_reads(step.context.now);
-            return Ok(());
+            return self.delay_reads(step.context.now);
         }
         blocks
             .into_iter()
             .map_while(|block| block)
             .for_each(|it| step.candidates.add_block(SOURCE, it));
-        Ok(())
     }
 
     /// Asks for what the certificates name. The node has it if its active chain does.

@@ -12,8 +12,8 @@ use super::{
     locator::{Location, Locator},
 };
 use crate::{
-    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, RawTransaction, SubmitResult,
-    links::MAX_BLOCKS, mirror::Mirror,
+    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, SubmitResult, links::MAX_BLOCKS,
+    mirror::Mirror,
 };
 
 /// The time before blocks that were rejected or could not be read are tried again.
@@ -74,16 +74,6 @@ impl Feeder {
         self.read_blocks = blocks;
     }
 
-    /// Removes the unmined transactions of one block of a fork that the border node joined between sessions.
-    pub fn take_missed_transactions(&mut self) -> Option<Vec<RawTransaction>> {
-        self.reader.as_mut()?.missed_fork.as_mut()?.take_transactions()
-    }
-
-    /// Has the border node's fork read again, after a time in which its announcements were not read.
-    pub fn reset_missed_fork(&mut self) {
-        self.reader.iter_mut().for_each(|reader| reader.missed_fork = None);
-    }
-
     /// Stops reading from a border node whose block was rejected, for a while.
     pub fn record_rejection(&mut self, now: Duration) {
         self.reader.iter_mut().for_each(|reader| reader.delay_reads(now));
@@ -130,7 +120,7 @@ impl Feeder {
                 }
             }
             (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks), Some(reader)) => {
-                reader.add_blocks(step, &hashes, blocks)?;
+                reader.add_blocks(step, &hashes, blocks);
             }
             (_, NodeResponse::Branches(branches), _) => self.hidden_blocks.add_branches(&branches),
             (NodeRequest::InvalidateBlock(_), ..) => {
@@ -153,10 +143,10 @@ impl Feeder {
         match location {
             Location::Searching(request) => return Ok(Some(request)),
             Location::Waiting => {}
-            Location::Found { common, .. } => {
+            Location::Found { common, is_tip } => {
                 let successor = self.locator.iter_successors(common).next();
                 match (&mut self.reader, successor) {
-                    (Some(reader), _) => {
+                    (Some(reader), _) if !is_tip => {
                         request = reader.select_request(step, &self.locator, common)
                     }
                     (None, Some(hash))

@@ -9,7 +9,6 @@ mod history;
 mod kernel_backfill;
 mod locator;
 mod miner_admission;
-mod missed_fork;
 mod probe;
 mod session;
 mod stall_detector;

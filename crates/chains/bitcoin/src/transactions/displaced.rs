@@ -35,7 +35,7 @@ pub(super) fn is_mined(mirror: &Mirror, hash: &Hash) -> StoreResult<bool> {
 }
 
 /// Returns those of a block's `transactions` that a mempool may take and that are not mined.
-pub(crate) fn list_unmined(
+fn list_unmined(
     mirror: &Mirror,
     transactions: &[BlockTransaction],
 ) -> StoreResult<Vec<RawTransaction>> {

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use displaced::{DisplacedTransactions, list_unmined};
+pub(crate) use displaced::DisplacedTransactions;
 use indexmap::{IndexMap, IndexSet};
 use outbound::OutboundQueues;
 use pawl_certificate::Hash;
@@ -197,20 +197,8 @@ impl TransactionRelay {
         self.retained.write_changes()
     }
 
-    /// Retains payments of a node's own wallets, which its mempool may have refused.
-    pub fn retain_wallet_payments(
-        &mut self,
-        context: &Context,
-        transactions: Vec<RawTransaction>,
-    ) -> StoreResult<()> {
-        for transaction in transactions.into_iter().map(Queued::new) {
-            self.retained.add_transaction(context, Origin::Mempool, &transaction);
-        }
-        self.retained.write_changes()
-    }
-
     /// Retains and queues transactions of the node with `role`, which offers each only once.
-    pub fn add_node_transactions(
+    fn add_node_transactions(
         &mut self,
         context: &Context,
         role: NodeRole,

@@ -6,6 +6,7 @@ mod contract;
 mod enforcement;
 mod exchange;
 mod fixture;
+mod mweb;
 mod node_checks;
 mod operator;
 mod recovery;

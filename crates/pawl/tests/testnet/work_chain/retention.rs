@@ -249,7 +249,7 @@ fn send_through_pawl(cluster: &Cluster, transaction: &str) -> Value {
     json!(NodeHash(hash))
 }
 
-fn is_in_mempool(node: &WorkNode, hash: &Value) -> bool {
+pub fn is_in_mempool(node: &WorkNode, hash: &Value) -> bool {
     call_node(node, "getrawmempool", json!([])).as_array().unwrap().contains(hash)
 }
 
@@ -318,6 +318,23 @@ fn replacement_of_an_evicted_payment_survives_a_kill_of_both_processes() {
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn saved_mempool_does_not_restore_a_replaced_payment() {
+    assert_replacement_survives_saved_mempool(send_through_pawl);
+}
+
+#[test]
+#[ignore = "pawl calls savemempool only after a replacement by pawl_sendTransaction"]
+fn open_defect_saved_mempool_does_not_restore_a_payment_that_was_replaced_on_the_node() {
+    assert_replacement_survives_saved_mempool(|cluster, transaction| {
+        let hash =
+            call_node(cluster.get_enforcing_node(0), "sendrawtransaction", json!([transaction]));
+        // pawl reads and stores the announced replacement.
+        thread::sleep(Duration::from_secs(3));
+        hash
+    });
+}
+
+/// `send_replacement` takes a transaction in hexadecimal, and returns its hash.
+fn assert_replacement_survives_saved_mempool(send_replacement: fn(&Cluster, &str) -> Value) {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
@@ -338,10 +355,11 @@ fn saved_mempool_does_not_restore_a_replaced_payment() {
     call_node(node, "prioritisetransaction", json!([old_hash, 0, -FEE_PENALTY]));
     let signer = cluster.start_pawl(0);
     cluster.wait_for_final_tip(0, node);
-    let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
+    let hash = send_replacement(&cluster, replacement.as_str().unwrap());
     drop((signer, process));
     let _processes = (cluster.start_node(node), cluster.start_pawl(0));
-    wait_until("the replacement is restored", || is_in_mempool(node, &hash));
+    wait_until("the node gives a template", || cluster.get_template(node).is_some());
+    assert_within_timeout("the replacement is restored", || is_in_mempool(node, &hash));
 }
 
 /// Together, the copies exceed the capacity for clients.
@@ -528,13 +546,24 @@ fn evicted_payment_from_mweb_is_pending_until_its_input_is_spent() {
     });
 }
 
-/// The node restores only 25 transactions of a chain to its mempool.
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn chained_payments_stay_pending_after_a_reorg() {
+    assert_pending_after_reorg(true);
+}
+
+#[test]
+#[ignore = "pawl retains the transactions of a block only once that block is dead"]
+fn open_defect_payments_that_pawl_never_saw_unmined_are_pending_after_a_reorg() {
+    assert_pending_after_reorg(false);
+}
+
+/// The node restores only 25 transactions of a chain to its mempool. Unless `is_sent_through_pawl`,
+/// pawl is down until the payments are mined.
+fn assert_pending_after_reorg(is_sent_through_pawl: bool) {
     let cluster = Cluster::create_with_options("--confirmation-delay 1h");
     let nodes @ [node, pool] = [cluster.get_enforcing_node(0), &cluster.work_chain.stock_pool_node];
-    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
     let wait_for_tip = || {
         let tip_hash = get_tip_hash(node);
         wait_until("pawl has the tip", || {
@@ -545,15 +574,19 @@ fn chained_payments_stay_pending_after_a_reorg() {
     let first_height = cluster.work_chain.anchor_height + 1;
     copy_blocks(node, pool, first_height);
     wait_for_tip();
+    let signer = is_sent_through_pawl.then_some(signer);
     let hashes = Vec::from_iter((1..=30).map(|count| {
-        let transaction =
-            call_node(node, "getrawtransaction", json!([send_balance(node, "bech32")]));
-        let hash = send_through_pawl(&cluster, transaction.as_str().unwrap());
+        let hash = send_balance(node, "bech32");
+        if is_sent_through_pawl {
+            let transaction = call_node(node, "getrawtransaction", json!([hash]));
+            assert_eq!(send_through_pawl(&cluster, transaction.as_str().unwrap()), hash);
+        }
         if count % 15 == 0 {
             mine_blocks(node, 1);
         }
         hash
     }));
+    let _signer = signer.unwrap_or_else(|| cluster.start_pawl(0));
     wait_for_tip();
     // pawl looks up its retained transactions in the blocks once a second.
     thread::sleep(Duration::from_secs(3));
@@ -643,6 +676,25 @@ fn relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
     assert_within_timeout("the replacement is restored", || is_in_mempool(miner, &hash));
 }
 
+#[test]
+#[ignore = "after its own restart, pawl cannot tell a peer's lost payment from a cancelled one"]
+fn open_defect_relayed_payment_survives_a_kill_of_both_processes() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
+    let (signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    create_funded_wallet(payer);
+    cluster.wait_for_final_tip(1, payer);
+    let hash = send_follower_balance(&cluster, "bech32");
+    wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
+    // The signer stores the accepted payment.
+    thread::sleep(Duration::from_secs(3));
+    drop((follower, signer, miner_process));
+
+    let _processes = (cluster.start_node(miner), cluster.start_pawl(0));
+    assert_within_timeout("the payment is restored", || is_in_mempool(miner, &hash));
+}
+
 fn configure_proxy(cluster: &Cluster, node_address: &str, proxy_address: &str) {
     let path = cluster.launcher.network_directory.join("nodes/node-0/config.toml");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(node_address, proxy_address))
@@ -725,8 +777,8 @@ fn delayed_send_of_a_payment_does_not_remove_its_replacement() {
 }
 
 #[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners() {
+#[ignore = "pawl reads no block of a refused fork, and so none of its transactions"]
+fn open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
@@ -805,7 +857,7 @@ fn slow_status_queries_do_not_delay_a_payment() {
 
 /// Like [`wait_until`], with a timeout of 20 s.
 #[track_caller]
-fn assert_within_timeout(description: &str, mut is_true: impl FnMut() -> bool) {
+pub fn assert_within_timeout(description: &str, mut is_true: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(20);
     wait_until(description, || is_true() || Instant::now() >= deadline);
     assert!(is_true(), "timeout while waiting until {description}");

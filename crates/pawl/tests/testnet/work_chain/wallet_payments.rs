@@ -32,8 +32,13 @@ fn has_status(cluster: &Cluster, hash: &Value, expected: TransactionStatus) -> b
 }
 
 #[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn payments_that_a_wallet_makes_during_an_invalidation_become_final() {
+#[ignore = "the mempool refuses such a payment as non-final, and only the wallet has it"]
+fn open_defect_payments_that_a_wallet_makes_during_an_invalidation_become_final() {
+    // A single invalidation can end without a concurrent payment.
+    (0..8).for_each(|_| finalize_payments_during_invalidation());
+}
+
+fn finalize_payments_during_invalidation() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let _processes = nodes.map(|it| cluster.start_node(it));
@@ -57,6 +62,12 @@ fn payments_that_a_wallet_makes_during_an_invalidation_become_final() {
         })
     });
     mine_blocks(miner, 200);
+    assert_within_timeout("the signer knows each payment", || {
+        hashes.iter().all(|hash| {
+            let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+            call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash }).is_ok()
+        })
+    });
     mine_until_final(&cluster, &hashes);
 }
 

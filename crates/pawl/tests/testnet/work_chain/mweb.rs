@@ -1,0 +1,92 @@
+//! MWEB payments and blocks, which neither a template nor a block's hash fully covers.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
+use serde_json::json;
+
+use super::{cluster::*, fixture::*, retention::*};
+use crate::support::*;
+
+/// Gives `node` a wallet with one mined MWEB coin.
+fn create_mweb_wallet(node: &WorkNode) {
+    create_funded_wallet(node);
+    send_balance(node, "mweb");
+    mine_blocks(node, 1);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_whose_announcement_stays_queued_reaches_the_miner() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let [_miner, payer_process] = nodes.map(|it| cluster.start_node(it));
+    stop_processes(vec![payer_process]);
+    let _payer = start_work_node(&cluster.launcher, payer, &["-nowhitelist"]);
+    let _processes = [0, 1].map(|it| cluster.start_pawl(it));
+    create_mweb_wallet(payer);
+    cluster.wait_for_final_tip(1, payer);
+    wait_until("the node gives a template", || cluster.get_template(payer).is_some());
+
+    // Without `-whitelist`, the node sends its queue on a timer, which `setmocktime` stops.
+    call_node(payer, "setmocktime", json!([UNIX_EPOCH.elapsed().unwrap().as_secs() - 60]));
+    let hash = send_balance(payer, "mweb");
+    wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
+}
+
+#[test]
+#[ignore = "a block merges its MWEB transactions, and only the node's cache can restore them"]
+fn open_defect_displaced_mweb_payment_that_pawl_never_saw_unmined_reaches_the_miner() {
+    let cluster = Cluster::create_files();
+    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let [_miner, payer_process] = nodes.map(|it| cluster.start_node(it));
+    let (_signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    create_mweb_wallet(payer);
+    cluster.wait_for_final_tip(1, payer);
+    drop(follower);
+
+    let hash = send_balance(payer, "mweb");
+    mine_blocks(payer, 1);
+    // The restart clears the cache, and does not load the wallet.
+    call_node(payer, "unloadwallet", json!(["test", false]));
+    stop_processes(vec![payer_process]);
+    let final_hash = mine_blocks(miner, 1);
+    cluster.wait_for_final_tip(0, miner);
+    let _processes = (cluster.start_node(payer), cluster.start_pawl(1));
+    wait_until("the block is displaced", || get_tip_hash(payer) == final_hash);
+    assert_within_timeout("the payment is relayed", || is_in_mempool(miner, &hash));
+}
+
+#[test]
+#[ignore = "Litecoin Core 0.21.2 hangs on a copy of a block with an altered MWEB input"]
+fn open_defect_block_becomes_final_after_a_copy_with_an_altered_mweb_input() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_mweb_wallet(border);
+    cluster.wait_for_final_tip(0, border);
+    drop(signer);
+
+    send_balance(border, "mweb");
+    let hash = mine_blocks(border, 1);
+    let [raw_block, block] = [0, 2].map(|it| call_node(border, "getblock", json!([hash, it])));
+    // The first byte of a commitment is 8 or 9.
+    let commitment = block["mweb"]["inputs"][0]["commit"].as_str().unwrap();
+    let prefix = if commitment.starts_with("08") { "09" } else { "08" };
+    let altered_block =
+        raw_block.as_str().unwrap().replace(commitment, &[prefix, &commitment[2..]].concat());
+    RUNTIME.block_on(async {
+        let client = node.create_client().with_timeout(Duration::from_secs(10));
+        client
+            .call::<String>("submitblock", [altered_block])
+            .await
+            .expect("submitblock returns a rejection reason")
+    });
+    let _signer = cluster.start_pawl(0);
+    assert_within_timeout("the original block is final", || {
+        cluster.get_status(0).is_some_and(|it| block["height"] == it.finalized_height)
+    });
+}
