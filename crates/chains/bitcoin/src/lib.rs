@@ -32,7 +32,9 @@ pub use driver_interface::{
     SubmitResult, Template,
 };
 pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};
-pub use ledger::{COINBASE_MATURITY, StakeOutput, create_receipts, list_senders, map_outpoint};
+pub use ledger::{
+    COINBASE_MATURITY, StakeOutput, create_receipts, find_spent_output, list_senders, map_outpoint,
+};
 pub use links::{BitcoinMessage, Request, Response};
 pub use mirror::{BlockInfo, FinalBlockReader, read_body};
 pub use network::Network;

@@ -87,6 +87,8 @@ fn create_config(
         rescan: None,
         accepted_missing_row_count: None,
         accepted_internal_transfer_height: None,
+        external_senders: Vec::new(),
+        reversed_senders: Vec::new(),
         recovery: None,
         previous_chain: None,
         until_height: Some(height),

@@ -1,21 +1,24 @@
 //! Assigns each transfer to `pawl_credits`, to `pawl_internal_transfers`, or to neither.
 //!
-//! A transfer to a watched address is internal if its sender was watched at its checkpoint, or is the
-//! recipient of an earlier row. The second condition does not depend on when the address list changed,
-//! which a restore loses. If neither holds and the sender is listed, the operator decides.
+//! A transfer to a watched address is internal if its sender was watched at its checkpoint, or is watched
+//! now and is the recipient of an earlier row. The second condition does not depend on when the address
+//! list changed, which a restore loses. If the sender may or may not be the operator's, the operator decides.
 //!
-//! The invariant is that no credit follows a row that pays its sender, so no coins are credited twice.
+//! The invariant is that no credit follows a row that pays its sender, unless the operator has named that
+//! sender. So no coins are credited twice.
 
 use std::collections::HashMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use pawl_api::Deposit;
 use pawl_certificate::{Address, Hash, Receipt};
 
 use crate::{
+    ServiceConfig,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     state::{ChangeIds, State},
     store::Store,
+    sweep_check::LateRows,
     watch_list::{LogPosition, WatchList},
 };
 
@@ -35,8 +38,7 @@ pub(crate) struct Scan<'a> {
     pub watch_list: Option<&'a WatchList>,
     /// The address changes of the scanned chain, if that chain has halted.
     pub halted_change_ids: Option<ChangeIds>,
-    /// The value of `--accept-internal-transfers`.
-    pub accepted_height: Option<u64>,
+    pub config: &'a ServiceConfig,
 }
 
 pub(crate) struct NewRows {
@@ -49,10 +51,12 @@ pub(crate) struct NewRows {
 type PendingRecipients = HashMap<Address, Hash>;
 
 impl Scan<'_> {
-    /// Inserts the rows that `transfers`, which are in ledger order, lack.
+    /// Inserts the rows that `transfers`, which are in ledger order, lack. The caller must check
+    /// `late_rows` before the commit.
     pub fn insert_transfers(
         &self,
         transfers: impl IntoIterator<Item = Deposit>,
+        late_rows: &mut LateRows,
         store: &mut Store,
         state: &mut State,
     ) -> Result<NewRows> {
@@ -82,11 +86,11 @@ impl Scan<'_> {
         if self.kind == ScanKind::First {
             return Ok(NewRows { credits, restored_count: 0 });
         }
-        let (restored_rows, late_rows): (Vec<_>, Vec<_>) =
+        let (restored_rows, other_rows): (Vec<_>, Vec<_>) =
             credits.iter().chain(&internal_transfers).partition(|row| {
                 self.repairs_all_addresses(row, state) || self.is_restored(row, list, state)
             });
-        self.require_no_credited_sweep(&late_rows, store, state)?;
+        late_rows.add_rows(other_rows);
         Ok(NewRows { restored_count: restored_rows.len() as u64, credits })
     }
 
@@ -133,9 +137,15 @@ impl Scan<'_> {
             (transfer.checkpoint_height, transfer.certified_time_ms.unwrap_or(0));
         let position = self.get_position(transfer, state);
         let mut senders = pawl_bitcoin::list_senders(&transfer.receipt);
+        // A recovered network has no record of the outputs before its anchor.
+        if state.has_previous_network()
+            && let Some((hash, output_index)) = pawl_bitcoin::find_spent_output(&transfer.receipt)
+        {
+            senders.extend(store.find_recipient(hash, output_index)?);
+        }
         // A missing row returns to the table that it was in, whatever was listed afterwards.
-        let last_position =
-            if self.is_restored(transfer, list, state) { position } else { LogPosition::END };
+        let is_restored = self.is_restored(transfer, list, state);
+        let last_position = if is_restored { position } else { LogPosition::END };
         senders.retain(|address| list.was_added_by(address, last_position));
         // A restore may have lost the height of this change.
         let is_backdated = |address: &Address| {
@@ -150,6 +160,14 @@ impl Scan<'_> {
         if senders.iter().any(|address| *address == recipient || was_watched(address)) {
             return Ok(true);
         }
+        let is_pruned = |address: &Address| !list.contains(address) || list.awaits_removal(address);
+        senders.retain(|it| !(is_pruned(it) && self.config.external_senders.contains(it)));
+        // A retired address of the operator, or a customer's own that was listed by mistake.
+        let mut ambiguous_sender = senders.iter().find(|address| {
+            !is_restored
+                && !self.is_listed(address, list)
+                && list.find_first_coverage(address, position, state).is_some()
+        });
         for address in &senders {
             if recipients.get(address).is_some_and(|hash| *hash != transaction_hash)
                 || store.has_earlier_row(
@@ -159,28 +177,38 @@ impl Scan<'_> {
                     state,
                 )?
             {
-                if !list.contains(address) {
-                    tracing::warn!(%transaction_hash, %sender, "a transfer is internal, because its pruned sender has an earlier row");
+                if !is_pruned(address) {
+                    return Ok(true);
                 }
-                return Ok(true);
+                ambiguous_sender = Some(address);
             }
+        }
+        let has_listed_sender = if self.kind == ScanKind::Repair {
+            let position =
+                list.find_first_coverage(&recipient, position, state).unwrap_or(position);
+            senders.iter().any(|address| list.was_watched_at(address, position))
+        } else {
+            senders.iter().any(|address| self.is_listed(address, list))
+        };
+        if let Some(address) = ambiguous_sender {
+            ensure!(
+                store.has_transfer(transfer)?,
+                "transaction {transaction_hash} in checkpoint {height} is from the pruned address {address}, so it may be \
+                 a sweep or a deposit. If the address is yours, list it again. Otherwise add --external-senders {address}"
+            );
+            return Ok(true);
+        }
+        if !has_listed_sender {
+            return Ok(false);
         }
         let needs_decision = match self.kind {
             ScanKind::First => true,
             ScanKind::AutomaticRescan => time_ms <= list.get_restore_time_ms(),
-            ScanKind::RequestedRescan => false,
-            ScanKind::Repair => {
-                let position =
-                    list.find_first_coverage(&recipient, position, state).unwrap_or(position);
-                return Ok(senders.iter().any(|address| list.was_watched_at(address, position)));
-            }
+            ScanKind::RequestedRescan | ScanKind::Repair => false,
         };
-        if !senders.iter().any(|address| self.is_listed(address, list)) {
-            return Ok(false);
-        }
         ensure!(
             !needs_decision
-                || Some(height) <= self.accepted_height
+                || Some(height) <= self.config.accepted_internal_transfer_height
                 || store.has_transfer(transfer)?,
             "transaction {transaction_hash} in checkpoint {height} is from {sender}, which has no earlier deposit and is \
              not known to have been watched then, so it may have been a credit before a restore or failover. To record \
@@ -190,32 +218,5 @@ impl Scan<'_> {
             height - 1
         );
         Ok(true)
-    }
-
-    /// Fails if the recipient of one of `late_rows` is the sender of a later credit.
-    fn require_no_credited_sweep(
-        &self,
-        late_rows: &[&Deposit],
-        store: &mut Store,
-        state: &State,
-    ) -> Result<()> {
-        let first_rows: HashMap<_, _> =
-            late_rows.iter().rev().map(|row| (row.receipt.recipient, *row)).collect();
-        let (recipients, accepted_height) =
-            (Vec::from_iter(first_rows.keys().copied()), self.accepted_height.unwrap_or(0));
-        for address in store.find_credited_senders(&recipients)? {
-            let (row, is_halted) = (first_rows[&address], self.halted_change_ids.is_some());
-            if let Some((sweep_hash, height)) = store.find_later_credit(row, is_halted, state)?
-                && height > accepted_height
-            {
-                bail!(
-                    "transaction {} pays {address}, whose later transaction {sweep_hash} was credited while it was not \
-                     watched, so the same coins would be credited twice. Reverse the credits with that sender in your \
-                     books, then add --accept-internal-transfers {height}",
-                    row.receipt.transaction_hash
-                );
-            }
-        }
-        Ok(())
     }
 }

@@ -5,17 +5,18 @@ use pawl_certificate::Hash;
 use pawl_client::RecoveryHistory;
 
 use crate::{
+    ServiceConfig,
     classification::{Scan, ScanKind},
     state::{ChangeIds, State},
     store::Store,
+    sweep_check::LateRows,
     watch_list::WatchList,
 };
 
 pub(crate) struct HistoryScan<'a> {
     pub history: &'a RecoveryHistory,
     pub watch_list: Option<&'a WatchList>,
-    /// The value of `--accept-internal-transfers`.
-    pub accepted_height: Option<u64>,
+    pub config: &'a ServiceConfig,
 }
 
 impl HistoryScan<'_> {
@@ -28,10 +29,10 @@ impl HistoryScan<'_> {
         store: &mut Store,
         state: &mut State,
     ) -> Result<u64> {
-        let Self { history, watch_list, accepted_height } = *self;
+        let Self { history, watch_list, config } = *self;
         let mut checkpoints = history.read_deposits_from(first_chain_id, first_height)?;
         let (mut change_ids, mut restored_count) = (find_unassigned_change_ids(state), 0);
-        let mut has_started = false;
+        let (mut has_started, mut late_rows) = (false, LateRows::default());
         let get_next_ids =
             |state: &State| [&state.credits, &state.internal_transfers].map(|it| it.last_id + 1);
         for (id, ranges) in get_next_ids(state).into_iter().zip(&mut state.history_id_ranges) {
@@ -53,11 +54,13 @@ impl HistoryScan<'_> {
                 (start_height..=point.checkpoint_height).zip(&mut checkpoints)
             {
                 let kind = get_kind(point.chain_id, height);
-                let scan = Scan { kind, watch_list, halted_change_ids, accepted_height };
+                let scan = Scan { kind, watch_list, halted_change_ids, config };
                 let transfers = transfers.context("--recovery-history")?;
-                restored_count += scan.insert_transfers(transfers, store, state)?.restored_count;
+                restored_count +=
+                    scan.insert_transfers(transfers, &mut late_rows, store, state)?.restored_count;
             }
         }
+        late_rows.require_no_credited_sweep(config, true, store, state)?;
         for (id, ranges) in get_next_ids(state).into_iter().zip(&mut state.history_id_ranges) {
             let ids = ranges.pop().map(|ids| ids.start..id);
             ranges.extend(ids.filter(|ids| !ids.is_empty()));

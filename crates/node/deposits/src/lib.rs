@@ -24,6 +24,7 @@ mod sqlite;
 mod startup;
 mod state;
 mod store;
+mod sweep_check;
 mod watch_list;
 mod watchdog;
 mod worker;

@@ -10,6 +10,7 @@ use pawl_api::Deposit;
 use pawl_certificate::Receipt;
 use postgres::{
     Client, Row, SimpleQueryMessage,
+    error::SqlState,
     types::{ToSql, Type},
 };
 
@@ -175,6 +176,23 @@ impl PostgresDatabase {
         Ok(())
     }
 
+    /// Has no effect if the role lacks a privilege for that.
+    fn terminate_stalled_lock_holder(&mut self) -> Result<()> {
+        let result = self.client.batch_execute(&format!(
+            "SAVEPOINT termination;
+             SELECT pg_terminate_backend(pid) FROM pg_locks
+             WHERE locktype = 'advisory' AND classid = 0 AND objid = {LOCK_KEY} AND granted
+                 AND pid IN ({SELECT_STALLED_SESSIONS});
+             RELEASE termination"
+        ));
+        match result {
+            Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+                Ok(self.client.batch_execute("ROLLBACK TO termination; RELEASE termination")?)
+            }
+            result => Ok(result?),
+        }
+    }
+
     fn query_keys(
         &mut self,
         statement: &str,
@@ -203,12 +221,8 @@ impl Database for PostgresDatabase {
             .iter()
             .any(|it| matches!(it, SimpleQueryMessage::Row(row) if row.get(0) == Some("locked")))
         {
-            self.client.batch_execute(&format!(
-                "SELECT pg_terminate_backend(pid) FROM pg_locks
-                 WHERE locktype = 'advisory' AND classid = 0 AND objid = {LOCK_KEY} AND granted
-                     AND pid IN ({SELECT_STALLED_SESSIONS});
-                 SELECT pg_advisory_xact_lock({LOCK_KEY})"
-            ))?;
+            self.terminate_stalled_lock_holder()?;
+            self.client.batch_execute(&format!("SELECT pg_advisory_xact_lock({LOCK_KEY})"))?;
         }
         self.set_search_path()
     }

@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use pawl_api::Deposit;
-use pawl_certificate::Hash;
+use pawl_certificate::{Address, Hash};
 use pawl_client::{SecretUrl, StreamCursor};
 use tokio::{
     net::TcpListener,
@@ -55,6 +55,10 @@ pub struct ServiceConfig {
     pub accepted_missing_row_count: Option<u64>,
     /// Up to this checkpoint, a transfer is internal also if its sender was listed after it became final.
     pub accepted_internal_transfer_height: Option<u64>,
+    /// Pruned addresses that are not the operator's, so that their transfers are credits.
+    pub external_senders: Vec<Address>,
+    /// The senders whose credits the operator has reversed, so that a rescan may write their earlier deposits.
+    pub reversed_senders: Vec<Address>,
     /// The history of the halted chains that the one of `initial_cursor` continues.
     pub recovery: Option<RecoveryConfig>,
     /// The halted network beside the same Bitcoin-family chain, and the height of its last checkpoint.

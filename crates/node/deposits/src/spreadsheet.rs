@@ -299,7 +299,8 @@ impl Layout {
         let text = text.trim_matches(is_padding);
         self.has_numeric_value |= text.starts_with(char::is_numeric);
         if has_marker && !is_error_value(text) {
-            if !text[1..].trim_start().starts_with(char::is_numeric) {
+            let number = text[1..].trim_start();
+            if !number.starts_with(char::is_numeric) || !number.chars().all(char::is_alphanumeric) {
                 ambiguous_line_number = Some(self.line_number);
             } else if self.numbered_line_number.is_none() {
                 self.numbered_line_number = Some(self.line_number);

@@ -258,8 +258,7 @@ impl Startup<'_> {
         }
         if let Some((recovery, history)) = config.recovery.as_ref().zip(self.history.as_ref()) {
             store.disable_idle_timeout()?;
-            let accepted_height = config.accepted_internal_transfer_height;
-            let scan = HistoryScan { history, watch_list: watch_list.as_deref(), accepted_height };
+            let scan = HistoryScan { history, watch_list: watch_list.as_deref(), config };
             if let Some(cursor) = recovered_cursor {
                 apply_recovery(recovery, &scan, cursor, store, &mut state)?;
             } else if state.first_height == 1 && state.is_unused() {

@@ -1,6 +1,9 @@
 //! Typed operations on the tables, in SQL that both database systems accept.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
@@ -77,6 +80,10 @@ impl Store {
 
     fn query_value(&mut self, query: &str) -> Result<Option<String>> {
         Ok(self.query_rows(query, &[])?.concat().pop())
+    }
+
+    pub fn check_connection(&mut self) -> Result<()> {
+        self.query_value("SELECT CAST(1 AS text)").map(drop)
     }
 
     pub fn has_transaction(&self) -> bool {
@@ -216,33 +223,54 @@ impl Store {
         Ok(false)
     }
 
-    /// Returns those of `addresses` that are the sender of a credit.
-    pub fn find_credited_senders(&mut self, addresses: &[Address]) -> Result<Vec<Address>> {
-        let mut senders = Vec::new();
-        for chunk in addresses.chunks(CHUNK_ROW_COUNT) {
-            let values = Vec::from_iter(chunk.iter().map(|it| format!("'{it}'"))).join(",");
-            let query =
-                format!("SELECT DISTINCT sender FROM pawl_credits WHERE sender IN ({values})");
-            senders.extend(self.scan_database(|database| database.query_rows(&query, &[]))?);
-        }
-        senders.iter().map(|row| parse_address(&row[0])).collect()
+    /// Returns the recipient of the row with this key in either table of transfers.
+    pub fn find_recipient(
+        &mut self,
+        transaction_hash: Hash,
+        output_index: u32,
+    ) -> Result<Option<Address>> {
+        let queries = TRANSFER_TABLES.map(|table| {
+            format!(
+                "SELECT recipient FROM {table} WHERE transaction_hash = '{transaction_hash}' AND output_index = {output_index}"
+            )
+        });
+        self.query_value(&queries.join(" UNION ALL "))?.as_deref().map(parse_address).transpose()
     }
 
-    /// Returns the transaction and height of the highest later credit from the recipient of `transfer`.
+    /// Returns the ids of the credits from each of `senders` that has any.
+    pub fn find_credit_ids(&mut self, senders: &[Address]) -> Result<BTreeMap<Address, Vec<i64>>> {
+        let mut ids = BTreeMap::<_, Vec<_>>::new();
+        for chunk in senders.chunks(CHUNK_ROW_COUNT) {
+            let values = Vec::from_iter(chunk.iter().map(|it| format!("'{it}'"))).join(",");
+            let query = format!(
+                "SELECT sender, CAST(id AS text) FROM pawl_credits WHERE sender IN ({values})"
+            );
+            for row in self.scan_database(|database| database.query_rows(&query, &[]))? {
+                ids.entry(parse_address(&row[0])?).or_default().push(row[1].parse()?);
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Returns the transaction of a credit that has one of `ids` and follows `transfer`.
     pub fn find_later_credit(
         &mut self,
+        ids: &[i64],
         transfer: &Deposit,
         is_halted: bool,
         state: &State,
-    ) -> Result<Option<(String, u64)>> {
-        let sender = transfer.receipt.recipient;
+    ) -> Result<Option<String>> {
         let condition = format_order_condition(CREDITS_TABLE, false, transfer, is_halted, state);
-        let query = format!(
-            "SELECT transaction_hash, CAST(checkpoint_height AS text) AS height_text FROM pawl_credits
-             WHERE sender = '{sender}' AND {condition} ORDER BY checkpoint_height DESC LIMIT 1"
-        );
-        let row = self.scan_database(|database| database.query_rows(&query, &[]))?.pop();
-        row.map(|row| Ok((row[0].clone(), row[1].parse()?))).transpose()
+        for chunk in ids.chunks(CHUNK_ROW_COUNT) {
+            let values = Vec::from_iter(chunk.iter().map(i64::to_string)).join(",");
+            let query = format!(
+                "SELECT transaction_hash FROM pawl_credits WHERE id IN ({values}) AND {condition} LIMIT 1"
+            );
+            if let Some(hash) = self.query_value(&query)? {
+                return Ok(Some(hash));
+            }
+        }
+        Ok(None)
     }
 
     /// Fails unless each table of transfers has the last row that `state` names.

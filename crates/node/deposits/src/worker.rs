@@ -31,6 +31,7 @@ use crate::{
     startup::{initialize_database, require_indexes_for_rescan},
     state::{State, StoredState},
     store::{RESTORE_ADVICE, Store, create_conflict_error},
+    sweep_check::LateRows,
     watch_list::{WatchList, has_sender},
     watchdog::Watchdog,
 };
@@ -295,7 +296,12 @@ impl Worker {
                     )?;
                 }
             }
-            self.metrics.record_idle_nodes(&self.stream.get_health());
+            // Between blocks no transaction reveals a lost connection. The next one reports the error.
+            let should_probe =
+                self.config.metrics_address.is_some() && batch.checkpoints.is_empty();
+            if !should_probe || self.store.check_connection().is_ok() {
+                self.metrics.record_idle_nodes(&self.stream.get_health());
+            }
             // The nodes may have pruned the rescan's next checkpoint.
             if retention_check_time.elapsed() >= RELOAD_INTERVAL
                 && self.rescan_stream.as_ref().is_some_and(has_only_failed_nodes)
@@ -546,9 +552,12 @@ impl Worker {
             kind,
             watch_list: self.watch_list.as_ref(),
             halted_change_ids: None,
-            accepted_height: self.config.accepted_internal_transfer_height,
+            config: &self.config,
         };
-        let deposits = scan.insert_transfers(transfers, &mut self.store, &mut state)?.credits;
+        let mut late_rows = LateRows::default();
+        let deposits =
+            scan.insert_transfers(transfers, &mut late_rows, &mut self.store, &mut state)?.credits;
+        late_rows.require_no_credited_sweep(&self.config, false, &mut self.store, &state)?;
         if let Some(last) = last_new_checkpoint {
             state
                 .backdated_additions

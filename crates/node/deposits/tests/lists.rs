@@ -112,6 +112,8 @@ fn row_that_may_be_data_or_a_comment_is_an_error() {
         ("#1 Crypto Ltd,$\nname,$\n", "line 1"),
         ("name,address\na,$\n#former wallet,$\n", "line 3"),
         ("name,address\n# of units,$\n", "line 2"),
+        ("name,address\n# 2027-01-05 removed: bob,$\n", "line 2"),
+        ("name,address\n#1 Crypto Ltd,$\n", "line 2"),
         ("name,address\n#,$\n", "line 2"),
         ("id,address\n#1,$\n2,$\n", "line 2"),
         ("id,address\n1,$\n# 2,$\n", "line 3"),
@@ -147,7 +149,7 @@ fn assert_both_addresses(template: &str) {
 #[test]
 fn first_value_may_start_with_a_hash_sign() {
     for value in [
-        "#1 Crypto Ltd",
+        "\"#1 Crypto Ltd\"",
         "\"# 1\"",
         "#1001",
         "# 2",

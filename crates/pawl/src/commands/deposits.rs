@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::Context;
-use pawl_certificate::Hash;
+use pawl_certificate::{Address, Hash};
 use pawl_client::{SecretUrl, StreamCursor, StreamError};
 use pawl_deposits::{
     RecoveryConfig, RescanRequest, ServiceConfig, is_temporary_failure, run_service,
@@ -66,6 +66,12 @@ pub struct Arguments {
     /// became final
     #[arg(long, value_name = "HEIGHT")]
     accept_internal_transfers: Option<u64>,
+    /// Credit the transfers from these pruned addresses, which are not yours
+    #[arg(long, value_name = "ADDRESS", num_args = 1..)]
+    external_senders: Vec<Address>,
+    /// Confirm that you have reversed the credits from these addresses, which were listed late
+    #[arg(long, value_name = "ADDRESS", num_args = 1..)]
+    reversed_senders: Vec<Address>,
     /// The history.jsonl of `pawl genesis recover`. It moves the database to the recovered chain of
     /// --committee, and a new database or a rescan reads it too
     #[arg(long, value_name = "FILE")]
@@ -115,6 +121,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         start_height: arguments.start_height,
         accepted_missing_row_count: arguments.accept_missing_rows,
         accepted_internal_transfer_height: arguments.accept_internal_transfers,
+        external_senders: arguments.external_senders,
+        reversed_senders: arguments.reversed_senders,
         metrics_address: arguments.metrics_address,
         database: arguments.database,
         schema: arguments.schema,

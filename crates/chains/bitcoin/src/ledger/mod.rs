@@ -7,7 +7,7 @@ mod stakes;
 use std::collections::BTreeMap;
 
 use bitcoin::Script;
-pub use origin::list_senders;
+pub use origin::{find_spent_output, list_senders};
 use pawl_certificate::{Address, Amount, BlockId, Hash, Parameters, Receipt};
 use pawl_finality::{
     ExecutionResult,

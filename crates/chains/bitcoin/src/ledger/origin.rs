@@ -20,6 +20,11 @@ pub(super) struct Origin {
 }
 
 impl Origin {
+    fn from_receipt(receipt: &Receipt) -> Option<Self> {
+        // On the built-in chain, whose receipts have no `output_index`, the payer chooses the memo.
+        receipt.output_index.and_then(|_| Self::parse_memo(&receipt.memo))
+    }
+
     fn parse_memo(memo: &str) -> Option<Self> {
         let mut fields = memo.split([':', ' ']);
         Some(Self {
@@ -44,12 +49,16 @@ pub(super) fn list_key_addresses(key_hash: KeyHash) -> [Address; 3] {
     [map_script(&p2pkh), map_script(&p2wpkh), map_script(&p2wpkh.to_p2sh())]
 }
 
+/// Returns the transaction hash and index of the spent output that the memo of `receipt` names.
+pub fn find_spent_output(receipt: &Receipt) -> Option<(Hash, u32)> {
+    Origin::from_receipt(receipt).map(|origin| (origin.transaction_hash, origin.output_index))
+}
+
 /// Returns every entry of an address list that shows `receipt` to be paid from the list owner's
 /// coins: its `sender`, the spent output as `TXID:INDEX`, and the addresses of that output's key.
 pub fn list_senders(receipt: &Receipt) -> Vec<Address> {
     let mut senders = vec![receipt.sender];
-    // On the built-in chain, whose receipts have no `output_index`, the payer chooses the memo.
-    if let Some(origin) = receipt.output_index.and_then(|_| Origin::parse_memo(&receipt.memo)) {
+    if let Some(origin) = Origin::from_receipt(receipt) {
         senders.push(map_outpoint(origin.transaction_hash, origin.output_index));
         senders.extend(origin.key_hash.into_iter().flat_map(list_key_addresses));
     }

@@ -413,10 +413,10 @@ fn deposit_and_its_sweep_are_not_both_credited_if_the_address_is_listed_late(
     let sweeps = setup.run_until(&database, 2).unwrap();
     setup.watch_recipients(&[0, 1]);
     assert_error(setup.run_until(&database, 2), &sweeps[0].transaction_hash.to_string());
-    assert_error(setup.run_rescan(&database, 2), "--accept-internal-transfers 2");
+    assert_error(setup.run_rescan(&database, 2), "--reversed-senders");
     assert_eq!(database.read_credits(), sweeps);
     let config = ServiceConfig {
-        accepted_internal_transfer_height: Some(2),
+        reversed_senders: vec![Address([0; 32])],
         ..setup.create_config(&database, 2)
     };
     assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(0)]);
@@ -424,10 +424,13 @@ fn deposit_and_its_sweep_are_not_both_credited_if_the_address_is_listed_late(
 
 fn sweep_is_internal_although_its_address_is_pruned(database: TestDatabase) {
     let setup = create_sweep_setup();
-    for (height, recipients) in (0..).zip([&[1][..], &[0, 1], &[1]]) {
+    for (height, recipients) in [(0, &[1][..]), (1, &[0, 1]), (1, &[1])] {
         setup.watch_recipients(recipients);
         run_pruning(&setup, &database, height);
     }
+    assert_error(setup.run_until(&database, 2), "list it again");
+    setup.watch_recipients(&[0, 1]);
+    setup.run_until(&database, 2).unwrap();
     assert_eq!(database.read_credits(), [create_receipt(0)]);
     assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 1);
 }
@@ -448,10 +451,15 @@ fn sender_that_was_listed_only_after_a_deposit_and_is_pruned_does_not_hide_it() 
     let deposit = Receipt { sender: Address([0; 32]), ..create_receipt(1) };
     chain.append_checkpoint(vec![deposit.clone()]);
     let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
-    for recipients in [&[2][..], &[0, 2], &[2], &[1, 2]] {
+    for recipients in [&[2][..], &[0, 2], &[2]] {
         setup.watch_recipients(recipients);
         run_pruning(&setup, &database, 1);
     }
+    setup.watch_recipients(&[1, 2]);
+    assert_error(setup.run_until(&database, 1), "--external-senders");
+    let external_senders = vec![deposit.sender];
+    run_with(ServiceConfig { external_senders, ..setup.create_config(&database, 1) }, |_| {})
+        .unwrap();
     assert_eq!(database.read_credits(), [deposit]);
     assert_eq!(setup.run_rescan(&database, 1).unwrap(), []);
 }
@@ -502,4 +510,74 @@ fn start_height_and_its_rescan_need_no_checkpoint_of_an_earlier_term() {
     let config = ServiceConfig { start_height: Some(8), ..setup.create_config(&database, 9) };
     assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(90)]);
     assert_eq!(setup.run_rescan(&database, 9).unwrap(), []);
+}
+
+#[test]
+fn missing_credit_from_a_pruned_sender_does_not_return_as_internal() {
+    let (setup, database) = (create_sweep_setup(), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.watch_recipients(&[1]);
+    run_pruning(&setup, &database, 1);
+    let config = ServiceConfig {
+        external_senders: vec![Address([0; 32])],
+        rescan: Some(RescanRequest::Complete),
+        ..setup.create_config(&database, 2)
+    };
+    run_with(config.clone(), |_| {}).unwrap();
+    database.execute_sql("DELETE FROM pawl_credits WHERE id = 2");
+    assert_error(setup.run_rescan(&database, 2), "--external-senders");
+    run_with(config, |_| {}).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(2));
+}
+
+#[test]
+fn each_sender_of_a_credited_sweep_needs_its_own_confirmation() {
+    let mut chain = TestChain::create_sample(0);
+    // The sweep of address 2 is between an internal transfer to it and a deposit.
+    let receipts =
+        (0..).zip([(9, 0), (1, 2), (0, 1), (2, 1), (9, 2)]).map(|(id, (sender, recipient))| {
+            Receipt {
+                sender: Address([sender; 32]),
+                recipient: Address([recipient; 32]),
+                ..create_receipt(id)
+            }
+        });
+    chain.append_checkpoint(receipts.collect());
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[1]);
+    setup.run_until(&database, 1).unwrap();
+    setup.watch_recipients(&[0, 1, 2]);
+    let mut config = setup.create_config(&database, 1);
+    config.accepted_internal_transfer_height = Some(1);
+    let [first, second] = [0, 2].map(|byte| Address([byte; 32]));
+    for (sender, expected) in [(first, format!("{first} {second}")), (second, second.to_string())] {
+        assert_error(run_with(config.clone(), |_| {}), &format!("--reversed-senders {expected}"));
+        config.reversed_senders.push(sender);
+    }
+    assert_eq!(run_with(config, |_| {}).unwrap().len(), 2);
+}
+
+#[test]
+fn sweep_of_an_output_of_the_previous_network_is_internal() {
+    let deposit = Receipt { output_index: Some(1), ..create_receipt(0) };
+    let memo = format!("{}:1", deposit.transaction_hash.to_string().trim_start_matches("0x"));
+    let mut halted = TestChain::create_sample(0);
+    halted.append_checkpoint(vec![deposit]);
+    let mut chain = crate::recovery::recover_chain(&halted, 1, true, &mut Vec::new());
+    chain.append_checkpoint(vec![Receipt { memo, output_index: Some(0), ..create_receipt(1) }]);
+    let previous_chain = Some((halted.committees[0].get_record().chain_id, 1));
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    Setup::new(halted).run_until(&database, 1).unwrap();
+    setup.node.set_network("bitcoin");
+    let config = ServiceConfig { previous_chain, ..setup.create_config(&database, 1) };
+    assert_eq!(run_with(config, |_| {}).unwrap(), []);
+    assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 1);
+}
+
+#[test]
+#[ignore = "the sweep equals a deposit from a customer's own address"]
+fn open_defect_sweep_from_an_address_that_the_file_lacks_is_no_credit() {
+    let (setup, database) = (create_sweep_setup(), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[1]);
+    assert_eq!(setup.run_until(&database, 2).unwrap(), []);
 }

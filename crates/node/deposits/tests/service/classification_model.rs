@@ -108,6 +108,23 @@ impl Model {
                 config.accepted_missing_row_count = count.parse().ok();
                 continue;
             }
+            if let Some(text) = find_value("--external-senders ") {
+                let byte = text.parse::<Address>().unwrap().0[0];
+                assert!(byte != OUTSIDE_ADDRESS && self.files[index].insert(byte), "{error}");
+                self.get_chain().0.watch_recipients(&Vec::from_iter(self.files[index].clone()));
+                continue;
+            }
+            if let Some((_, texts)) = error.split_once("--reversed-senders ") {
+                for sender in texts.split(' ').map(|text| text.parse().unwrap()) {
+                    assert!(
+                        !self.is_listing_timely && !config.reversed_senders.contains(&sender),
+                        "{error}"
+                    );
+                    config.reversed_senders.push(sender);
+                }
+                self.stop_count += 1;
+                continue;
+            }
             let height = find_value("--accept-internal-transfers ").expect(&error).parse().ok();
             assert!(
                 !self.is_listing_timely && height > config.accepted_internal_transfer_height,
@@ -116,13 +133,7 @@ impl Model {
             config.accepted_internal_transfer_height = height;
             self.stop_count += 1;
         }
-        // The option confirms the reversal of all credits from listed senders up to its height.
-        let query = format!(
-            "SELECT sender FROM pawl_credits JOIN pawl_address_changes ON sender = address WHERE checkpoint_height <= {}",
-            config.accepted_internal_transfer_height.unwrap_or(0)
-        );
-        let senders = self.database.query_rows(&query).concat();
-        self.reversed_senders.extend(senders.iter().map(|it| it.parse::<Address>().unwrap()));
+        self.reversed_senders.extend(config.reversed_senders);
         self.assert_invariants(index, is_rescan);
     }
 
@@ -177,7 +188,7 @@ impl Model {
     }
 }
 
-/// Returns the number of errors that needed the operator's decision.
+/// Returns the number of errors that needed the operator's decision about a late listing.
 fn run_history(seed: u64, is_listing_timely: bool) -> usize {
     println!("seed {seed}");
     let random = &mut Random(hash_value("test/seed", &seed));
@@ -244,7 +255,7 @@ fn run_history(seed: u64, is_listing_timely: bool) -> usize {
 const SEED_COUNT: u64 = 16;
 
 #[test]
-fn timely_listing_credits_exactly_the_deposits_and_never_stops() {
+fn timely_listing_credits_exactly_the_deposits_and_stops_only_for_pruned_senders() {
     (0..SEED_COUNT).for_each(|seed| assert_eq!(run_history(seed, true), 0));
 }
 

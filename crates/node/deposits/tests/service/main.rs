@@ -63,6 +63,8 @@ impl Setup {
             start_height: None,
             accepted_missing_row_count: None,
             accepted_internal_transfer_height: None,
+            external_senders: Vec::new(),
+            reversed_senders: Vec::new(),
             metrics_address: None,
             rescan: None,
             recovery: None,

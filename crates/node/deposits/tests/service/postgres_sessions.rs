@@ -107,3 +107,25 @@ fn instance_that_is_suspended_within_a_statement_loses_the_lock() {
     setup.run_until(&database, 3).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(3));
 }
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn wait_for_the_lock_needs_no_catalog_privilege() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_postgres());
+    let (_, role) = database.location.rsplit_once("dbname=").unwrap();
+    database.execute_sql(&format!(
+        "CREATE ROLE \"{role}\" LOGIN; GRANT CREATE ON SCHEMA public TO PUBLIC; REVOKE SELECT ON pg_stat_activity FROM PUBLIC"
+    ));
+    let restricted = TestDatabase::open_postgres(format!("{}&user={role}", database.location));
+    let mut client = postgres::Client::connect(&database.location, postgres::NoTls).unwrap();
+    client.batch_execute("SELECT pg_advisory_lock(1885435756)").unwrap();
+    let config = setup.create_config(&restricted, 3);
+    let service = std::thread::spawn(|| run_with(config, |_| {}));
+    let query = "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY(pg_blocking_pids(pid))";
+    while !service.is_finished() && client.query(query, &[]).unwrap().is_empty() {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    drop(client);
+    assert_eq!(service.join().unwrap().unwrap(), setup.list_receipts(3));
+}

@@ -482,3 +482,10 @@ fn recovered_network_repeats_no_credit_and_needs_a_complete_database() {
     let rescan = Some(RescanRequest::Complete);
     assert_eq!(run_with(ServiceConfig { rescan, ..config }, |_| {}).unwrap(), []);
 }
+
+#[test]
+#[ignore = "a node can deny a recovery without proof"]
+fn open_defect_new_database_detects_a_recovery_that_every_node_denies() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    assert_error(setup.next.run_until(&database, 1), "continues the halted chain");
+}
