@@ -567,7 +567,8 @@ fn is_undecided(ledger: &Ledger, transaction: &Transaction) -> StoreResult<bool>
     Ok(match &transaction.get_body().action {
         Action::SubmitEvidence(evidence) => {
             let stake = ledger.get_stake(&evidence.public_key, StateView::Final)?;
-            stake.is_some_and(|stake| !stake.is_forfeited)
+            // A lock that a reorg has removed can become final later.
+            stake.is_none_or(|stake| !stake.is_forfeited)
         }
         action => action.uses_nonce() && !has_final_nonce(ledger, transaction)?,
     })

@@ -52,3 +52,20 @@ fn open_defect_acknowledged_resume_has_a_state_after_an_equivalent_one_is_final(
     node.finalize_tip();
     assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Failed));
 }
+
+#[test]
+fn acknowledged_evidence_is_mined_after_its_reorged_lock_becomes_final() {
+    let mut node = Node::new(Limits::default());
+    let lock = node.sign(1, 0, create_lock(1, 1, MINIMUM_STAKE));
+    node.extend(node.chain_id, 1, std::slice::from_ref(&lock));
+    let evidence = node.sign(2, 0, node.create_evidence(1, 1));
+    node.submit(&evidence).unwrap();
+    node.extend(node.chain_id, 2, &[]);
+    node.finalize_tip();
+    node.restart();
+    node.extend(node.dag.get_tip().hash, 1, &[lock]);
+    node.finalize_tip();
+    assert_eq!(node.mine(), [evidence]);
+    node.finalize_tip();
+    assert_eq!(node.count_rows(pawl_store::Table::ClientTransactions), 0);
+}
