@@ -10,4 +10,6 @@ Found by an independent tester (a model). A node that was just partitioned refus
 
 **Limit.** While the nonce is not final, a retry that only an unlisted or unreachable node has is not found.
 
+These rules for an absence failed twice, and were [replaced](only-final-state-excludes-a-retry.md), which also removed the limit.
+
 **Test.** `outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node`.

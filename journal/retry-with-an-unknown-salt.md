@@ -6,6 +6,6 @@ Found by reading. After two equal commands with one nonce, a retry has a random 
 
 **Rejected.** With a salt that every machine can compute, two machines in this state would both exit 0 for one payment. Sending a logged first attempt again could pay one that was reported as refused. An index by nonce costs a row per transfer on every node.
 
-**Cost and limit.** The scan delays a refused retry by up to 5 s, and misses what it has not reached by then. It finds no stake transaction, since those have no receipt, and nothing on a halted chain.
+**Cost and limit.** The scan delays a refused retry by up to 5 s, and misses what it has not reached by then. It finds no stake transaction, since those have no receipt, and nothing on a halted chain. The 5 s limit was [later removed](only-final-state-excludes-a-retry.md).
 
 **Test.** `retry_names_a_final_retry_whose_salt_only_another_machine_has`.

@@ -182,16 +182,15 @@ impl NodePool {
         &self.nodes[self.preferred_index.get()].client
     }
 
-    /// Runs `query` concurrently on every node of the pool's chain. Yields whether the node is the
-    /// preferred one, and its result.
+    /// Runs `query` concurrently on every node of the pool's chain.
     pub fn query_all_nodes<T>(
         &self,
         query: &impl AsyncFn(&Client) -> Result<T>,
-    ) -> impl Stream<Item = (bool, Result<T>)> + Unpin {
-        FuturesUnordered::from_iter((0..self.nodes.len()).map(|index| async move {
-            let result = async { query(self.get_checked_client(index).await?).await };
-            (index == self.preferred_index.get(), result.await)
-        }))
+    ) -> impl Stream<Item = Result<T>> + Unpin {
+        FuturesUnordered::from_iter(
+            (0..self.nodes.len())
+                .map(|index| async move { query(self.get_checked_client(index).await?).await }),
+        )
     }
 
     /// Yields every node but the preferred one.

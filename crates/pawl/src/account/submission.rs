@@ -227,10 +227,7 @@ async fn send_payment(
             WaitError::Failed => "a final transaction has its nonce".into(),
             WaitError::Unknown(_) => return describe_error(error),
         };
-        let is_nonce_final = matches!(error, WaitError::Failed);
-        let search =
-            find_equal_transaction(pool, &attempt, is_nonce_final, deadline.get_remaining_time());
-        match deadline.run_step(search).await {
+        match deadline.run_step(find_equal_transaction(pool, &attempt)).await {
             Ok(Some(EqualTransaction::Retry(hash, status))) => {
                 describe_ambiguity(hash, nonce, status)
             }
@@ -241,7 +238,7 @@ async fn send_payment(
             ),
             Ok(None) => describe_error(error),
             Err(reason) => anyhow!(
-                "{}: {refusal}, and the lookup of earlier retries failed: {reason}",
+                "{}: {refusal}, and the lookup of earlier retries is inconclusive: {reason}",
                 describe_undecided_retry(nonce, &retry_advice)
             ),
         }
@@ -277,7 +274,8 @@ async fn send_payment(
     let mut tracker = TransactionTracker::new(pool, hash, Some(transaction));
     let update_lock = |is_refused| {
         // A refused transaction does not occupy its nonce, so the next command may take it.
-        lock.take_if(|_| is_refused);
+        // One with an explicit nonce can be deferred until the waiting commands send the lower nonces.
+        lock.take_if(|_| is_refused || is_retry);
         lock.iter().for_each(AccountLock::record_progress);
     };
     let acceptance = tracker.wait_for_acceptance(deadline, update_lock).await;

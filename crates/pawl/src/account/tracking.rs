@@ -11,7 +11,7 @@ use pawl_certificate::{Hash, encode};
 use pawl_chain::Transaction;
 use pawl_client::ClientError;
 use pawl_node::{STANDARD_ERROR, format_state};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     cross_check::{OutcomeClaim, is_stored_elsewhere},
@@ -98,6 +98,8 @@ pub struct TransactionTracker<'a> {
     may_be_stored: bool,
     /// Whether the last failed send was refused, and not only deferred.
     is_refused: bool,
+    /// The earliest time of the next send.
+    next_send_time: Instant,
     last_progress: String,
     /// When a node last had the transaction, or said why it cannot tell.
     contact_time: Instant,
@@ -114,6 +116,7 @@ impl<'a> TransactionTracker<'a> {
             transaction,
             may_be_stored: false,
             is_refused: false,
+            next_send_time: contact_time,
             last_progress,
             contact_time,
             mined_position: None,
@@ -205,8 +208,10 @@ impl<'a> TransactionTracker<'a> {
         claim.wait_for_agreement(self.pool).await.map_err(WaitError::Unknown)
     }
 
-    /// Returns whether a node has stored the transaction. Otherwise it has waited before a retry.
+    /// Returns whether a node has stored the transaction. Otherwise the next call starts with the
+    /// retry delay, so that the caller can release the account lock before it.
     async fn send_transaction(&mut self) -> Result<bool, WaitError> {
+        sleep_until(self.next_send_time).await;
         let transaction = const_hex::encode_prefixed(encode(
             self.transaction.expect("the caller has checked it"),
         ));
@@ -248,7 +253,7 @@ impl<'a> TransactionTracker<'a> {
             .get_retry_delay()
             .unwrap_or(MAX_POLL_INTERVAL)
             .clamp(MIN_RETRY_DELAY, CONTACT_TIMEOUT / 3);
-        sleep(delay.mul_f64(rand::random_range(1.0..1.5))).await;
+        self.next_send_time = Instant::now() + delay.mul_f64(rand::random_range(1.0..1.5));
         Ok(false)
     }
 

@@ -30,6 +30,10 @@ enum Condition {
     Pruned,
     /// Just partitioned, with another pending transaction of nonce 0.
     Stale,
+    /// Just partitioned, before the account had funds or a transaction.
+    Unfunded,
+    /// Partitioned, and loses its lease between its refusal and the next request.
+    LeaseExpired,
     Hung,
     /// Serves another chain.
     Foreign,
@@ -56,9 +60,12 @@ fn start_mock_node(node: &Node, condition: Condition, state: Arc<PairState>) -> 
         let has_lease = start_time.get_or_init(Instant::now).elapsed() < LEASE_DURATION;
         let error_code = match (condition, method) {
             (Pruned, "pawl_getTransaction") => Some(1007),
-            (Stale, "pawl_getTransaction" | "pawl_getAccount") if !has_lease => Some(1001),
-            (Stale | Foreign, "pawl_getTransaction") => Some(1004),
-            (Stale | Foreign, SEND) => Some(1013),
+            (Stale | Unfunded, "pawl_getTransaction" | "pawl_getAccount") if !has_lease => {
+                Some(1001)
+            }
+            (LeaseExpired, "pawl_getTransaction" | "pawl_getAccount") => Some(1001),
+            (Stale | Unfunded | Foreign, "pawl_getTransaction") => Some(1004),
+            (Stale | Unfunded | LeaseExpired | Foreign, SEND) => Some(1013),
             _ => None,
         };
         if let Some(code) = error_code {
@@ -67,6 +74,9 @@ fn start_mock_node(node: &Node, condition: Condition, state: Arc<PairState>) -> 
         let mut response = forward();
         match (condition, method, response.get_mut("result")) {
             (Stale, "pawl_getAccount", Some(account)) => account["nonce"] = json!(0),
+            (Unfunded, "pawl_getAccount", Some(account)) => {
+                (account["nonce"], account["next_nonce"]) = (json!(0), json!(0));
+            }
             (Foreign, "pawl_getStatus", Some(status)) => status["chain_id"] = json!(OWNER),
             (_, SEND, Some(_)) => state.is_stored.store(true, Ordering::SeqCst),
             _ => {}
@@ -77,7 +87,7 @@ fn start_mock_node(node: &Node, condition: Condition, state: Arc<PairState>) -> 
 
 /// Omits the pairs in which `Foreign` answers first, because that node selects the command's chain.
 fn list_condition_pairs() -> Vec<[Condition; 2]> {
-    let conditions = [Healthy, Pruned, Stale, Hung, Foreign];
+    let conditions = [Healthy, Pruned, Stale, Unfunded, LeaseExpired, Hung, Foreign];
     let pairs = conditions.into_iter().flat_map(|first| conditions.map(|second| [first, second]));
     pairs.filter(|pair| !matches!(pair, [Foreign, _] | [Hung, Foreign])).collect()
 }
@@ -89,7 +99,7 @@ enum Scenario {
     SaltedRetry,
     UnsaltedRetry,
     RetryUntilAccepted,
-    /// A retry of another payment, with an unused nonce.
+    /// A retry of another payment, with an unused nonce. An unlisted node can hold an earlier retry.
     InsufficientBalance,
     /// `--timeout` is below the 2 s for which the wallet waits for the other node.
     ShortTimeout,
@@ -141,9 +151,10 @@ fn outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node() {
                 (!is_refused && (!is_success || state.is_stored.load(Ordering::SeqCst)), is_success)
             }
             // A send that takes over 1 s also goes to the other node, and is then repeated.
-            InsufficientBalance => {
-                (!is_success, is_refused || log.contains("Retrying after an error"))
-            }
+            InsufficientBalance => (
+                !is_success && !is_refused,
+                log.contains("is inconclusive") || log.contains("Retrying after an error"),
+            ),
             // A loaded machine can exceed this timeout with any pair.
             ShortTimeout => (!(is_success && pair.contains(&Hung)), true),
         };

@@ -765,6 +765,13 @@ fn check_retry_with_unknown_salt(has_recovery: bool) {
     let error = String::from_utf8_lossy(&output.stderr);
     let expected = format!("cannot tell whether transaction {}, which is final,", hash.trim());
     assert!(output.status.code() == Some(1) && error.contains(&expected), "{error}");
+    let url = start_proxy(&node, "pawl_getTransactionContent", |_| create_error_response(1001));
+    let retry = format_send(&url) + " --nonce 0";
+    let output = run_concurrently(&fixture, &[(retry, "other-home")]).remove(0);
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("may still take effect"),
+        "{output:?}"
+    );
 }
 
 #[test]
@@ -808,17 +815,52 @@ fn payments_behind_a_suspended_one_take_their_nonces_in_turn() {
     check_slow_concurrent_payments(&fixture, &node, 3);
 }
 
-#[test]
-fn payment_waits_for_the_salt_log_lock_of_release_0_3_0() {
-    let fixture = Fixture::new();
-    let node = fixture.start_node();
+/// Takes the account lock as release 0.3.0 does.
+fn lock_salt_log(fixture: &Fixture, node: &Node) -> std::fs::File {
     let chain_id = node.wait_for_checkpoint(1).chain_id;
     let salt_directory = fixture.get_path(&format!("home/pawl/salts/{chain_id}"));
     std::fs::create_dir_all(&salt_directory).unwrap();
     let sender = AccountKey::derive_test_key(0).get_address();
     let salt_log = std::fs::File::create(salt_directory.join(sender.to_string())).unwrap();
     salt_log.lock().unwrap();
+    salt_log
+}
+
+#[test]
+fn payment_waits_for_the_salt_log_lock_of_release_0_3_0() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    let _salt_log = lock_salt_log(&fixture, &node);
     let output =
         run_concurrently(&fixture, &[(format_short_send(&node.rpc_url), "home")]).remove(0);
     assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was sent"), "{output:?}");
+}
+
+#[test]
+fn deferred_payment_with_an_explicit_nonce_does_not_block_a_lower_nonce() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let error = json!({ "code": 1012, "message": "", "data": { "retry_after_ms": 10_000 } });
+    let url = start_proxy(&node, SEND, move |_| Some(json!({ "error": error })));
+    let deferred_payment = fixture.spawn_pawl(&(format_send(&url) + " --nonce 20"));
+    wait_until("the deferral", || deferred_payment.read_log().contains("overloaded").then_some(()));
+    // The timeout is below the retry delay, during which the lock must be free.
+    fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0 --wait=accepted --timeout 9s"));
+}
+
+#[test]
+#[ignore = "each append to the salt log counts as progress of the lock holder"]
+fn open_defect_payment_passes_a_stalled_one_while_release_0_3_0_appends_salts() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    let salt_log = lock_salt_log(&fixture, &node);
+    thread::spawn(move || {
+        while salt_log.set_modified(std::time::SystemTime::now()).is_ok() {
+            thread::sleep(std::time::Duration::from_secs(1));
+        }
+    });
+    let command = format_send(&node.rpc_url) + " --timeout 20s";
+    let output = run_concurrently(&fixture, &[(command, "home")]).remove(0);
+    assert!(output.status.success(), "{output:?}");
 }

@@ -206,3 +206,21 @@ fn flood_of_blocked_transfers_has_bounded_storage_and_spares_other_senders() {
     }
     assert_eq!(node.mine().len(), 3);
 }
+
+#[test]
+#[ignore = "below a pending nonce, readiness ignores the sender's earlier debits"]
+fn open_defect_full_overflow_table_refuses_transfers_behind_an_unaffordable_one() {
+    let mut node = Node::new(Limits { mempool_bytes: 40_000, ..SMALL_LIMITS });
+    for (nonce, amount) in [(100, 1), (1, BALANCE), (0, BALANCE)] {
+        node.submit(&node.sign_transfer(2, nonce, 3, amount)).unwrap();
+    }
+    for round in 0..6 {
+        let nonces = (0..80).map(|offset| (1 << (40 - 2 * round)) + offset);
+        let transfers = Vec::from_iter(nonces.map(|nonce| node.sign_transfer(1, nonce, 3, 1)));
+        node.submit_batch(&transfers, Origin::Client);
+    }
+    assert!(node.count_rows(Table::OverflowTransactions) >= 40_000 / 350);
+    let accepted_count =
+        (2..40).filter(|nonce| node.submit(&node.sign_transfer(2, *nonce, 3, 1)).is_ok()).count();
+    assert!(accepted_count < 16, "accepted_count: {accepted_count}");
+}
