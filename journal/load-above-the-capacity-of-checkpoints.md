@@ -7,15 +7,18 @@ In an engine test, checkpoints of 4,096 transactions finalize about 750 a second
 
 Admission read only the node's queue delay and its mempool. A mined transaction left that backlog, although a height makes at most `max_checkpoint_transactions` final, and takes longer under load.
 
-## Fix
+## An attempt that was undone
 
-While checkpoints are full and lag by more than three of their intervals, the node's capacity is at most three quarters of their rate. The existing limits on blocks and clients follow from that capacity.
-Slow votes or a pause at a low rate fill no checkpoint, and limit nothing.
+"Limit admission while full checkpoints fall behind" limited a node to three quarters of the checkpoints' rate while they were full and late. The engine test's lag then stayed below 44 s.
+An independent tester (a model) ran it on processes:
 
-`load_above_the_capacity_of_checkpoints_is_refused_and_the_lag_is_bounded` fails without the change. Now 140,837 transfers are refused, and all acknowledged ones are final.
-The lag cycles between 10 and 44 s, at 6 s per height. The test's first limit of 30 s was a guess below that cycle, and is now 60 s.
+| Case | With the limit | Without |
+|---|---|---|
+| A pause ends with one full checkpoint and one with about 70 receipts. The idle node is then offered 500 transfers a second. | 48 to 79% refused, in five of six runs | None refused |
+| 500 a second, below the capacity, and a partition of 60 s | 2,918 and 6,465 refused | None refused |
+| 2,000 a second at the default delay of 180 s | A lag of 122 s after 400 s, and growing | Not run |
 
-## Cost
+Full and late checkpoints also follow every pause, and they describe the load of one confirmation delay ago. So the limit refused ordinary loads after an ordinary fault, and met an overload a delay too late.
+The old bug loses nothing, and needs a sustained load above `max_checkpoint_transactions` per height.
 
-Clients get 1012 in that state, the busiest first. The signal comes one confirmation delay after the excess, so the lag overshoots by what that delay has admitted.
-Whether this was the cause at 60,000 a second is unknown: that run needs 16 nodes with their own cores, and was not repeated.
+It is open. `open_defect_load_above_the_capacity_of_checkpoints_is_refused_and_the_lag_is_bounded` shows it.

@@ -22,9 +22,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
-    SubmissionResults, admission::Source, block_sync::BlockSync, finality_limit::CheckpointSample,
-    inbox::Inbox, load_monitor::LoadSample, miner::Miner, peer_error::PeerError,
-    serve::answer_request, transaction_pipeline::TransactionPipeline,
+    SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
+    load_monitor::LoadSample, miner::Miner, peer_error::PeerError, serve::answer_request,
+    transaction_pipeline::TransactionPipeline,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -397,7 +397,7 @@ impl ChainBackend for DagBackend {
         handoff: Option<Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<FinalizationEffects> {
-        let (Mirror { dag, ledger, load, parameters, .. }, height, pivot) =
+        let (Mirror { dag, ledger, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
         let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;
         // The mempool must see a changed latest state before it admits a transaction. Each further
@@ -406,13 +406,6 @@ impl ChainBackend for DagBackend {
             self.transactions.invalidate_latest();
         }
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
-        let pivot_time = dag.get_oldest_pivot_time()?.unwrap_or_default();
-        load.finality_limit.record_checkpoint(CheckpointSample {
-            time: dag.get_time(),
-            receipt_count: checkpoint.receipt_count,
-            max_transaction_count: parameters.limits.max_checkpoint_transactions,
-            lag: pivot_time.saturating_sub(parameters.get_confirmation_delay()),
-        });
         Ok(FinalizationEffects { stake_table, reorg_depth })
     }
 

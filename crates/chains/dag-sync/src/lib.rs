@@ -7,7 +7,6 @@ mod backend;
 mod block_sync;
 mod client_limit;
 mod config;
-mod finality_limit;
 mod inbox;
 mod load_monitor;
 mod message;

@@ -5,8 +5,6 @@ use std::{mem, time::Duration};
 
 use pawl_chain::{dag::BlockRates, mempool::SelectionLimits};
 
-use crate::finality_limit::FinalityLimit;
-
 /// The queue delay at which the capacity equals the measured rate.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// The queue delay of an unsaturated node stays below this.
@@ -54,7 +52,6 @@ pub(crate) struct LoadSample {
 }
 
 pub(crate) struct LoadMonitor {
-    pub finality_limit: FinalityLimit,
     last_sample: LoadSample,
     delay_s: f64,
     transaction_rate: f64,
@@ -64,13 +61,7 @@ pub(crate) struct LoadMonitor {
 impl LoadMonitor {
     pub fn new(time: Duration) -> Self {
         let last_sample = LoadSample { time, ..LoadSample::default() };
-        Self {
-            finality_limit: FinalityLimit::default(),
-            last_sample,
-            delay_s: 0.0,
-            transaction_rate: 0.0,
-            execution_rate: 0.0,
-        }
+        Self { last_sample, delay_s: 0.0, transaction_rate: 0.0, execution_rate: 0.0 }
     }
 
     pub fn record_sample(&mut self, sample: LoadSample) {
@@ -111,8 +102,7 @@ impl LoadMonitor {
         let is_busy =
             self.transaction_rate >= MIN_RATE || self.last_sample.ready_count >= MIN_READY_COUNT;
         let rate = self.get_rate().max(MIN_RATE);
-        let capacity = rate * TARGET_DELAY.as_secs_f64() / self.delay_s;
-        is_busy.then(|| capacity.min(self.finality_limit.get_max_rate()))
+        is_busy.then(|| rate * TARGET_DELAY.as_secs_f64() / self.delay_s)
     }
 
     /// Returns how many transactions this node processes in `time_s`.

@@ -376,7 +376,7 @@ impl Dag {
     }
 
     /// Returns the newest reading of the host's clock.
-    pub fn get_time(&self) -> Duration {
+    pub(crate) fn get_time(&self) -> Duration {
         self.now
     }
 
