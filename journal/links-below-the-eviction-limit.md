@@ -8,9 +8,12 @@ The transport refused connections at its own limit on links, which follows from 
 
 ## Fix
 
-The engine gets the transport's limit. Evictable links may take three quarters of the slots that the other links leave, so a new connection can always send its `Hello`.
+The engine gets the transport's limit. Evictable links may take all but one of the slots that the other links leave, so a new connection can send its `Hello`.
 `signer_with_256_open_files_evicts_an_unstaked_peer_for_a_new_one` fails without the change.
+
+The first version kept a quarter of the slots free. An independent tester (a model) showed that 30 followers, which fit the 36 slots, then evicted each other: 934 reconnections in a minute.
+The same test now also requires the signer to keep 32 peers.
 
 ## Cost
 
-With a low limit on open files, a node serves a quarter fewer peers without stake. A signer whose limit is below the number of members still cannot accept all of them.
+With a low limit on open files, a node serves one peer fewer. A connection in the last slot is replaced if another completes its handshake before its `Hello` is answered. A signer whose limit is below the number of members still cannot accept all of them.

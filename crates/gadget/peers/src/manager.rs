@@ -27,8 +27,6 @@ use crate::{
 const ADDRESS_GOSSIP_INTERVAL: Duration = Duration::from_secs(30);
 /// A link that was evicted from the relay links is not admitted again for this long.
 const EVICTION_DURATION: Duration = Duration::from_secs(30);
-/// Of the host's link slots that evictable links could take, one in this many stays free for handshakes.
-const FREE_SLOT_DIVISOR: usize = 4;
 /// A node is advancing for this long after it executed a checkpoint.
 const ADVANCING_DURATION: Duration = Duration::from_secs(10);
 /// A node whose lease is older than this searches for another source of leases.
@@ -615,11 +613,11 @@ impl LinkManager {
         // A link that has lost its relay slot needs time to learn that, and to close.
         let limit = 2 * self.config.max_inbound_peer_count
             + self.config.signer.map_or(0, |_| MAX_SIGNER_INBOUND_LINKS);
-        // The host cannot identify a member before its `Hello`, so some of its slots must stay free.
+        // The host cannot identify a member before its `Hello`, so one of its slots must stay free.
         let exempt_links =
             peers.iter().filter(|(_, it)| it.is_trusted || it.own_subscription.relay);
         let slot_count = self.config.max_link_count.saturating_sub(exempt_links.count());
-        let limit = limit.min(slot_count - slot_count.div_ceil(FREE_SLOT_DIVISOR));
+        let limit = limit.min(slot_count.saturating_sub(1));
         let find_rank = |peer: &Peer| (!peer.own_subscription.relay).then_some(peer.eviction_rank);
         if let Some(evicted) = select_eviction(peers, limit, find_rank) {
             peers.close_link(evicted, "too many inbound links");

@@ -1,6 +1,6 @@
 //! Bad frames against a node process.
 
-use std::future::poll_fn;
+use std::{future::poll_fn, time::Duration};
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_engine::{
@@ -47,7 +47,8 @@ async fn bad_frame_costs_the_connection_and_nothing_else() {
     node.wait_for_checkpoint(node.get_status().checkpoint_height + 1);
 }
 
-/// Connects 64 unstaked peers to a signer, one after another. Each must get an answer to its `Hello`.
+/// Connects 64 unstaked peers to a signer, one after another. Each must get an answer to its `Hello`,
+/// and the signer must keep at least 32, the default of `max_inbound_peer_count`.
 async fn expect_answer_to_each_peer(open_file_limit: usize) {
     let fixture = Fixture::new();
     let node = fixture.start_wrapped_node(&format!("ulimit -n {open_file_limit} && exec"));
@@ -90,6 +91,15 @@ async fn expect_answer_to_each_peer(open_file_limit: usize) {
             network.flush_links();
         }
     }
+    let mut open_count = 0;
+    for (network, _) in &mut peers {
+        let wait_for_close = async {
+            while let NetworkEvent::Received { .. } = poll_fn(|it| network.poll_event(it)).await {}
+        };
+        open_count +=
+            usize::from(timeout(Duration::from_millis(20), wait_for_close).await.is_err());
+    }
+    assert!(open_count >= 32, "the signer kept {open_count} of 64 peers");
 }
 
 #[tokio::test]
