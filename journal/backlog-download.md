@@ -35,3 +35,16 @@ The tester's follower caught up in 35 to 50 s in four runs, one of them from a s
 
 Requests ahead use no short ids. A node that catches up also caches about 16 MiB.
 A link still carries at most 7 MiB per round trip, because a peer closes a link whose send queue exceeds 16 MiB. The run on 16 machines was not repeated.
+
+## Requests ahead repeat pending transactions
+
+An independent tester (a model) then ran both versions behind equal links of 1.3 MB/s and 20 ms, at 6,300 transfers a second. After 100 s, 6 of 10 new followers were behind, and 0 of 11 with 0.3.0.
+A request ahead brings whole bodies, also where relay has delivered their transactions. In an engine test, the node received 3.1 MB for blocks that need 0.92 MB.
+
+While a node fetches by short ids, it now asks no link ahead whose round trip is below 100 ms. Such a link then delivers one response at a time, as in 0.3.0.
+`backlog_from_a_link_with_low_latency_repeats_no_pending_transaction` shows it.
+
+The runs on processes prove no gain, because their load is close to the link's capacity. In four runs on a busy machine, 4 of 8 followers without such requests were behind, 3 of 6 with them, and 4 of 6 with 0.3.0.
+
+Another attempt measured each link's bandwidth in place of the fixed 100 ms. Each measurement repeated about 1 MB, and 3 of 4 followers stayed behind, so it was not kept.
+Longer round trips remain open: `open_defect_backlog_from_a_link_with_200_ms_repeats_no_pending_transaction`.

@@ -39,6 +39,8 @@ const INDEPENDENT_LINK_COUNT: usize = 4;
 const WINDOW_BYTES: usize = 16 << 20;
 /// No request for a backlog is sent while the cached and the owed bodies of its links have this size.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// With a shorter round trip, a download by short ids can reach 5 MiB/s without requests ahead.
+const MIN_PREFETCH_RESPONSE_TIME: Duration = Duration::from_millis(100);
 
 struct PendingRequest {
     /// The hash and the transactions root of each block.
@@ -288,6 +290,12 @@ impl Prefetcher {
         for (&connection, link) in links {
             let headers = downloads.get(connection).and_then(|it| it.state.stage.get_headers());
             let Some(headers) = headers else { continue };
+            // A whole body would repeat the transactions that the download takes from the mempool.
+            if mirror.transaction_rate.was_recently_high()
+                && link.min_response_time < MIN_PREFETCH_RESPONSE_TIME
+            {
+                continue;
+            }
             link.backlog_window.stored_body_bytes = headers.estimate_body_bytes(mirror)?;
             if let Some(plan) =
                 link.backlog_window.plan_requests(link.estimate_owed_bytes(), free_bytes)

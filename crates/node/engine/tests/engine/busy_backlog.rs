@@ -1,6 +1,6 @@
 //! A node that trails a busy chain receives more than one response per round trip (rule S7).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use pawl_chain::Block;
 use pawl_engine::*;
@@ -90,4 +90,59 @@ fn member_that_delivers_slowly_does_not_limit_the_rate_of_a_download() {
     let slow_member = Member { round_trip_step_count: 8, is_serial: true };
     let member = Member { round_trip_step_count: 10, is_serial: false };
     assert_pipelined_download(&[slow_member, member], 1000);
+}
+
+/// The link carries 1.3 MB/s. The mempool holds the transfers of all 100 blocks but the first ten.
+fn assert_no_repeated_transactions(latency_step_count: usize) {
+    const BYTES_PER_STEP: usize = 65_000;
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(2);
+    network.signer_count = 0;
+    network.add_node(|config| config.hash_rate = 0.0);
+    let transfers = Vec::from_iter((0..40_000).map(|nonce| network.create_transfer(nonce, 1)));
+    let (pending, unknown) = transfers.split_at(36_000);
+    for batch in pending.chunks(600) {
+        let results = network.engines[0].submit_transactions(network.now, batch).unwrap();
+        assert!(results.iter().all(Result::is_ok));
+        network.run_for(0.1);
+    }
+    let (mut tip, mut chain) = (network.engines[0].get_dag().get_tip(), Vec::new());
+    for (index, body) in unknown.chunks(400).chain(pending.chunks(400)).enumerate() {
+        chain.push(create_block(tip, &[], body.to_vec()));
+        tip = get_block_id(&chain[index]);
+    }
+    let mut peers = RawPeers::new(&mut network);
+    peers.hello.status.tip = tip;
+    let link = peers.open_link(&mut network, 0, Some(1));
+    let (mut responses, mut received_bytes, mut arrival_step) =
+        (VecDeque::<(usize, _, _)>::new(), 0, 0);
+    for step_index in 0..200 {
+        while let Some((_, id, response)) = responses.pop_front_if(|(it, ..)| *it <= step_index) {
+            link.send_message(&mut network, DagMessage::Response { id, response });
+        }
+        for (_, message) in collect_messages(&mut network, STEP_S) {
+            if let Message::Chain(DagMessage::Request { id, request }) = message {
+                let response = create_response(&request, &chain);
+                received_bytes += count_bytes(&response);
+                arrival_step =
+                    step_index.max(arrival_step) + count_bytes(&response) / BYTES_PER_STEP;
+                responses.push_back((arrival_step + latency_step_count, id, response));
+            }
+        }
+    }
+    assert_eq!(network.engines[0].get_dag().get_tip(), tip);
+    let expected_bytes = count_bytes(&unknown) + size_of::<u64>() * transfers.len();
+    let ratio = received_bytes as f64 / expected_bytes as f64;
+    assert!(ratio < 1.05, "the node received {received_bytes} bytes, expected {expected_bytes}");
+}
+
+#[test]
+fn backlog_from_a_link_with_low_latency_repeats_no_pending_transaction() {
+    assert_no_repeated_transactions(0);
+}
+
+#[test]
+#[ignore = "requests ahead of a download use no short ids (rule S7)"]
+fn open_defect_backlog_from_a_link_with_200_ms_repeats_no_pending_transaction() {
+    assert_no_repeated_transactions(4);
 }
