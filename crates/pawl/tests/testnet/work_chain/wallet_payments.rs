@@ -2,7 +2,7 @@
 
 use std::{thread, time::Duration};
 
-use pawl_api::{TransactionStatus, methods::GetTransaction};
+use pawl_api::{TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction};
 use pawl_certificate::Hash;
 use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store, StoreReader, Table};
@@ -187,4 +187,33 @@ fn final_payment_from_mweb_is_indexed_after_an_upgrade() {
     drop(store);
     let _signer = cluster.start_pawl(0);
     wait_until("the payment is final", || has_status(&cluster, &hash, TransactionStatus::Final));
+}
+
+/// An expiry time of 0 in the store stands for 14 days of downtime.
+#[test]
+#[ignore = "pawl drops a retained transaction after RETENTION_TIME"]
+fn open_defect_acknowledged_payment_is_submitted_after_14_days() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let hash = send_wallet_payment(node);
+    let transaction = call_node(node, "getrawtransaction", json!([hash])).as_str().unwrap().into();
+    call_pawl(cluster.get_rpc_url(0), SendRawTransaction { transaction }).unwrap();
+    call_node(node, "unloadwallet", json!(["test", false]));
+    drop((signer, process));
+
+    let store =
+        DiskStore::open(&cluster.launcher.network_directory.join("nodes/node-0/data")).unwrap();
+    let mut batch = Batch::default();
+    for (key, _) in store.scan(Table::RetainedTransactions, &[], 100).unwrap() {
+        let (origin, _expiry_time_s, bytes): (u8, u64, Vec<u8>) =
+            (&store as &dyn Store).load(Table::RetainedTransactions, &key).unwrap().unwrap();
+        batch.put(Table::RetainedTransactions, &key, &(origin, 0u64, bytes));
+    }
+    store.write(batch).and_then(|()| store.sync()).unwrap();
+    drop(store);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    assert_within_timeout("the payment is restored", || is_in_mempool(node, &hash));
 }
