@@ -11,7 +11,7 @@ Found by an independent tester (a model). In both cases the caller used another 
 
 The [scan for an unknown salt](retry-with-an-unknown-salt.md) had the same fault: its 5 s limit, and an error of `pawl_getTransactionContent`, counted as an absence. It now runs until `--timeout`, and both leave the outcome undecided.
 
-**Cost.** A `--nonce` command that is refused for a low balance or a pending conflict stays undecided until a transaction with its nonce is final. The error names the node's reason. A hung listed node delays that error by 20 s instead of 2 s. The scan can read the recipient's whole history.
+**Cost.** A `--nonce` command that is refused for a low balance or a pending conflict stays undecided until a transaction with its nonce is final. The error names the node's reason. A hung listed node delays that error by 20 s instead of 2 s. The scan can read the whole chain: for an independent tester (a model), 1.5 million transfers took over 10 s.
 
 **Limits.** The scan still finds no stake transaction and nothing on a halted chain. `pawl wallet submit` has no key with which to compute the hashes of retries, and looks up none.
 

@@ -195,6 +195,9 @@ async fn remove_obsolete_markers(pool: &NodePool, hash: Hash) {
     }
 }
 
+/// A node that is not current gives no nonce, but accepts a transaction that has one.
+const NONCE_QUERY_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
+
 async fn send_payment(
     node: &NodeOptions,
     pool: &NodePool,
@@ -265,6 +268,12 @@ async fn send_payment(
         }
         _ => Ok(()),
     };
+    // Such a transaction can be deferred until the waiting commands send the lower nonces.
+    let may_follow_gap = is_retry && lock.is_some() && {
+        let query = pool.get_account(transaction.get_body().sender, StateSelector::Latest);
+        let result = tokio::time::timeout(NONCE_QUERY_TIMEOUT, query).await;
+        !matches!(result, Ok(Ok(account)) if nonce <= account.next_nonce)
+    };
     // A caller that finds no nonce after a kill repeats the command with a new one.
     let line = format!("Sending transaction {hash} with nonce {nonce}.");
     ensure!(
@@ -274,8 +283,7 @@ async fn send_payment(
     let mut tracker = TransactionTracker::new(pool, hash, Some(transaction));
     let update_lock = |is_refused| {
         // A refused transaction does not occupy its nonce, so the next command may take it.
-        // One with an explicit nonce can be deferred until the waiting commands send the lower nonces.
-        lock.take_if(|_| is_refused || is_retry);
+        lock.take_if(|_| is_refused || may_follow_gap);
         lock.iter().for_each(AccountLock::record_progress);
     };
     let acceptance = tracker.wait_for_acceptance(deadline, update_lock).await;

@@ -850,6 +850,19 @@ fn deferred_payment_with_an_explicit_nonce_does_not_block_a_lower_nonce() {
 }
 
 #[test]
+fn deferred_payment_with_the_next_nonce_keeps_its_turn() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let url = start_proxy(&node, SEND, |_| create_error_response(1012));
+    let deferred_payment = fixture.spawn_pawl(&(format_send(&url) + " --nonce 0"));
+    wait_until("the deferral", || deferred_payment.read_log().contains("overloaded").then_some(()));
+    let output =
+        run_concurrently(&fixture, &[(format_short_send(&node.rpc_url), "home")]).remove(0);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("nothing was sent"), "{output:?}");
+}
+
+#[test]
 #[ignore = "each append to the salt log counts as progress of the lock holder"]
 fn open_defect_payment_passes_a_stalled_one_while_release_0_3_0_appends_salts() {
     let fixture = Fixture::new();
