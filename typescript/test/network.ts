@@ -12,14 +12,23 @@ import { type DepositBatch, type FeedOptions, streamDeposits } from "../src/inde
 import { listenOnLoopback, pawlBinary } from "./support.js";
 
 const [FIRST_PORT = 24_100, LAST_PORT = 24_900] = process.env.PAWL_PORT_RANGE?.split("-").map(Number) ?? [];
+const BLOCK_PORT_COUNT = 20;
 
 export const runPawl = async (...args: (string | number)[]) =>
   (await promisify(execFile)(pawlBinary, args.map(String))).stdout;
 
-/** Returns the first of `portCount` consecutive free ports below the ephemeral range. */
+/**
+ * Returns the first of `portCount` consecutive free ports below the ephemeral range. Test files run in parallel, and
+ * the nodes bind later, so this process reserves their block by listening on its last port until it exits.
+ */
 async function findFreePorts(portCount: number): Promise<number> {
+  assert.ok(portCount < BLOCK_PORT_COUNT);
   for (;;) {
-    const basePort = randomInt(FIRST_PORT, LAST_PORT - portCount);
+    const basePort = FIRST_PORT + BLOCK_PORT_COUNT * randomInt(Math.floor((LAST_PORT - FIRST_PORT) / BLOCK_PORT_COUNT));
+    const [lock] = await Promise.allSettled([
+      listenOnLoopback(createServer().unref(), basePort + BLOCK_PORT_COUNT - 1),
+    ]);
+    if (lock.status === "rejected") continue;
     const servers = Array.from({ length: portCount }, () => createServer());
     const results = await Promise.allSettled(
       servers.map((server, index) => listenOnLoopback(server, basePort + index)),
