@@ -774,6 +774,23 @@ fn check_retry_with_unknown_salt(has_recovery: bool) {
     );
 }
 
+/// The proxy stands for a chain whose scan exceeds the timeout.
+#[test]
+#[ignore = "a node has no index by nonce, so the wallet scans the recipient's transfers"]
+fn open_defect_retry_whose_nonce_is_used_is_decided_without_a_scan_of_the_chain() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    fixture.run_pawl(&format_send(&node.rpc_url).replace("--amount 1", "--amount 2"));
+    let url = start_proxy(&node, "pawl_findDeposits", |forward| {
+        let mut response = forward();
+        response["result"]["next_height"] = 1.into();
+        Some(response)
+    });
+    let retry = format_send(&url) + " --nonce 0 --timeout 10s";
+    fixture.expect_failure(&retry, "a final one has its nonce");
+}
+
 #[test]
 fn retry_ends_if_no_node_has_the_history_of_its_nonce() {
     let fixture = Fixture::new();

@@ -48,8 +48,8 @@ async fn bad_frame_costs_the_connection_and_nothing_else() {
 }
 
 /// Connects 64 unstaked peers to a signer, one after another. Each must get an answer to its `Hello`,
-/// and the signer must keep at least 32, the default of `max_inbound_peer_count`.
-async fn expect_answer_to_each_peer(open_file_limit: usize) {
+/// and the signer must keep at least 32, the default of `max_inbound_peer_count`. Returns whether each link is open.
+async fn expect_answer_to_each_peer(open_file_limit: usize) -> Vec<bool> {
     let fixture = Fixture::new();
     let node = fixture.start_wrapped_node(&format!("ulimit -n {open_file_limit} && exec"));
     let chain_id = node.get_status().chain_id;
@@ -91,15 +91,16 @@ async fn expect_answer_to_each_peer(open_file_limit: usize) {
             network.flush_links();
         }
     }
-    let mut open_count = 0;
+    let mut open_flags = Vec::new();
     for (network, _) in &mut peers {
         let wait_for_close = async {
             while let NetworkEvent::Received { .. } = poll_fn(|it| network.poll_event(it)).await {}
         };
-        open_count +=
-            usize::from(timeout(Duration::from_millis(20), wait_for_close).await.is_err());
+        open_flags.push(timeout(Duration::from_millis(20), wait_for_close).await.is_err());
     }
+    let open_count = open_flags.iter().filter(|is_open| **is_open).count();
     assert!(open_count >= 32, "the signer kept {open_count} of 64 peers");
+    open_flags
 }
 
 #[tokio::test]
@@ -110,4 +111,10 @@ async fn signer_with_1024_open_files_answers_64_peers() {
 #[tokio::test]
 async fn signer_with_256_open_files_evicts_an_unstaked_peer_for_a_new_one() {
     expect_answer_to_each_peer(256).await;
+}
+
+#[tokio::test]
+#[ignore = "each new link beyond the limit evicts an established one, whose peer then dials again"]
+async fn open_defect_signer_with_256_open_files_keeps_its_first_30_peers() {
+    assert_eq!(expect_answer_to_each_peer(256).await[..30], [true; 30]);
 }

@@ -22,11 +22,22 @@ struct Member {
 
 /// `members` offer blocks of `body_length` transfers to a node that has just started. Returns the full
 /// responses that the node stores per round trip to the last member, and how often it receives each byte.
-fn measure_download(members: &[Member], body_length: usize) -> (f64, f64) {
+///
+/// With `has_latency_increase`, the node fetches by short ids, and its first request is answered at once.
+fn measure_download(
+    members: &[Member],
+    body_length: usize,
+    has_latency_increase: bool,
+) -> (f64, f64) {
     let mut network = Network::with_fake_signatures();
     network.stake_keys(members.len() + 1);
     network.signer_count = 0;
-    network.add_node(|config| config.hash_rate = 0.0);
+    network.add_node(|config| {
+        config.hash_rate = 0.0;
+        if has_latency_increase {
+            config.max_transaction_push_rate = 0;
+        }
+    });
     let body = vec![network.create_transfer(1000, 1); body_length];
     let (mut tip, mut chain) = (network.engines[0].get_dag().get_tip(), Vec::<Block>::new());
     for index in 0..TRANSFER_COUNT / body_length {
@@ -53,7 +64,9 @@ fn measure_download(members: &[Member], body_length: usize) -> (f64, f64) {
             if let Message::Chain(DagMessage::Request { id, request }) = message
                 && !(is_serial && responses.keys().any(|key| key.1 == index))
             {
-                let key = (step_index + round_trip_step_count, index, id);
+                let is_immediate = has_latency_increase && received_bytes == 0;
+                let key =
+                    (step_index + if is_immediate { 0 } else { round_trip_step_count }, index, id);
                 responses.insert(key, create_response(&request, &chain));
             }
         }
@@ -69,7 +82,7 @@ fn measure_download(members: &[Member], body_length: usize) -> (f64, f64) {
 }
 
 fn assert_pipelined_download(members: &[Member], body_length: usize) {
-    let (response_rate, copy_count) = measure_download(members, body_length);
+    let (response_rate, copy_count) = measure_download(members, body_length, false);
     println!("{response_rate:.2} MiB per round trip, {copy_count:.2} copies of each byte");
     assert!(response_rate > 2.5, "the node stored {response_rate:.2} MiB per round trip");
     assert!(copy_count < 1.05, "the node received each byte {copy_count:.2} times");
@@ -90,6 +103,14 @@ fn member_that_delivers_slowly_does_not_limit_the_rate_of_a_download() {
     let slow_member = Member { round_trip_step_count: 8, is_serial: true };
     let member = Member { round_trip_step_count: 10, is_serial: false };
     assert_pipelined_download(&[slow_member, member], 1000);
+}
+
+#[test]
+#[ignore = "the fastest response of a link's lifetime decides about requests ahead (rule S7)"]
+fn open_defect_backlog_is_requested_ahead_after_the_latency_of_a_link_has_increased() {
+    let member = Member { round_trip_step_count: 12, is_serial: false };
+    let (response_rate, _) = measure_download(&[member], 300, true);
+    assert!(response_rate > 2.5, "the node stored {response_rate:.2} MiB per round trip");
 }
 
 /// The link carries 1.3 MB/s. The mempool holds the transfers of all 100 blocks but the first ten.

@@ -78,8 +78,8 @@ fn distant_node_follows_beside_four_slow_members() {
 /// a bootstrap address, and otherwise the miner accepts no connection.
 ///
 /// `slow_link_count` peers without stake announce each block to node 0 before the miner does. They refuse
-/// requests for headers after 6 s, and ignore those for bodies.
-fn measure_signer_lag(is_dialed: bool, slow_link_count: usize) -> u64 {
+/// requests for headers after 6 s, and ignore those for bodies. If `is_mining`, they also take turns to deliver a side block.
+fn measure_signer_lag(is_dialed: bool, slow_link_count: usize, is_mining: bool) -> u64 {
     let mut network = Network::with_fake_signatures();
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 180_000);
@@ -103,6 +103,14 @@ fn measure_signer_lag(is_dialed: bool, slow_link_count: usize) -> u64 {
             let nonces = step_index * 30..(step_index + 1) * 30;
             let transfers = Vec::from_iter(nonces.map(|it| network.create_transfer(it, amount)));
             link.send_message(&mut network, DagMessage::Transactions(transfers));
+        }
+        if is_mining && step_index % 5 == 0 {
+            let dag = network.engines[0].get_dag();
+            let height = dag.get_tip().height.saturating_sub(4);
+            let parent = BlockId { height, hash: dag.get_pivot_hash(height).unwrap().unwrap() };
+            let body = vec![network.create_transfer(step_index * 30, 1)];
+            let link = slow_links[step_index as usize / 5 % slow_link_count];
+            link.send_message(&mut network, create_announcement(&create_block(parent, &[], body)));
         }
         network.events.clear();
         for (link, message) in collect_messages(&mut network, 0.1) {
@@ -132,18 +140,25 @@ fn measure_signer_lag(is_dialed: bool, slow_link_count: usize) -> u64 {
 
 #[test]
 fn signer_follows_a_distant_miner_that_it_has_dialed() {
-    let lag = measure_signer_lag(true, 0);
+    let lag = measure_signer_lag(true, 0, false);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }
 
 #[test]
 fn signer_follows_a_distant_miner_that_accepts_no_connection() {
-    let lag = measure_signer_lag(false, 0);
+    let lag = measure_signer_lag(false, 0, false);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }
 
 #[test]
 fn signer_follows_a_distant_inbound_miner_beside_slow_peers_that_withhold_its_bodies() {
-    let lag = measure_signer_lag(false, 8);
+    let lag = measure_signer_lag(false, 8, false);
+    assert!(lag < 130, "the signer lacks {lag} blocks");
+}
+
+#[test]
+#[ignore = "links that deliver their own blocks take the independent requests (rule S7)"]
+fn open_defect_signer_follows_a_distant_inbound_miner_beside_a_hostile_miner_with_slow_links() {
+    let lag = measure_signer_lag(false, 8, true);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }

@@ -84,3 +84,46 @@ fn one_block_and_a_flood_of_funded_transfers_start_no_defense() {
     }
     assert_eq!(get_nonce(&network, POOR), 1, "the flood has not delayed the transfer");
 }
+
+/// Returns whether a transfer of `POOR` is final after 240 s, at a delay of 10 s. Each of `flooder_count` richer
+/// accounts always has a pending transfer.
+fn is_final_beside_flood(flooder_count: u64) -> bool {
+    let mut network = Network::with_fake_signatures();
+    network.genesis.parameters = Parameters { difficulty: DIFFICULTY, ..Parameters::default() };
+    network.genesis.parameters.confirmation_delay_ms = 10_000;
+    network.genesis.parameters.limits.max_block_transaction_bytes = 8192;
+    let flooders = 100..100 + flooder_count;
+    for (account, balance) in flooders.clone().map(|it| (it, FUNDING)).chain([(POOR, 1)]) {
+        let address = AccountKey::derive_test_key(account).get_address();
+        network.genesis.accounts.push(GenesisAccount { address, balance: Amount(balance) });
+    }
+    network.add_node(|_| {});
+    network.run_for(5.0);
+    let (start, mut transfers) = (network.now, vec![create_transfer(&network, [POOR; 2], 0, 1)]);
+    let mut tip = None;
+    while (network.now - start).as_secs() < 240 {
+        let new_tip = network.engines[0].get_dag().get_tip();
+        if tip.replace(new_tip) != Some(new_tip) {
+            let create_next = |it| create_transfer(&network, [it; 2], get_nonce(&network, it), 1);
+            transfers.extend(flooders.clone().map(create_next));
+            let results = network.engines[0].submit_transactions(network.now, &transfers).unwrap();
+            assert!(results.iter().all(Result::is_ok), "{results:?}");
+            transfers.clear();
+        }
+        let deadline = network.engines[0].get_deadline();
+        network.run_for(deadline.saturating_sub(network.now).as_secs_f64() + 1e-6);
+    }
+    let address = AccountKey::derive_test_key(POOR).get_address();
+    network.engines[0].get_ledger().get_account(&address, StateView::Final).unwrap().nonce == 1
+}
+
+#[test]
+fn transfer_becomes_final_beside_a_flood_that_leaves_capacity() {
+    assert!(is_final_beside_flood(BLOCK_CAPACITY - 1));
+}
+
+#[test]
+#[ignore = "the rank of a transfer does not improve with its age (rule L14)"]
+fn open_defect_transfer_becomes_final_beside_a_flood_that_fills_every_block() {
+    assert!(is_final_beside_flood(BLOCK_CAPACITY + 1));
+}
