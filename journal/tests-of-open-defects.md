@@ -14,6 +14,13 @@ Each test has the prefix `open_defect_`. A test that depends on random draws tri
 | 256 open files | `node/peers.rs` | The signer refuses peer 37 | With 1,024 it answers 64 |
 | A quorum's slow clocks | `engine/trust.rs` | The follower's history expires | A lag within the trusting period |
 | `--start-height` and a record of a pruned term | `node/pruning.rs` | The service waits for checkpoint 1 | A recent record |
+| A retry whose nonce is used | `node/payments.rs` | `may still take effect` beside a mock chain without end | The real, short chain |
+| A link whose latency rises | `busy_backlog.rs` | 1.03 MiB per round trip | The tests with a constant latency |
+| Eviction with 256 open files | `node/peers.rs` | 10 of the first 30 links closed | None was run |
+| A censor that fills 31 of 32 honest blocks | `unreferenced_blocks.rs` | Final after 201 s at a delay of 60 s, also with 63 of 64. Why it ends there is not known | 124 s with 7 of 8 |
+| A flood that fills every block | `funded_flood.rs` | Not final after 24 delays | Two accounts fewer |
+| A hostile miner with slow links | `distant_links.rs` | The signer lacks 195 blocks | The same links without blocks |
+| A quarter of 1,000 equal keys | `seed_grinding.rs` | Seed 17,562 gives 100 seats | None was run |
 
 Neither wrong answer has a small fix, by reading; none was attempted.
 
