@@ -328,8 +328,12 @@ impl<C: HostedChain> EventLoop<C> {
     fn serve_requests(&mut self, now: Duration) -> Result<()> {
         let Self { rpc, chain, metrics, network, .. } = self;
         if let Some(rpc) = rpc {
+            let context = chain.get_gadget().get_checkpoints().get_election().get_context();
+            let block_interval = Duration::from_millis(context.parameters.block_interval_ms);
             let engine = chain.get_served_engine();
-            rpc.serve_requests(engine, now, |status| metrics.render_text(status, network))?;
+            rpc.serve_requests(engine, now, |status| {
+                metrics.render_text(status, block_interval, network)
+            })?;
         }
         Ok(())
     }

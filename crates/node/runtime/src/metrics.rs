@@ -21,7 +21,6 @@ use crate::format_state;
 /// What accumulates between scrapes. A scrape builds the registry, so that recording an event is
 /// an addition and an unscraped node holds no metric text.
 pub(crate) struct Metrics {
-    block_interval: Duration,
     mined_block_count: u64,
     received_block_count: u64,
     refused_fork_count: u64,
@@ -120,9 +119,8 @@ fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
 }
 
 impl Metrics {
-    pub fn new(block_interval: Duration) -> Self {
+    pub fn new() -> Self {
         Self {
-            block_interval,
             mined_block_count: 0,
             received_block_count: 0,
             refused_fork_count: 0,
@@ -159,10 +157,15 @@ impl Metrics {
     }
 
     /// Returns the Prometheus text format, version 0.0.4.
-    pub fn render_text(&self, status: &Status, network: &Network) -> String {
+    pub fn render_text(
+        &self,
+        status: &Status,
+        block_interval: Duration,
+        network: &Network,
+    ) -> String {
         let mut registry = Registry::with_prefix("pawl");
         add_status(&mut registry, status);
-        let seconds = self.block_interval.as_secs_f64();
+        let seconds = block_interval.as_secs_f64();
         add_gauge(&mut registry, "block_interval_seconds", "Mean time between blocks", seconds);
         if let Some(signer) = &status.signer {
             add_signer_status(&mut registry, signer);

@@ -304,7 +304,7 @@ impl OpenedNode {
             rpc,
             signals: self.signals,
             logger: Logger::default(),
-            metrics: Metrics::new(Duration::from_millis(parameters.block_interval_ms)),
+            metrics: Metrics::new(),
             heap_policy: Default::default(),
         })
     }

@@ -24,14 +24,14 @@ impl Drop for ProcessGroup {
     }
 }
 
-/// Returns the founder's node once it has changed the confirmation delay.
+/// Returns the founder's node once it has changed the confirmation delay and the block interval.
 fn start_changed_network(fixture: &Fixture) -> Node<'_> {
     let node = fixture.start_node();
     let record = node.call_method("pawl_getCommittee", &json!({ "height": 1 })).unwrap();
     drop(node);
     fixture.write_file("committee.json", &record.to_string());
     let hash = fixture.run_pawl(
-        "change new delay.json --committee committee.json --set confirmation_delay=210ms",
+        "change new delay.json --committee committee.json --set confirmation_delay=210ms --set block_interval=250ms",
     );
     let approval =
         format!("[[signer.approved_changes]]\nfile = 'delay.json'\nhash = '{}'\n", hash.trim());
@@ -39,6 +39,14 @@ fn start_changed_network(fixture: &Fixture) -> Node<'_> {
     let node = fixture.start_node();
     wait_until("the new delay", || (node.get_status().confirmation_delay_ms == 210).then_some(()));
     node
+}
+
+#[test]
+fn block_interval_metric_follows_a_change() {
+    let fixture = Fixture::new();
+    fixture.edit_file("genesis.json", "\"term_length\":3600", "\"term_length\":8");
+    let metrics = start_changed_network(&fixture).get_metrics();
+    assert!(metrics.contains("\npawl_block_interval_seconds 0.25\n"), "{metrics}");
 }
 
 #[test]
