@@ -127,7 +127,14 @@ printf '%s\n' "$HOT_ADDRESS" "$DEPOSIT_ADDRESS" "$SWEPT_ADDRESS" > addresses.txt
 read -ra swept_output < <(find_output "$SWEPT_ADDRESS")
 mine_rewritten_payment "${swept_output[@]}" "$SWEPT_ADDRESS" 2.9
 litecoin-cli lockunspent false "$(litecoin-cli listunspent 0 | jq -c --arg hot "$HOT_ADDRESS" 'map(select(.address != $hot) | {txid, vout})')"
+# Litecoin Core lists an MWEB coin without `vout`.
+litecoin-cli() {
+  [ "$1" = listunspent ] || { command litecoin-cli "$@"; return; }
+  command litecoin-cli "$@" | jq '. + [.[0] | del(.vout)]'
+}
 start_service
+unset -f litecoin-cli
+grep null addresses.txt && exit 1
 litecoin-cli lockunspent true
 mine_rewritten_payment "${old_output[@]}" "$DEPOSIT_ADDRESS" 6.9
 read -ra new_output < <(find_output "$DEPOSIT_ADDRESS")
