@@ -1,6 +1,7 @@
 # Nine places where pawl promises less than its requirements
 
 A review of the documents by a model found them. For each, this file says whether a fix exists. These are arguments, and none of the fixes below is built.
+In sections 3, 7 and 9 a system of this design could do better, and pawl does not.
 
 ## 1. Nothing final is reverted: a node also needs a recent start
 
@@ -19,13 +20,18 @@ A record verifies every certificate of its own term. **No fix exists for its exp
 
 **No fix exists for locality.** A withheld fork is invisible, and can appear between a signer's vote and the certificate. Dropping the certificate then would let hash power revert it.
 
-**The other three have fixes:**
+**In the other four parts pawl could do better, and does not:**
 
 | Weakness | Fix | Cost |
 |---|---|---|
 | The delay is a total. | Restart the timer at each reorg. | A majority miner stops finality with one reorg per delay. |
+| A block stays eligible after a signer has seen it displaced. | Prepare only blocks of the signer's own pivot chain. | A majority miner fails each round with a reorg. A reorg after the prepare quorum still changes nothing. |
 | A restarted signer adopts attested times. | Time every block again. | After a rolling restart the wait was [48 s in place of 4 s](attested-pivot-time.md). |
-| Signers can shorten the delay without limit. | A lower bound in the genesis. | A new protocol version. `pawl deposits` already stops at a shorter delay. |
+| | Or adopt only a time that a quorum attests. | One absent or faulty third then imposes that wait. |
+| Signers can shorten the delay without limit. | A lower bound in the genesis. | A genesis parameter. `pawl deposits` already stops at a shorter delay. |
+
+The first two fixes let hash power stop finality, so they trade this limit for a breach of promise P6. The third is a choice of availability: two honest seats can be the only witnesses, and [the quorum that must answer](pivot-times-from-a-past-committee.md) does not change that.
+The fourth has no such cost. It is left out because it adds a parameter, and a shorter delay takes the approval of a quorum's operators.
 
 ## 4. A restarted signer never signs twice: not from a restored disk
 
@@ -47,7 +53,11 @@ Votes with one-time signatures that reveal the lock's key when used twice could 
 ## 7. Stakers are drawn at random: small ones must pool, and a proposer can bias the seed
 
 **A fix exists.** A threshold signature gives one seed per term that no minority can choose, [at the price of a key generation per term](election.md).
-The minimum stake exists to limit a search among seeds, so it could then fall. Both need a new protocol version.
+The minimum stake exists to limit a search among seeds, so it could then fall.
+
+**pawl could do better here, and does not.** The fix is a distributed key generation among 300 weighted seats, with its own liveness and recovery rules, and nobody has tried it.
+Removing the minimum alone is no fix: without it and rule C18, 20% of the stake found 102 seats in about a minute. The bias that remains is a known issue in the README.
+Only one part is inherent: 300 seats hold at most 300 keys, so a small staker would sit in few terms.
 
 ## 8. A private fork of 200 blocks is discarded: only if it starts below the checkpoint
 
@@ -56,5 +66,5 @@ A limit on the depth of a reorg would split nodes that saw the forks in differen
 
 ## 9. The scale is shown in part
 
-**Nothing in the design prevents a fix.** At 2,000 nodes every deposit was credited, but the p99 wait was 6.4 s against a target of 4.5 s. Attacks ran on at most 1,000 nodes, and nothing has run on a public network.
+**Nothing in the design prevents a fix, and pawl falls short.** At 2,000 nodes every deposit was credited, but the p99 wait was 6.4 s against a target of 4.5 s and an estimated floor of 3.5 s. Attacks ran on at most 1,000 nodes, and nothing has run on a public network.
 That takes more machines and work on speed. Simulated mining is what the requirements ask for; assets of value on the built-in chain would need real work, a difficulty adjustment and fees.
