@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration};
 
-use pawl_agreement::{Voter, VoterCompletion, VoterTiming};
+use pawl_agreement::{Voter, VoterCompletion, VoterMessage, VoterTiming};
 use pawl_certificate::encode;
 use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
@@ -462,6 +462,8 @@ impl<B: ChainBackend> Gadget<B> {
             Message::Voter(message) => {
                 if let (Some(signing), Some(sender)) = (signing, sender)
                     && signing.charge_message(context, connection, &sender, &message)
+                    && !(matches!(*message, VoterMessage::PivotTimeAnswer(_))
+                        && signing.is_term_outdated(context, connection))
                 {
                     match message.get_heartbeat_height() {
                         Some(height) => signing

@@ -98,6 +98,19 @@ impl Signing {
             || context.peers.charge_peer(now, connection, cost)
     }
 
+    /// Returns whether the voter's term has ended according to a certificate, the guard or the status of
+    /// the peer on `connection`. Rule T5.
+    pub fn is_term_outdated<M: BorshSerialize + Clone>(
+        &self,
+        context: &Context<M>,
+        connection: ConnectionId,
+    ) -> bool {
+        let last_height = context.checkpoints.get_committee().get_record().last_height;
+        context.checkpoints.certificates.get_proven_height() >= last_height
+            || self.voter.get_guard_record().is_some_and(|record| record.height > last_height)
+            || context.peers.get(connection).is_some_and(|peer| peer.status_height >= last_height)
+    }
+
     /// Rule A20. `is_chain_ready` is whether the node can validate a proposal for the next checkpoint.
     pub fn send_heartbeat<M: BorshSerialize + Clone>(
         &mut self,

@@ -79,7 +79,6 @@ fn seeds_of_protocol_version_4_pass() {
 }
 
 #[test]
-#[ignore = "a signer that is behind weighs attested pivot times by the seats of a past term"]
-fn open_defect_member_with_a_third_of_a_past_term_cannot_shorten_the_delay() {
+fn member_with_a_third_of_a_past_term_cannot_shorten_the_delay() {
     assert_seeds_pass([102_062_589].into_iter());
 }
