@@ -6,6 +6,9 @@
 //!
 //! The invariant is that no credit follows a row that pays its sender, unless the operator has named that
 //! sender. So no coins are credited twice.
+//!
+//! A repair writes a missing row to the table that it was in. If the stored data allows either table, the
+//! repair stops.
 
 use std::collections::HashMap;
 
@@ -15,12 +18,15 @@ use pawl_certificate::{Address, Hash, Receipt};
 
 use crate::{
     ServiceConfig,
-    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE, get_transfer_key},
     state::{ChangeIds, State},
     store::Store,
     sweep_check::LateRows,
     watch_list::{LogPosition, WatchList},
 };
+
+/// Bounds the growth of `State::listed_sender_credit_keys` by added senders. Each transaction writes the state.
+const MAX_CREDIT_KEY_COUNT: usize = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ScanKind {
@@ -130,8 +136,13 @@ impl Scan<'_> {
         list: &WatchList,
         recipients: &PendingRecipients,
         store: &mut Store,
-        state: &State,
+        state: &mut State,
     ) -> Result<bool> {
+        if state.listed_sender_credit_keys.contains(&get_transfer_key(transfer))
+            && !store.has_transfer(transfer)?
+        {
+            return Ok(false);
+        }
         let Receipt { transaction_hash, sender, recipient, .. } = transfer.receipt;
         let (height, time_ms) =
             (transfer.checkpoint_height, transfer.certified_time_ms.unwrap_or(0));
@@ -144,7 +155,7 @@ impl Scan<'_> {
             senders.extend(store.find_recipient(hash, output_index)?);
         }
         // A missing row returns to the table that it was in, whatever was listed afterwards.
-        let is_restored = self.is_restored(transfer, list, state);
+        let is_restored = self.is_restored(transfer, list, state) && !state.has_unlogged_scans;
         let last_position = if is_restored { position } else { LogPosition::END };
         senders.retain(|address| list.was_added_by(address, last_position));
         // A restore may have lost the height of this change.
@@ -157,17 +168,31 @@ impl Scan<'_> {
                     }))
         };
         let was_watched = |it: &Address| list.was_watched_at(it, position) && !is_backdated(it);
-        if senders.iter().any(|address| *address == recipient || was_watched(address)) {
+        if senders.iter().any(|it| *it == recipient || (is_restored && was_watched(it))) {
             return Ok(true);
         }
         let is_pruned = |address: &Address| !list.contains(address) || list.awaits_removal(address);
-        senders.retain(|it| !(is_pruned(it) && self.config.external_senders.contains(it)));
+        let (external_senders, senders): (Vec<_>, Vec<_>) =
+            senders.into_iter().partition(|it| self.config.external_senders.contains(it));
+        if let Some(address) = external_senders.iter().find(|it| !is_restored && !is_pruned(it)) {
+            ensure!(
+                store.has_transfer(transfer)?,
+                "transaction {transaction_hash} in checkpoint {height} is from {address}, which is both watched and in \
+                 --external-senders; a restore may have undone its pruning. If the address is yours, remove it from that \
+                 option. Otherwise remove it from the file of every instance, and start once with --prune-addresses"
+            );
+            return Ok(true);
+        }
+        if senders.iter().any(was_watched) {
+            return Ok(true);
+        }
         // A retired address of the operator, or a customer's own that was listed by mistake.
         let mut ambiguous_sender = senders.iter().find(|address| {
             !is_restored
                 && !self.is_listed(address, list)
                 && list.find_first_coverage(address, position, state).is_some()
         });
+        let mut has_paid_sender = false;
         for address in &senders {
             if recipients.get(address).is_some_and(|hash| *hash != transaction_hash)
                 || store.has_earlier_row(
@@ -177,20 +202,14 @@ impl Scan<'_> {
                     state,
                 )?
             {
-                if !is_pruned(address) {
-                    return Ok(true);
+                if is_pruned(address) {
+                    ambiguous_sender = Some(address);
+                } else {
+                    has_paid_sender = true;
                 }
-                ambiguous_sender = Some(address);
             }
         }
-        let has_listed_sender = if self.kind == ScanKind::Repair {
-            let position =
-                list.find_first_coverage(&recipient, position, state).unwrap_or(position);
-            senders.iter().any(|address| list.was_watched_at(address, position))
-        } else {
-            senders.iter().any(|address| self.is_listed(address, list))
-        };
-        if let Some(address) = ambiguous_sender {
+        if let Some(address) = ambiguous_sender.filter(|_| !has_paid_sender) {
             ensure!(
                 store.has_transfer(transfer)?,
                 "transaction {transaction_hash} in checkpoint {height} is from the pruned address {address}, so it may be \
@@ -198,8 +217,28 @@ impl Scan<'_> {
             );
             return Ok(true);
         }
-        if !has_listed_sender {
+        if is_restored || !senders.iter().any(|address| self.is_listed(address, list)) {
+            // A rescan that ran before the pruning has classified this transfer as internal.
+            let was_pruned_later = |it| list.find_first_coverage(it, position, state).is_some();
+            if external_senders.iter().any(was_pruned_later) && !store.has_transfer(transfer)? {
+                if self.kind == ScanKind::Repair && !state.missing_rows.has_all_internal_transfers {
+                    return self.require_repair_decision(transfer, store).map(|()| true);
+                }
+                state.listed_sender_credit_keys.insert(get_transfer_key(transfer));
+            }
             return Ok(false);
+        }
+        // The log does not show whether the recipient's rescan preceded the sender's addition.
+        let coverage = list.find_first_coverage(&recipient, position, state).unwrap_or(position);
+        if state.listed_sender_credit_keys.len() < MAX_CREDIT_KEY_COUNT
+            && store.has_row(CREDITS_TABLE, transfer)?
+        {
+            state.listed_sender_credit_keys.insert(get_transfer_key(transfer));
+        } else if self.kind == ScanKind::Repair
+            && !state.missing_rows.has_all_credits
+            && !senders.iter().any(|address| list.was_watched_at(address, coverage))
+        {
+            self.require_repair_decision(transfer, store)?;
         }
         let needs_decision = match self.kind {
             ScanKind::First => true,
@@ -207,9 +246,7 @@ impl Scan<'_> {
             ScanKind::RequestedRescan | ScanKind::Repair => false,
         };
         ensure!(
-            !needs_decision
-                || Some(height) <= self.config.accepted_internal_transfer_height
-                || store.has_transfer(transfer)?,
+            !needs_decision || has_paid_sender || self.is_decided(transfer, store)?,
             "transaction {transaction_hash} in checkpoint {height} is from {sender}, which has no earlier deposit and is \
              not known to have been watched then, so it may have been a credit before a restore or failover. To record \
              such transfers as internal, add --accept-internal-transfers {height}, or a later height. To credit \
@@ -218,5 +255,24 @@ impl Scan<'_> {
             height - 1
         );
         Ok(true)
+    }
+
+    /// Returns whether `transfer` has a row, or `--accept-internal-transfers` covers it.
+    fn is_decided(&self, transfer: &Deposit, store: &mut Store) -> Result<bool> {
+        Ok(Some(transfer.checkpoint_height) <= self.config.accepted_internal_transfer_height
+            || store.has_transfer(transfer)?)
+    }
+
+    fn require_repair_decision(&self, transfer: &Deposit, store: &mut Store) -> Result<()> {
+        let (Receipt { transaction_hash, sender, .. }, height) =
+            (&transfer.receipt, transfer.checkpoint_height);
+        ensure!(
+            self.is_decided(transfer, store)?,
+            "transaction {transaction_hash} in checkpoint {height} has no row, and may have been in either table, because \
+             its sender {sender} was not always watched. Restore a complete backup, or record it as internal with \
+             --accept-internal-transfers {height}, or a later height, and compare the new rows of pawl_internal_transfers \
+             with your books"
+        );
+        Ok(())
     }
 }

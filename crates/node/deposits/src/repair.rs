@@ -12,12 +12,20 @@ use crate::{
 /// Binds `state` to the rows that exist, and adds those that it counted beyond them to `missing_rows`.
 pub(crate) fn recount_rows(store: &mut Store, state: &mut State) -> Result<()> {
     let expected = state.count_rows();
-    for (table, summary) in [
-        (CREDITS_TABLE, &mut state.credits),
-        (INTERNAL_TRANSFERS_TABLE, &mut state.internal_transfers),
+    let missing_rows = &mut state.missing_rows;
+    let was_complete = missing_rows.compute_total() == 0;
+    for (table, summary, is_complete) in [
+        (CREDITS_TABLE, &mut state.credits, &mut missing_rows.has_all_credits),
+        (
+            INTERNAL_TRANSFERS_TABLE,
+            &mut state.internal_transfers,
+            &mut missing_rows.has_all_internal_transfers,
+        ),
     ] {
         let max_missing_id = summary.max_missing_id.max(summary.last_id);
-        *summary = TableSummary { max_missing_id, ..store.summarize_table(table)? };
+        let actual = TableSummary { max_missing_id, ..store.summarize_table(table)? };
+        *is_complete = (was_complete || *is_complete) && actual.row_count >= summary.row_count;
+        *summary = actual;
     }
     let missing_count = expected.saturating_sub(state.count_rows());
     if missing_count == 0 {

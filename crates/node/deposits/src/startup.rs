@@ -190,6 +190,7 @@ impl Startup<'_> {
         state.rescan_request_count += 1;
         state.first_rescanned_height =
             Some(first_height.min(state.first_rescanned_height.unwrap_or(u64::MAX)));
+        state.has_unlogged_scans |= first_height < state.first_height;
         state.first_height = state.first_height.min(first_height);
         state.rescan = (cursor.checkpoint_height < state.cursor.checkpoint_height)
             .then_some(Rescan { cursor, end: state.cursor, first_change_id: None });
@@ -273,6 +274,7 @@ impl Startup<'_> {
             if mem::take(&mut state.should_cover_history) && state.history_start != full_start {
                 history.check_first_chain(recovery.first_chain_id).context("--recovery-history")?;
                 (state.history_start, state.has_unscanned_history) = (full_start, true);
+                state.has_unlogged_scans = true;
             }
             if config.is_repair() || state.has_unscanned_history {
                 rescan_history(recovery, &scan, store, &mut state)?;

@@ -1,6 +1,6 @@
 //! The JSON value in `pawl_cursor.cursor`: the position, and the rows that it presupposes.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use pawl_certificate::{Address, Hash, hash_value};
 use pawl_client::StreamCursor;
@@ -90,6 +90,14 @@ pub(crate) struct State {
     /// False if release 0.2.0, which did not store `history_start`, may have applied a recovery.
     #[serde(default)]
     pub is_history_start_known: bool,
+    /// Whether the address log misstates the list of some checkpoint's first scan: the log has lost
+    /// rows, or a rescan has extended the range of the database.
+    #[serde(default)]
+    pub has_unlogged_scans: bool,
+    /// The transaction hash and output index of credits that the address log does not identify as credits:
+    /// the sender is in `--external-senders`, or was added after the rescan that wrote the row.
+    #[serde(default)]
+    pub listed_sender_credit_keys: BTreeSet<(Hash, u32)>,
 }
 
 impl State {
@@ -124,6 +132,8 @@ impl State {
             has_unscanned_history: false,
             backdated_additions: None,
             is_history_start_known: true,
+            has_unlogged_scans: false,
+            listed_sender_credit_keys: BTreeSet::new(),
         }
     }
 
@@ -216,6 +226,12 @@ pub(crate) struct MissingRows {
     /// because until then it must keep covering every row that may be missing.
     #[serde(default)]
     pub rewritten_count: u64,
+    /// Whether no missing row is from `pawl_credits`.
+    #[serde(default)]
+    pub has_all_credits: bool,
+    /// Whether no missing row is from `pawl_internal_transfers`.
+    #[serde(default)]
+    pub has_all_internal_transfers: bool,
 }
 
 impl MissingRows {

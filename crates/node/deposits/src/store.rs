@@ -403,11 +403,13 @@ impl Store {
 
     /// Returns whether either table of transfers has a row for `transfer`.
     pub fn has_transfer(&mut self, transfer: &Deposit) -> Result<bool> {
-        let mut keys = HashSet::new();
-        for table in TRANSFER_TABLES {
-            let transfers = std::slice::from_ref(transfer);
-            keys.extend(self.call_database(|database| database.find_transfers(table, transfers))?);
-        }
+        Ok(self.has_row(CREDITS_TABLE, transfer)?
+            || self.has_row(INTERNAL_TRANSFERS_TABLE, transfer)?)
+    }
+
+    pub fn has_row(&mut self, table: &str, transfer: &Deposit) -> Result<bool> {
+        let transfers = std::slice::from_ref(transfer);
+        let keys = self.call_database(|database| database.find_transfers(table, transfers))?;
         Ok(keys.contains(&get_transfer_key(transfer)))
     }
 

@@ -226,6 +226,7 @@ impl WatchList {
             "pawl_address_changes has lost or changed rows, and the address file does not restore exactly the watched addresses; \
              restore a complete backup, or list every address and add --accept-missing-rows {count}"
         );
+        state.has_unlogged_scans |= position != expected;
         Ok(())
     }
 

@@ -428,11 +428,23 @@ fn sweep_is_internal_although_its_address_is_pruned(database: TestDatabase) {
         setup.watch_recipients(recipients);
         run_pruning(&setup, &database, height);
     }
-    assert_error(setup.run_until(&database, 2), "list it again");
+    let sweep = setup.list_receipts(2).pop().unwrap();
+    assert_error(setup.run_until(&database, 2), &format_pruned_sender_error(&sweep, 2));
+    assert_eq!(database.read_credits(), [create_receipt(0)]);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), []);
     setup.watch_recipients(&[0, 1]);
     setup.run_until(&database, 2).unwrap();
     assert_eq!(database.read_credits(), [create_receipt(0)]);
-    assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 1);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), [sweep]);
+}
+
+fn format_pruned_sender_error(
+    Receipt { transaction_hash, sender, .. }: &Receipt,
+    height: u64,
+) -> String {
+    format!(
+        "transaction {transaction_hash} in checkpoint {height} is from the pruned address {sender},"
+    )
 }
 
 #[test]
@@ -456,12 +468,14 @@ fn sender_that_was_listed_only_after_a_deposit_and_is_pruned_does_not_hide_it() 
         run_pruning(&setup, &database, 1);
     }
     setup.watch_recipients(&[1, 2]);
-    assert_error(setup.run_until(&database, 1), "--external-senders");
+    assert_error(setup.run_until(&database, 1), &format_pruned_sender_error(&deposit, 1));
+    assert_eq!(database.read_credits(), []);
     let external_senders = vec![deposit.sender];
     run_with(ServiceConfig { external_senders, ..setup.create_config(&database, 1) }, |_| {})
         .unwrap();
     assert_eq!(database.read_credits(), [deposit]);
     assert_eq!(setup.run_rescan(&database, 1).unwrap(), []);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), []);
 }
 
 #[test]
@@ -525,7 +539,8 @@ fn missing_credit_from_a_pruned_sender_does_not_return_as_internal() {
     };
     run_with(config.clone(), |_| {}).unwrap();
     database.execute_sql("DELETE FROM pawl_credits WHERE id = 2");
-    assert_error(setup.run_rescan(&database, 2), "--external-senders");
+    let expected = format_pruned_sender_error(&setup.list_receipts(2)[1], 2);
+    assert_error(setup.run_rescan(&database, 2), &expected);
     run_with(config, |_| {}).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(2));
 }

@@ -19,6 +19,17 @@ use crate::{
 const CHAIN_LENGTH: u64 = 12;
 /// The exchange owns the addresses from 1 on. Address `n` is first used in step `3 * n - 2`.
 const OUTSIDE_ADDRESS: u8 = 0;
+/// In [`Workload::FundedWallets`], a customer's own address that the operator lists by mistake.
+const EXTERNAL_ADDRESS: u8 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Workload {
+    /// Both files list each address before its first use, and only one with a row is pruned.
+    TimelyListing,
+    LateListing,
+    /// As `LateListing`, and the odd addresses above 1 pay without an earlier payment to them.
+    FundedWallets,
+}
 
 struct Random(Hash);
 
@@ -33,10 +44,15 @@ fn count_used_addresses(step: u64) -> u64 {
     step.div_ceil(3)
 }
 
-/// Returns the transfers of each step. An address of the exchange pays only after it was paid.
-fn generate_transfers(random: &mut Random) -> Vec<Vec<Receipt>> {
+/// Returns the transfers of each step.
+fn generate_transfers(random: &mut Random, workload: Workload) -> Vec<Vec<Receipt>> {
     let mut senders = vec![OUTSIDE_ADDRESS];
     let mut create_transfer = |step, id| {
+        if workload == Workload::FundedWallets {
+            let sender = Address([[0, 3, 5, 7][random.sample_below(4) as usize]; 32]);
+            let recipient = Address([[1, 2, 4, 6, 8, 3][random.sample_below(6) as usize]; 32]);
+            return Receipt { sender, recipient, ..create_receipt(id) };
+        }
         let index = random.sample_below(2) * random.sample_below(senders.len() as u64);
         let sender = Address([senders[index as usize]; 32]);
         let recipient = 1 + random.sample_below(count_used_addresses(step)) as u8;
@@ -51,13 +67,15 @@ struct Model {
     chains: RecoverySetup,
     transfers: Vec<Vec<Receipt>>,
     database: TestDatabase,
-    /// Both files list each address before its first use, and only one with a row is pruned.
-    is_listing_timely: bool,
+    workload: Workload,
     /// The addresses in the file of each instance.
     files: [BTreeSet<u8>; 2],
     step: u64,
     /// The senders whose credits the operator has reversed, after an error.
     reversed_senders: BTreeSet<Address>,
+    external_senders: Vec<Address>,
+    /// Whether each row that the next run must repair was a credit.
+    deleted_rows: BTreeMap<Hash, bool>,
     stop_count: usize,
 }
 
@@ -79,14 +97,32 @@ impl Model {
         tables.into_iter().flat_map(read_table).collect()
     }
 
+    /// Returns the step and the transfer of the first transaction that `error` names.
+    fn find_named_transfer(&self, error: &str) -> (usize, Receipt) {
+        let text = error.split_once("transaction ").expect(error).1.split(' ').next().unwrap();
+        let mut transfers = self.transfers.iter().flatten().enumerate();
+        let (index, transfer) =
+            transfers.find(|(_, it)| it.transaction_hash.to_string() == text).expect(error);
+        (index / 2 + 1, transfer.clone())
+    }
+
+    /// Returns the actions of `address` in `pawl_address_changes`, oldest first.
+    fn read_actions(&self, address: Address) -> Vec<String> {
+        let query = format!(
+            "SELECT action FROM pawl_address_changes WHERE address = '{address}' ORDER BY id"
+        );
+        self.database.query_rows(&query).concat()
+    }
+
     /// Runs the instance `index` up to the current step, and follows the advice of each error.
     fn run_instance(&mut self, index: usize, should_prune_addresses: bool, is_rescan: bool) {
         let (setup, height) = self.get_chain();
         setup.node.set_final_height(height);
-        setup.watch_recipients(&Vec::from_iter(self.files[index].clone()));
+        self.write_file(index);
         let recovery = self.chains.create_config(&self.database, None).recovery;
         let mut config = ServiceConfig {
             should_prune_addresses,
+            external_senders: self.external_senders.clone(),
             rescan: is_rescan.then_some(RescanRequest::Complete),
             recovery: recovery.filter(|_| self.step > CHAIN_LENGTH),
             ..setup.create_config(&self.database, height)
@@ -95,8 +131,10 @@ impl Model {
             "step {}: {:?}, pruning={should_prune_addresses}, rescan={is_rescan}",
             self.step, self.files[index]
         );
+        let mut decided_rows = BTreeMap::new();
         while let Err(error) = run_with(config.clone(), |_| {}) {
             let error = format!("{error:#}");
+            println!("{error}");
             let find_value = |prefix| error.split_once(prefix)?.1.split([',', ' ']).next();
             // The service cannot tell a rewritten late row of a halted chain from a new one.
             if let Some(count) = find_value("--accept-missing-rows ") {
@@ -108,16 +146,40 @@ impl Model {
                 config.accepted_missing_row_count = count.parse().ok();
                 continue;
             }
-            if let Some(text) = find_value("--external-senders ") {
-                let byte = text.parse::<Address>().unwrap().0[0];
-                assert!(byte != OUTSIDE_ADDRESS && self.files[index].insert(byte), "{error}");
-                self.get_chain().0.watch_recipients(&Vec::from_iter(self.files[index].clone()));
+            let (step, Receipt { transaction_hash, sender, .. }) = self.find_named_transfer(&error);
+            let (byte, actions) = (sender.0[0], self.read_actions(sender));
+            assert!(!self.read_rows().contains_key(&transaction_hash), "{error}");
+            if error.contains(&format!("is from the pruned address {sender},")) {
+                let is_removed = actions.last().expect(&error) == "remove";
+                assert!(is_removed || config.should_prune_addresses, "{error}");
+                assert!(!self.files[index].contains(&byte), "{error}");
+                if self.is_external(&sender) {
+                    assert!(config.external_senders.is_empty(), "{error}");
+                    config.external_senders.push(sender);
+                } else {
+                    self.files[index].insert(byte);
+                    self.write_file(index);
+                }
+                decided_rows.insert(transaction_hash, self.is_external(&sender));
+                continue;
+            }
+            if error.contains("is both watched and in --external-senders") {
+                assert_eq!(config.external_senders, [sender], "{error}");
+                assert!(
+                    self.files[index].contains(&byte) || !config.should_prune_addresses,
+                    "{error}"
+                );
+                self.files.iter_mut().for_each(|file| file.retain(|it| *it != byte));
+                self.write_file(index);
+                config.should_prune_addresses = true;
+                decided_rows.insert(transaction_hash, true);
                 continue;
             }
             if let Some((_, texts)) = error.split_once("--reversed-senders ") {
                 for sender in texts.split(' ').map(|text| text.parse().unwrap()) {
                     assert!(
-                        !self.is_listing_timely && !config.reversed_senders.contains(&sender),
+                        self.workload != Workload::TimelyListing
+                            && !config.reversed_senders.contains(&sender),
                         "{error}"
                     );
                     config.reversed_senders.push(sender);
@@ -127,14 +189,58 @@ impl Model {
             }
             let height = find_value("--accept-internal-transfers ").expect(&error).parse().ok();
             assert!(
-                !self.is_listing_timely && height > config.accepted_internal_transfer_height,
+                self.workload != Workload::TimelyListing
+                    && height > config.accepted_internal_transfer_height,
                 "{error}"
             );
+            if error.contains("may have been in either table") {
+                assert!(!self.deleted_rows.is_empty(), "{error}");
+            } else {
+                assert!(error.contains("has no earlier deposit"), "{error}");
+            }
+            assert!(!actions.is_empty() || self.files[index].contains(&byte), "{error}");
+            assert_eq!(height, Some((step as u64 - 1) % CHAIN_LENGTH + 1), "{error}");
+            decided_rows.insert(transaction_hash, false);
             config.accepted_internal_transfer_height = height;
             self.stop_count += 1;
         }
+        self.assert_rows(decided_rows, config.accepted_internal_transfer_height);
+        self.external_senders = config.external_senders;
         self.reversed_senders.extend(config.reversed_senders);
         self.assert_invariants(index, is_rescan);
+    }
+
+    fn write_file(&self, index: usize) {
+        self.get_chain().0.watch_recipients(&Vec::from_iter(self.files[index].clone()));
+    }
+
+    fn is_external(&self, address: &Address) -> bool {
+        self.workload == Workload::FundedWallets && address.0[0] == EXTERNAL_ADDRESS
+    }
+
+    /// Each deleted row is in its table again, and each other row of `decided_rows` follows the remedy.
+    /// Only `accepted_height` can make a deleted credit internal.
+    fn assert_rows(
+        &mut self,
+        mut decided_rows: BTreeMap<Hash, bool>,
+        accepted_height: Option<u64>,
+    ) {
+        let (rows, deleted_rows) = (self.read_rows(), std::mem::take(&mut self.deleted_rows));
+        decided_rows.extend(&deleted_rows);
+        for (height, transfers) in (1..=CHAIN_LENGTH).cycle().zip(&self.transfers) {
+            for transfer @ Receipt { transaction_hash, .. } in transfers {
+                let Some(expected) = decided_rows.get(transaction_hash) else { continue };
+                let actual = rows.get(transaction_hash);
+                let is_accepted =
+                    deleted_rows.contains_key(transaction_hash) && Some(height) <= accepted_height;
+                if !(is_accepted
+                    && actual == Some(&false)
+                    && self.workload == Workload::FundedWallets)
+                {
+                    assert_eq!(actual, Some(expected), "{transfer:?}");
+                }
+            }
+        }
     }
 
     fn assert_invariants(&self, index: usize, is_rescan: bool) {
@@ -149,8 +255,10 @@ impl Model {
                 }
                 if sender.0[0] == OUTSIDE_ADDRESS {
                     assert_ne!(is_credit, Some(false), "a deposit in step {step}: {transfer:?}");
-                } else if self.is_listing_timely
-                    || (paid_addresses.contains(sender) && !self.reversed_senders.contains(sender))
+                } else if self.workload == Workload::TimelyListing
+                    || (paid_addresses.contains(sender)
+                        && !self.external_senders.contains(sender)
+                        && !self.reversed_senders.contains(sender))
                 {
                     assert_ne!(is_credit, Some(true), "a sweep in step {step}: {transfer:?}");
                 }
@@ -161,7 +269,7 @@ impl Model {
 
     fn prune_address(&mut self, index: usize, byte: u8) {
         let has_credit = self.database.read_credits().iter().any(|it| it.recipient.0[0] == byte);
-        if byte > 1 && (has_credit || !self.is_listing_timely) {
+        if byte > 1 && (has_credit || self.workload != Workload::TimelyListing) {
             self.files.iter_mut().for_each(|file| file.retain(|it| *it != byte));
             self.run_instance(index, true, false);
         }
@@ -169,7 +277,7 @@ impl Model {
 
     fn repair_rows(&mut self, index: usize, id_remainder: u64) {
         self.run_instance(index, false, true);
-        let expected = self.read_rows();
+        let all_rows = self.read_rows();
         let senders =
             Vec::from_iter(self.reversed_senders.iter().map(|it| format!("'{it}'"))).join(",");
         for table in ["pawl_credits", "pawl_internal_transfers"] {
@@ -177,11 +285,14 @@ impl Model {
                 "DELETE FROM {table} WHERE id % 2 = {id_remainder} AND sender NOT IN ({senders})"
             ));
         }
+        let remaining_rows = self.read_rows();
+        self.deleted_rows = all_rows;
+        self.deleted_rows.retain(|hash, _| !remaining_rows.contains_key(hash));
         println!("repair");
         self.run_instance(index, false, true);
         let rows = self.read_rows();
         for transfer @ Receipt { transaction_hash, .. } in self.transfers.iter().flatten() {
-            if let Some(is_credit) = expected.get(transaction_hash) {
+            if let Some(is_credit) = remaining_rows.get(transaction_hash) {
                 assert_eq!(rows.get(transaction_hash), Some(is_credit), "{transfer:?}");
             }
         }
@@ -189,10 +300,11 @@ impl Model {
 }
 
 /// Returns the number of errors that needed the operator's decision about a late listing.
-fn run_history(seed: u64, is_listing_timely: bool) -> usize {
+fn run_history(seed: u64, workload: Workload) -> usize {
+    let is_listing_timely = workload == Workload::TimelyListing;
     println!("seed {seed}");
     let random = &mut Random(hash_value("test/seed", &seed));
-    let transfers = generate_transfers(random);
+    let transfers = generate_transfers(random, workload);
     let (halted_transfers, later_transfers) = transfers.split_at(CHAIN_LENGTH as usize);
     let mut halted_chain = TestChain::create_sample(0);
     halted_transfers.iter().for_each(|it| halted_chain.append_checkpoint(it.clone()));
@@ -206,17 +318,23 @@ fn run_history(seed: u64, is_listing_timely: bool) -> usize {
         chains,
         transfers,
         database: TestDatabase::create_sqlite(),
-        is_listing_timely,
+        workload,
         files: [[1].into(), [1].into()],
         step: 1,
         reversed_senders: BTreeSet::new(),
+        external_senders: Vec::new(),
+        deleted_rows: BTreeMap::new(),
         stop_count: 0,
     };
     model.run_instance(0, false, false);
     let (mut backup, mut backup_step) = (fs::read(&model.database.location).unwrap(), 1);
     for step in 2..=2 * CHAIN_LENGTH {
         model.step = step;
-        let (index, address_count) = (random.sample_below(2) as usize, count_used_addresses(step));
+        let index = random.sample_below(2) as usize;
+        let address_count = count_used_addresses(match workload {
+            Workload::FundedWallets => 2 * CHAIN_LENGTH,
+            _ => step,
+        });
         let byte = 1 + random.sample_below(address_count) as u8;
         if !is_listing_timely {
             model.files[index].insert(1 + random.sample_below(address_count + 1) as u8);
@@ -256,10 +374,19 @@ const SEED_COUNT: u64 = 16;
 
 #[test]
 fn timely_listing_credits_exactly_the_deposits_and_stops_only_for_pruned_senders() {
-    (0..SEED_COUNT).for_each(|seed| assert_eq!(run_history(seed, true), 0));
+    (0..SEED_COUNT).for_each(|seed| assert_eq!(run_history(seed, Workload::TimelyListing), 0));
 }
 
 #[test]
 fn late_listing_stops_before_it_credits_coins_twice() {
-    assert!((0..SEED_COUNT).map(|seed| run_history(seed, false)).sum::<usize>() > 0);
+    assert!(
+        (0..SEED_COUNT).map(|seed| run_history(seed, Workload::LateListing)).sum::<usize>() > 0
+    );
+}
+
+#[test]
+fn repair_keeps_the_table_of_a_transfer_from_a_wallet_without_rows_or_stops() {
+    assert!(
+        (0..SEED_COUNT).map(|seed| run_history(seed, Workload::FundedWallets)).sum::<usize>() > 0
+    );
 }

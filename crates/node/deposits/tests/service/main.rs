@@ -11,6 +11,7 @@ mod monitoring;
 mod open_defects;
 mod postgres_sessions;
 mod recovery;
+mod repaired_tables;
 
 use std::{fmt::Debug, fs, sync::mpsc, thread, time::Duration};
 

@@ -1,0 +1,137 @@
+//! A repair or a restore keeps the table of each transfer, or stops.
+
+use pawl_certificate::{Address, Receipt};
+use pawl_deposits::{RescanRequest, ServiceConfig};
+use pawl_fixtures::*;
+
+use crate::{Setup, assert_error, recovery::edit_state, run_with};
+
+const SENDER: Address = Address([0; 32]);
+const TABLES: [&str; 2] = ["pawl_credits", "pawl_internal_transfers"];
+/// The row counts of `TABLES`.
+const ONE_CREDIT: [usize; 2] = [1, 0];
+const ONE_INTERNAL_TRANSFER: [usize; 2] = [0, 1];
+
+/// In checkpoint 1 of 2, `SENDER`, which has no row, pays address 1.
+struct Scenario {
+    setup: Setup,
+    database: TestDatabase,
+    config: ServiceConfig,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let mut chain = TestChain::create_sample(0);
+        chain.append_checkpoint(vec![Receipt { sender: SENDER, ..create_receipt(1) }]);
+        chain.append_checkpoint(Vec::new());
+        let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+        let config =
+            ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 2) };
+        Self { setup, database, config }
+    }
+
+    /// Starts the service once with each of `lists`, and returns the row counts of `TABLES`.
+    fn run_with_lists(&self, lists: &[&[u8]]) -> anyhow::Result<[usize; 2]> {
+        for list in lists {
+            self.setup.watch_recipients(list);
+            run_with(self.config.clone(), |_| {})?;
+        }
+        Ok(TABLES.map(|table| self.database.read_transfers(table).len()))
+    }
+
+    /// Deletes the row, and requests a repair.
+    fn delete_row(&mut self) {
+        TABLES.iter().for_each(|table| self.database.execute_sql(&format!("DELETE FROM {table}")));
+        self.config.rescan = Some(RescanRequest::Complete);
+        self.config.accepted_internal_transfer_height = None;
+    }
+
+    /// Asserts that the transfer is internal with `list`, before and after a repair.
+    #[track_caller]
+    fn assert_stays_internal(&mut self, list: &[u8]) {
+        assert_eq!(self.run_with_lists(&[list]).unwrap(), ONE_INTERNAL_TRANSFER);
+        self.delete_row();
+        assert_eq!(self.run_with_lists(&[list]).unwrap(), ONE_INTERNAL_TRANSFER);
+    }
+}
+
+#[test]
+fn transfer_from_a_wallet_that_was_listed_again_stays_internal() {
+    let mut scenario = Scenario::new();
+    scenario.config.until_height = Some(1);
+    assert_error(scenario.run_with_lists(&[&[2], &[0, 2], &[2], &[1, 2]]), "list it again");
+    // The live stream stores the empty checkpoint 2 before the rescan stops again.
+    let hash = scenario.setup.chain.entries[1].certificate.checkpoint_hash;
+    edit_state(&scenario.database, |state| {
+        state["checkpoint_height"] = 2.into();
+        state["checkpoint_hash"] = hash.to_string().into();
+    });
+    scenario.config.until_height = Some(2);
+    scenario.config.accepted_internal_transfer_height = Some(1);
+    scenario.assert_stays_internal(&[0, 1, 2]);
+}
+
+#[test]
+fn transfer_below_the_start_height_stays_internal() {
+    let mut scenario = Scenario::new();
+    scenario.config.start_height = Some(2);
+    scenario.run_with_lists(&[&[1]]).unwrap();
+    scenario.config.rescan = Some(RescanRequest::FromHeight(1));
+    scenario.assert_stays_internal(&[0, 1]);
+}
+
+#[test]
+fn transfer_stays_internal_if_the_addition_of_its_sender_is_lost_too() {
+    let mut scenario = Scenario::new();
+    scenario.assert_stays_internal(&[0, 1]);
+    scenario.delete_row();
+    scenario.database.execute_sql("DELETE FROM pawl_address_changes WHERE id = 1");
+    scenario.assert_stays_internal(&[0, 1]);
+}
+
+#[test]
+fn late_credit_stays_a_credit_if_its_sender_was_listed_at_the_same_height() {
+    let mut scenario = Scenario::new();
+    assert_eq!(scenario.run_with_lists(&[&[2], &[1], &[0, 1]]).unwrap(), ONE_CREDIT);
+    scenario.delete_row();
+    assert_eq!(scenario.run_with_lists(&[&[0, 1]]).unwrap(), ONE_CREDIT);
+}
+
+#[test]
+fn repair_stops_at_a_late_credit_whose_sender_was_listed_after_its_loss() {
+    let mut scenario = Scenario::new();
+    scenario.config.until_height = Some(1);
+    scenario.run_with_lists(&[&[2]]).unwrap();
+    scenario.config.until_height = Some(2);
+    assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
+    scenario.delete_row();
+    assert_error(scenario.run_with_lists(&[&[0, 1]]), "may have been in either table");
+    scenario.config.accepted_internal_transfer_height = Some(1);
+    assert_eq!(scenario.run_with_lists(&[&[0, 1]]).unwrap(), ONE_INTERNAL_TRANSFER);
+}
+
+#[test]
+fn repair_stops_at_a_late_internal_transfer_whose_sender_became_external() {
+    let mut scenario = Scenario::new();
+    assert_eq!(scenario.run_with_lists(&[&[0], &[0, 1], &[1]]).unwrap(), ONE_INTERNAL_TRANSFER);
+    scenario.config.external_senders = vec![SENDER];
+    scenario.delete_row();
+    assert_error(scenario.run_with_lists(&[&[1]]), "may have been in either table");
+    scenario.config.accepted_internal_transfer_height = Some(1);
+    assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_INTERNAL_TRANSFER);
+}
+
+#[test]
+fn deposit_from_a_watched_external_sender_is_an_error_and_a_credit_after_the_pruning() {
+    let mut scenario = Scenario::new();
+    // The state of a backup from before the pruning.
+    scenario.setup.run_until(&scenario.database, 0).unwrap();
+    scenario.config.external_senders = vec![SENDER];
+    scenario.config.should_prune_addresses = false;
+    let expected = format!("{SENDER}, which is both watched and in --external-senders");
+    assert_error(scenario.run_with_lists(&[&[1]]), &expected);
+    scenario.config.should_prune_addresses = true;
+    assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
+    scenario.delete_row();
+    assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
+}
