@@ -7,7 +7,7 @@ use pawl_status::{ChangeState, ChangeStatus};
 
 use crate::Context;
 
-/// Lists the certified change, if one is pending, and those of `approved_changes`, which `own_key` approves.
+/// Lists the certified change, if one is pending, and `approved_changes`. `own_key` is `None` on a standby.
 pub(crate) fn list_changes<M: BorshSerialize + Clone>(
     context: &Context<M>,
     own_key: Option<PublicKey>,
@@ -34,14 +34,19 @@ pub(crate) fn list_changes<M: BorshSerialize + Clone>(
     unapproved.iter().chain(approved_changes).map(describe_change).collect()
 }
 
+/// Any node of `key` can be the active one, so each must approve.
 fn has_approval<M: BorshSerialize + Clone>(
     context: &Context<M>,
     key: &PublicKey,
     hash: &Hash,
 ) -> bool {
-    let mut peers =
-        context.peers.get_signer_links(key).iter().filter_map(|&it| context.peers.get(it));
-    peers.any(|peer| peer.approved_changes.contains(hash))
+    let mut peers = context
+        .peers
+        .get_signer_links(key)
+        .iter()
+        .filter_map(|&it| context.peers.get(it))
+        .peekable();
+    peers.peek().is_some() && peers.all(|peer| peer.approved_changes.contains(hash))
 }
 
 pub(crate) fn classify_change(

@@ -105,7 +105,10 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             pending_transaction_count: self.chain.pending_transaction_count,
             changes: list_changes(
                 self.context,
-                self.signing.map(|it| it.voter.get_public_key()),
+                signer
+                    .as_ref()
+                    .filter(|it| it.state != SignerState::Standby)
+                    .map(|it| it.public_key),
                 self.signing.map_or(&[], |it| &it.voter.get_policy().approved_changes),
             ),
             signer,

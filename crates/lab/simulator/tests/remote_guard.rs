@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
 use pawl_engine::Message;
 use pawl_sim::{Action, Config, Hardware, NodeConfig, Partition, Role, Simulation};
 use rand::{RngExt, SeedableRng};
@@ -178,5 +179,30 @@ fn open_defect_standby_that_missed_blocks_votes_on_time_after_it_takes_over() {
         let height = simulation.get_final_height();
         simulation.run_for(Duration::from_secs(5));
         assert!(simulation.get_final_height() > height, "time {:?}", simulation.get_time());
+    }
+}
+
+/// Node 0, with 150 seats, and node 1, with 50, approve the change. Node 0 then loses the signer to its standby.
+#[test]
+fn approval_of_a_standby_counts_only_if_its_active_node_approves() {
+    for (approving_nodes, expected_seats) in [(vec![0, 1], [50, 50]), (vec![0, 1, 4], [200, 200])] {
+        let mut config = Config::with_equal_signers(4, Duration::from_secs(1));
+        (config.nodes[0].stake, config.parameters.term_length) = (300, 1000);
+        let role = Role::Standby { original: 0 };
+        config.nodes.push(NodeConfig { role, has_key: true, ..NodeConfig::create_observer() });
+        let parameters = Parameters { revision: 1, evidence_terms: 7, ..config.parameters };
+        let change = Announcement { version: PROTOCOL_VERSION, parameters };
+        config.changes.push((change, approving_nodes));
+        let mut simulation = Simulation::new(config);
+        for is_cut in [true, false] {
+            simulation.set_guard_link_cut(0, is_cut);
+            simulation.run_for(Duration::from_secs(20));
+        }
+        assert_eq!(find_active_node(&mut simulation), Some(4));
+        let seats = [0, 1].map(|node| {
+            let status = simulation.get_engine(node).unwrap().create_status().unwrap();
+            status.changes[0].approving_seats.unwrap()
+        });
+        assert_eq!(seats, expected_seats);
     }
 }
