@@ -50,6 +50,16 @@ impl OutageMonitor {
         self.has_outage(now) || now < self.late_until
     }
 
+    /// Describes the wait that follows an outage.
+    pub fn describe_wait(&self, now: Duration) -> Option<String> {
+        (now < self.late_until).then(|| {
+            let seconds = (self.late_until - now).as_secs();
+            format!(
+                "after an outage it may vote late, so no member counts it for another {seconds} s"
+            )
+        })
+    }
+
     fn has_outage(&self, time: Duration) -> bool {
         self.synced_at.is_some_and(|synced_at| time > synced_at + LEASE_DURATION)
     }

@@ -46,7 +46,7 @@ pub(crate) struct Signing {
     pub stake_actions: StakeActions,
     pub voting_members: VotingMembers,
     pub sync_monitor: SyncMonitor,
-    outage_monitor: OutageMonitor,
+    pub outage_monitor: OutageMonitor,
     scheme: Arc<dyn SignatureScheme>,
     member_quota: MemberQuota,
     /// The voter's `Persist` requests, each with the position that completes it.

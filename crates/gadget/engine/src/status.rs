@@ -272,7 +272,7 @@ fn is_needed_after_draw(
 }
 
 fn create_signer_status<M: BorshSerialize + Clone>(
-    Signing { voter, voting_members, .. }: &Signing,
+    Signing { voter, voting_members, outage_monitor, .. }: &Signing,
     context: &Context<M>,
 ) -> SignerStatus {
     let Context { checkpoints, peers, .. } = context;
@@ -305,7 +305,7 @@ fn create_signer_status<M: BorshSerialize + Clone>(
             VoterState::Standby => SignerState::Standby,
             VoterState::Failed => SignerState::Failed,
         },
-        reason: status.reason,
+        reason: status.reason.or_else(|| outage_monitor.describe_wait(context.lease_time)),
         seats,
         reachable_seats,
         can_stop,

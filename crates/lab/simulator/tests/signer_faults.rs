@@ -124,3 +124,20 @@ fn lagging_half_does_not_fail_the_proposers_after_a_slow_round() {
     let counts = [0, 1, 2, 3].map(count_round_changes);
     assert!(counts.iter().sum::<u64>() <= 6, "{counts:?}");
 }
+
+#[test]
+fn member_that_may_vote_late_reports_that_until_it_counts() {
+    let (delay, outage) = (Duration::from_secs(30), Duration::from_secs(20));
+    let mut simulation = Simulation::new(Config::with_equal_signers(4, delay));
+    simulation.run_for(2 * delay);
+    simulation.apply_action(Action::Pause { node: 1, duration: outage });
+    simulation.run_for(outage + delay / 2);
+    let get_signer = |simulation: &mut Simulation, node| {
+        simulation.get_engine(node).unwrap().create_status().unwrap().signer.unwrap()
+    };
+    let [healthy, late] = [0, 1].map(|node| get_signer(&mut simulation, node));
+    assert_eq!((healthy.can_stop, healthy.reason), (false, None));
+    assert!(late.reason.unwrap().contains("may vote late"));
+    assert!(simulation.wait_until(delay, |it| get_signer(it, 0).can_stop));
+    assert_eq!(get_signer(&mut simulation, 1).reason, None);
+}
