@@ -8,6 +8,6 @@ Suspected by an independent tester (a model), and reproduced on one node with de
 
 **Rejected.** Expiry loses acknowledged transactions. A refusal of every blocked transaction would let one account stop all others from sending nonces out of order.
 
-**Cost and limits.** The stored transactions stay until their nonces are used, and the refusals last as long. Each funded account can add 16. Ready transactions that become blocked later, because another node's transaction spends their funds, are not bounded. An independent tester (a model) also stored 100,000 transfers behind an unaffordable one: below a pending nonce, readiness ignores the earlier debits. No fix was tried; `open_defect_full_overflow_table_refuses_transfers_behind_an_unaffordable_one` shows it.
+**Cost and limits.** The stored transactions stay until their nonces are used, and the refusals last as long. Each funded account can add 16. Ready transactions that become blocked later, because another node's transaction spends their funds, are not bounded. An independent tester (a model) also stored 100,000 transfers behind an unaffordable one: below a pending nonce, readiness ignores the earlier debits. For this limit, such a transaction now counts as blocked unless the balance covers all pending debits and no stake transaction is pending; `full_overflow_table_refuses_transfers_behind_an_unaffordable_one` shows it.
 
 **Test.** `flood_of_blocked_transfers_has_bounded_storage_and_spares_other_senders`.

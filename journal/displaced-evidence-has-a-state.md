@@ -8,6 +8,6 @@ Found by an independent tester (a model), and first [left open](equivalent-evide
 
 **Cost.** One row per displaced report, under a new key in an existing table, so no migration.
 
-**Limit.** Evidence against a stake that is released first, and a `resume_stake` that has lost its effect, still get 1004.
+**Limit.** Evidence against a stake that is released first, and a `resume_stake` that has lost its effect, got 1004 until a [later fix](acknowledged-resume-unknown.md).
 
 **Test.** `acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final`.

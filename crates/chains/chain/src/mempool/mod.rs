@@ -57,7 +57,7 @@ pub enum TransactionState {
         checkpoint_height: u64,
         receipt_index: Option<u32>,
     },
-    /// Can never take effect, because another final transaction used its nonce.
+    /// Can never take effect, because the final state has used its nonce or ended its purpose.
     Failed,
 }
 

@@ -88,6 +88,11 @@ impl Pool {
         self.store.load(Table::DisplacedTransactions, &encode_evidence_key(hash))
     }
 
+    /// Returns the key and `suspended_term` of a `ResumeStake` that overflowed or lost its effect.
+    pub fn load_resumption(&self, hash: &Hash) -> StoreResult<Option<(PublicKey, u64)>> {
+        self.store.load(Table::DisplacedTransactions, &encode_resumption_key(hash))
+    }
+
     /// Also writes the client transactions that were stored since the last call.
     pub fn write_batch(&mut self, mut batch: Batch) -> StoreResult<()> {
         self.client_queue.finish_row(&mut batch);
@@ -156,7 +161,14 @@ impl Pool {
     fn has_storage_capacity(&self, transaction: &Transaction, placement: &Placement) -> bool {
         let Placement { account, priority, .. } = placement;
         let nonce_distance = transaction.get_body().nonce.saturating_sub(account.nonce);
-        priority.is_ready
+        // Below a pending nonce, `is_ready` ignores the sender's other transactions.
+        let debit = u128::from(transaction.get_body().action.get_debit().0);
+        let may_be_blocked =
+            self.pending.get_queue(&transaction.get_sender()).is_some_and(|queue| {
+                queue.stake_count > 0 || queue.total_debit + debit > account.balance.0.into()
+            });
+        let has_predecessors = transaction.get_body().action.uses_nonce() && nonce_distance > 0;
+        (priority.is_ready && !(has_predecessors && may_be_blocked))
             || self.overflow_table.count_rows() < self.pending.get_max_entry_count()
             || (account.balance.0 > 0 && nonce_distance < BLOCKED_NONCE_WINDOW)
     }
@@ -570,7 +582,24 @@ fn is_undecided(ledger: &Ledger, transaction: &Transaction) -> StoreResult<bool>
             // A lock that a reorg has removed can become final later.
             stake.is_none_or(|stake| !stake.is_forfeited)
         }
-        action => action.uses_nonce() && !has_final_nonce(ledger, transaction)?,
+        Action::ResumeStake { public_key, suspended_term, .. } => {
+            can_resume_stake(ledger, public_key, *suspended_term)?
+        }
+        _ => !has_final_nonce(ledger, transaction)?,
+    })
+}
+
+/// Returns whether the final state has, or can still get, a suspension of `key` for `suspended_term`.
+/// Only the end of that term creates one.
+pub(super) fn can_resume_stake(
+    ledger: &Ledger,
+    key: &PublicKey,
+    suspended_term: u64,
+) -> StoreResult<bool> {
+    Ok(match ledger.get_stake(key, StateView::Final)? {
+        Some(stake) if stake.is_forfeited => false,
+        Some(stake) if stake.suspended_term == Some(suspended_term) => true,
+        _ => suspended_term >= ledger.get_state(StateView::Final).get_term(),
     })
 }
 
@@ -609,13 +638,23 @@ fn encode_evidence_key(hash: &Hash) -> Vec<u8> {
     [&hash.0[..], b"/evidence"].concat()
 }
 
-/// Remembers the nonce, or the accused key, of a transaction that is neither in memory nor mined, from
+fn encode_resumption_key(hash: &Hash) -> Vec<u8> {
+    [&hash.0[..], b"/resumption"].concat()
+}
+
+/// Remembers the nonce, or the signing key, of a transaction that is neither in memory nor mined, from
 /// which a query derives whether it is pending or has failed.
 fn record_displacement(transaction: &Transaction, batch: &mut Batch) {
     let (hash, body) = (transaction.get_hash(), transaction.get_body());
     if let Action::SubmitEvidence(evidence) = &body.action {
         batch.put(Table::DisplacedTransactions, &encode_evidence_key(&hash), &evidence.public_key);
-    } else if body.action.uses_nonce() {
+    } else if let Action::ResumeStake { public_key, suspended_term, .. } = &body.action {
+        batch.put(
+            Table::DisplacedTransactions,
+            &encode_resumption_key(&hash),
+            &(public_key, suspended_term),
+        );
+    } else {
         batch.put(Table::DisplacedTransactions, &hash.0, &(body.sender, body.nonce));
     }
 }

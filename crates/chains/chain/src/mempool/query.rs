@@ -3,7 +3,7 @@
 use pawl_certificate::{Address, Hash};
 use pawl_store::StoreResult;
 
-use super::{Mempool, TransactionState, sender_queue::Entry};
+use super::{Mempool, TransactionState, pool::can_resume_stake, sender_queue::Entry};
 use crate::{
     HashedShortId, Transaction,
     dag::Dag,
@@ -135,12 +135,18 @@ impl Mempool {
             return Ok(Some(TransactionState::Pending));
         }
         let Some((sender, nonce)) = self.pool.load_displacement(hash)? else {
-            let Some(key) = self.pool.load_accused_key(hash)? else { return Ok(None) };
-            return Ok(ledger.get_stake(&key, StateView::Final)?.map(|stake| {
-                match stake.is_forfeited {
-                    true => TransactionState::Failed,
-                    false => TransactionState::Pending,
-                }
+            let has_failed = if let Some(key) = self.pool.load_accused_key(hash)? {
+                // Evidence against a released stake takes effect if the key is locked again.
+                ledger.get_stake(&key, StateView::Final)?.is_some_and(|stake| stake.is_forfeited)
+            } else if let Some((key, suspended_term)) = self.pool.load_resumption(hash)? {
+                !can_resume_stake(ledger, &key, suspended_term)?
+            } else {
+                return Ok(None);
+            };
+            return Ok(Some(if has_failed {
+                TransactionState::Failed
+            } else {
+                TransactionState::Pending
             }));
         };
         Ok(Some(match nonce < ledger.get_account(&sender, StateView::Final)?.nonce {

@@ -208,8 +208,7 @@ fn flood_of_blocked_transfers_has_bounded_storage_and_spares_other_senders() {
 }
 
 #[test]
-#[ignore = "below a pending nonce, readiness ignores the sender's earlier debits"]
-fn open_defect_full_overflow_table_refuses_transfers_behind_an_unaffordable_one() {
+fn full_overflow_table_refuses_transfers_behind_an_unaffordable_one() {
     let mut node = Node::new(Limits { mempool_bytes: 40_000, ..SMALL_LIMITS });
     for (nonce, amount) in [(100, 1), (1, BALANCE), (0, BALANCE)] {
         node.submit(&node.sign_transfer(2, nonce, 3, amount)).unwrap();
@@ -223,4 +222,21 @@ fn open_defect_full_overflow_table_refuses_transfers_behind_an_unaffordable_one(
     let accepted_count =
         (2..40).filter(|nonce| node.submit(&node.sign_transfer(2, *nonce, 3, 1)).is_ok()).count();
     assert!(accepted_count < 16, "accepted_count: {accepted_count}");
+}
+
+#[test]
+#[ignore = "the limit applies at admission, and an acknowledged transfer never expires"]
+fn open_defect_transfers_that_become_blocked_have_bounded_storage() {
+    let mut node = Node::new(Limits { mempool_bytes: 40_000, ..SMALL_LIMITS });
+    node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, ACCOUNT_COUNT, BALANCE)]);
+    for sender in ACCOUNT_COUNT..ACCOUNT_COUNT + 12 {
+        let transfers =
+            Vec::from_iter((0..60).map(|nonce| node.sign_transfer(sender, nonce, 3, 1)));
+        node.submit_batch(&transfers, Origin::Client);
+        let sweep = node.sign_transfer(sender, 0, sender + 1, BALANCE);
+        node.extend(node.dag.get_tip().hash, 1, &[sweep]);
+        node.finalize_tip();
+    }
+    let row_count = node.count_rows(Table::OverflowTransactions);
+    assert!(row_count <= 40_000 / 350 + 12 * 16, "row_count: {row_count}");
 }

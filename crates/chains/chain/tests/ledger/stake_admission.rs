@@ -42,15 +42,29 @@ fn acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final() {
 }
 
 #[test]
-#[ignore = "nothing records a resume_stake that has lost its effect"]
-fn open_defect_acknowledged_resume_has_a_state_after_an_equivalent_one_is_final() {
+fn acknowledged_resume_has_a_state_after_an_equivalent_one_is_final() {
     let mut node = Node::new(Limits::default());
     node.end_term(&[0], &[0]);
     let [acknowledged, mined] = [1, 2].map(|sender| node.sign(sender, 0, node.create_resume(0, 0)));
     node.submit(&acknowledged).unwrap();
     node.extend(node.dag.get_tip().hash, 1, &[mined]);
+    assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Pending));
     node.finalize_tip();
     assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Failed));
+    node.restart();
+    assert_eq!(node.get_state(&acknowledged), Some(TransactionState::Failed));
+    assert_eq!(node.count_rows(pawl_store::Table::ClientTransactions), 0);
+}
+
+#[test]
+fn acknowledged_evidence_is_pending_while_its_key_has_no_stake() {
+    let mut node = Node::new(Limits::default());
+    node.extend(node.chain_id, 1, &[node.sign(1, 0, create_lock(1, 1, MINIMUM_STAKE))]);
+    let evidence = node.sign(2, 0, node.create_evidence(1, 1));
+    node.submit(&evidence).unwrap();
+    node.extend(node.chain_id, 2, &[]);
+    node.finalize_tip();
+    assert_eq!(node.get_state(&evidence), Some(TransactionState::Pending));
 }
 
 #[test]
