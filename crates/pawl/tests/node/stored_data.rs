@@ -30,6 +30,9 @@ const THIRD_ARCHIVE_PATH: &str =
 /// and `second` of the recoveries, and the hash of one transfer on each halted chain.
 const RECOVERED_ARCHIVE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/twice-recovered-0.2.0.tar.gz");
+/// The signer's files for a chain that release 0.2.0 recovered, and the hash of a lock on the halted chain.
+const RECOVERED_STAKE_ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/recovered-stake-0.2.0.tar.gz");
 const NOT_CURRENT_CODE: i64 = 1001;
 const INTERNAL_ERROR_CODE: i64 = -32603;
 const RECOVERY_ADVICE: &str = "start with an empty data_directory";
@@ -390,6 +393,15 @@ fn recovery_creates_no_file_in_a_directory_without_a_store() {
 }
 
 #[test]
+fn recovery_refuses_an_empty_store() {
+    let fixture = extract_fixture();
+    fs::create_dir(fixture.get_path("empty")).unwrap();
+    drop(DiskStore::open(&fixture.get_path("empty")).unwrap());
+    let command = format!("{} --data-directory empty", export_guard(&fixture));
+    fixture.expect_failure(&command, "the chain store of the data directory is empty");
+}
+
+#[test]
 fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records() {
     let fixture = extract_fixture();
     let command = export_guard(&fixture);
@@ -505,6 +517,15 @@ fn history_of_release_0_2_0_is_complete_only_with_the_first_genesis() {
         database.query_row("SELECT count(*) FROM pawl_credits", [], |row| row.get(0)),
         Ok(2)
     );
+}
+
+#[test]
+#[ignore = "a history file of release 0.2.0 has no hash of a stake transaction"]
+fn open_defect_final_lock_is_not_reported_absent_after_a_recovery_by_release_0_2_0() {
+    let fixture = extract_archive(RECOVERED_STAKE_ARCHIVE_PATH);
+    let parameters = json!({"transaction_hash": fixture.read_file("transactions.txt").trim()});
+    let answer = query_node(&fixture.start_node(), "pawl_getTransaction", &parameters).unwrap();
+    assert!(answer == 1014 || answer["status"] == "final", "answer: {answer}");
 }
 
 #[test]

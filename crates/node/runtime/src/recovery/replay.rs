@@ -31,6 +31,11 @@ impl Replay {
         target_store: Arc<dyn Store>,
     ) -> Result<Self> {
         let gadget_genesis = create_gadget_genesis(genesis);
+        // A node writes the genesis stake table at its first start.
+        ensure!(
+            source_store.contains_prefix(Table::StakeTables, &[])?,
+            "the chain store of the data directory is empty; use that of a node that has run this chain"
+        );
         pawl_gadget::check_identity(&*source_store, gadget_genesis.chain_id)?;
         let first_height = load_first_retained_height(&*source_store)?;
         ensure!(
