@@ -1,8 +1,8 @@
 # A gap that no node holds
 
-**Found by** the simulator. If signers with a retention certify for longer than it while no node without one follows, those checkpoints are on no disk. A node without a retention then stays `syncing`. This is still open.
+**Found by** the simulator. If signers with a retention certify for longer than it while no node without one follows, those checkpoints are on no disk. A node without a retention then stays `syncing`. The loss is still open; the operator can now make such a node continue.
 
-**Attempt.** Once a peer said that it had pruned the next checkpoint, such a node started snapshot sync, and the installation skipped `delete_history`. The node became current. The change was removed, for these reasons:
+**First attempt.** Once a peer said that it had pruned the next checkpoint, such a node started snapshot sync, and the installation skipped `delete_history`. The node became current. The change was removed, for these reasons:
 
 - Its old blocks were gone, because `restore_window` rebuilds the DAG's tables. The test below showed that.
 - `first_retained_height` is one number. It moved above the kept certificates and receipts, so by reading, neither the RPC, peers nor `pawl genesis recover` could use them.
@@ -14,6 +14,15 @@
 **No node can decide this alone.** Take two networks in which every reachable peer has pruned the next checkpoint. In one it is lost. In the other a node without a retention holds it, and is unreachable for longer than any timeout.
 The inputs are equal. Continuing is right in the first, and in the second leaves a gap in a node that must hold everything, unless it later fetches the gap. Waiting loses nothing, so the node waits.
 
-A fix needs ranges of retained heights in the store, the DAG and the RPC, and a decision by the operator to accept the gap. Until then the operator continues on a new directory, as docs/pruning.md says.
+**Fix (rule N9).** A node skips history only after its operator has added a retention of 100 years at the height at which it stalled without one. That setting deletes nothing, so it has no other purpose on such a node. The decision covers one installation.
+Then each height is either retained and answered as before, or gets error 1007:
 
-**Test.** `open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history`.
+- `first_retained_height` keeps its meaning, so every rule that forbids "not found" on a pruned node covers the gap. Only code that knows the archived ranges reads below it.
+- The old blocks keep their rows, and a separate table indexes them. The live DAG cannot reach them, so no walk over ancestors can enter the gap.
+- The snapshot is verified by the handoffs from the node's own record. With a later `trusted_checkpoint` the node does not continue: no hash links its history to that checkpoint, and rule C13 forbids serving it.
+
+**Cost and limits.** One new table and three metadata rows. The gap ends at the peers' newest snapshot, so it includes what they still retain. Peers are not served the archived checkpoints, and `pawl genesis recover` refuses the directory.
+An archived deposit has no proof for a record from after the gap. Blocks that were not final at the gap stay on disk.
+
+**Tests.** `history_gaps.rs`, which also restarts after each batch of the installation, and `node_with_a_gap_serves_both_sides_and_refuses_what_touches_the_gap`.
+`open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history` shows that the node waits without a decision.

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, convert::Infallible, mem, sync::Arc, time::Dura
 use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme};
 use pawl_chain::{
     Genesis, Parameters, Transaction,
-    dag::{BlockStatus, is_window_complete, restore_window},
+    dag::{
+        BlockStatus, archive_epochs, discard_archived_epochs, is_window_complete, restore_window,
+    },
     ledger::{StateView, restore_ledger},
     verifier::VerifiedBody,
 };
@@ -326,6 +328,14 @@ impl ChainBackend for DagBackend {
         let (pivot, parameters) =
             (manifest.handoff.checkpoint.get_pivot(), manifest.election.committee.parameters);
         parameters.is_some_and(|it| is_window_complete(first_key, pivot, it.reference_depth))
+    }
+
+    fn archive_history(store: &dyn Store, batch: &mut Batch) -> StoreResult<()> {
+        archive_epochs(store, batch)
+    }
+
+    fn discard_archived_history(batch: &mut Batch) {
+        discard_archived_epochs(batch);
     }
 
     fn restore_snapshot(store: &dyn Store, manifest: &Manifest) -> StoreResult<()> {

@@ -112,4 +112,6 @@ define_tables! {
     RecoveredHistory,
     /// Checkpoint height and chunk index to a further chunk of receipts; at index 0, all chunks' roots.
     ReceiptChunks,
+    /// Hash, or pivot height, to the arrival index of a final block that precedes a gap in the history.
+    ArchivedBlocks,
 }

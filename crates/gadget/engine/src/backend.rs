@@ -37,6 +37,14 @@ pub trait ChainBackend: WorkChain {
         false
     }
 
+    /// Once `batch` is written, [`Self::restore_snapshot`] keeps the final blocks readable. Rule N9.
+    fn archive_history(_store: &dyn Store, _batch: &mut Batch) -> StoreResult<()> {
+        Ok(())
+    }
+
+    /// Once `batch` is written, [`Self::restore_snapshot`] deletes the blocks of [`Self::archive_history`].
+    fn discard_archived_history(_batch: &mut Batch) {}
+
     /// Replaces the backend's other tables, after the state tables in `store` have become those of
     /// `manifest`. A restart may repeat it. Rule N5.
     fn restore_snapshot(_store: &dyn Store, _manifest: &Manifest) -> StoreResult<()> {

@@ -12,7 +12,9 @@ use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, GadgetConfig, GadgetGenesis, Message,
     SnapshotMessage, count_bytes, estimate_response_cost,
     pruner::Pruner,
-    snapshot::{PageVerdict, Restorer, SnapshotSync, answer_request, end_initial_sync},
+    snapshot::{
+        PageVerdict, Restorer, SnapshotSync, answer_request, end_initial_sync, save_stalled_height,
+    },
 };
 
 /// A dialed peer that has pruned the next checkpoint is replaced, once it had this long to name others.
@@ -61,7 +63,26 @@ impl<M: BorshSerialize + Clone> History<M> {
         }
         let height =
             self.unserved_height.filter(|it| *it == context.checkpoints.get_certified_height())?;
-        if let Some(trusted) = self.get_sync().and_then(SnapshotSync::get_unserved_checkpoint) {
+        let unserved_checkpoint = self.get_sync().and_then(SnapshotSync::get_unserved_checkpoint);
+        let acceptance = self.restorer.as_ref().and_then(|it| it.gap_acceptance.as_ref());
+        if acceptance.is_some_and(|it| it.is_applicable(&context.checkpoints)) {
+            let action = match unserved_checkpoint {
+                Some(_) => {
+                    "to continue with a gap, remove trusted_checkpoint or set it to this node's last handoff"
+                }
+                None => "unless one serves it, the node continues from a snapshot, with a gap",
+            };
+            return Some(format!("its peers have pruned checkpoint {}; {action}", height + 1));
+        }
+        if self.pruner.is_none() && context.checkpoints.get_executed().height > 0 {
+            return Some(format!(
+                "its peers have pruned checkpoint {}; connect it to a node without history.retention. \
+                 If none has that checkpoint, keep data_directory and accept a gap: restart with \
+                 history.retention = \"100years\" and no trusted_checkpoint above {height}",
+                height + 1
+            ));
+        }
+        if let Some(trusted) = unserved_checkpoint {
             return Some(format!(
                 "its peers have pruned checkpoint {}, and none has served trusted_checkpoint {trusted}; \
                  keep data_directory, and set a recent trusted_checkpoint or connect it to a node \
@@ -89,7 +110,7 @@ impl<M: BorshSerialize + Clone> History<M> {
         connection: ConnectionId,
         message: SnapshotMessage,
     ) -> StoreResult<()> {
-        let Context { now, checkpoints, peers, .. } = context;
+        let Context { now, checkpoints, peers, persistence, .. } = context;
         match (message, self.get_sync_mut()) {
             (SnapshotMessage::Request { id, request }, _) => {
                 if peers.charge_quota(*now, connection, Quota::Requests, Duration::ZERO) {
@@ -111,7 +132,16 @@ impl<M: BorshSerialize + Clone> History<M> {
                 if let Some(peer) =
                     peers.get(connection).filter(|_| first_retained_height > height + 1)
                 {
-                    self.unserved_height = Some(height);
+                    if self.unserved_height.replace(height) != Some(height) && self.pruner.is_none()
+                    {
+                        save_stalled_height(&*checkpoints.store, height)?;
+                        persistence.request_sync();
+                    }
+                    if let Some(acceptance) =
+                        self.restorer.as_mut().and_then(|it| it.gap_acceptance.as_mut())
+                    {
+                        acceptance.start_timeout(*now);
+                    }
                     if peer.is_outbound && *now >= peer.opened_at + MIN_PRUNED_LINK_AGE {
                         let reason =
                             "the link is no longer needed: the peer has pruned the next checkpoint";

@@ -5,7 +5,10 @@ use std::{mem, time::Duration};
 use pawl_certificate::Checkpoint;
 use pawl_finality::{
     certificate_chain::CertificateChain,
-    retention::{prune_certificates, prune_checkpoint, save_first_retained_height},
+    retention::{
+        is_certificate_kept, load_archived_heights, prune_certificates, prune_checkpoint,
+        save_archived_heights, save_first_retained_height,
+    },
 };
 use pawl_store::{Batch, StoreError, StoreResult, Table};
 use tracing::warn;
@@ -71,10 +74,13 @@ impl Pruner {
             reported.height.saturating_sub(MIN_RETAINED_TERMS.saturating_mul(term_length));
         let end_time = Duration::from_millis(reported.time_ms).saturating_sub(self.retention);
         let (chain, store) = (&mut checkpoints.certificates, &*checkpoints.store);
-        let first_height = chain.get_first_retained_height().max(1);
+        let mut archived_heights = load_archived_heights(store)?;
+        let retained_heights = chain.get_first_retained_height().max(1)..u64::MAX;
+        let oldest_heights = archived_heights.first().cloned().unwrap_or(retained_heights);
+        let first_height = oldest_heights.start;
         let (mut batch, mut receipt_count, mut newest) = (Batch::default(), 0, None);
         self.deadline = None;
-        if end_height <= first_height {
+        if end_height <= chain.get_first_retained_height().max(1) {
             return Ok(());
         }
         // Without a snapshot, a node that needs a deleted checkpoint could never catch up.
@@ -90,7 +96,7 @@ impl Pruner {
         if prune_certificates(store, chain, term_length, expiry_time_ms)? {
             self.deadline = Some(now + STEP_INTERVAL);
         }
-        for height in first_height..end_height {
+        for height in first_height..end_height.min(oldest_heights.end) {
             if height - first_height == MAX_CHECKPOINTS_PER_STEP
                 || receipt_count >= MAX_RECEIPTS_PER_STEP
             {
@@ -99,20 +105,36 @@ impl Pruner {
             }
             let checkpoint = load_checkpoint(chain, height)?;
             if checkpoint.time_ms == 0 && self.first_time_ms.is_none() {
-                self.first_time_ms = Some(find_first_time(chain, height, reported)?);
+                // The search must not enter a gap. After one, the first retained time is an upper bound.
+                let last = load_checkpoint(chain, reported.height.min(oldest_heights.end - 1))?;
+                self.first_time_ms = Some(match find_first_time(chain, height, &last)? {
+                    0 => load_checkpoint(chain, chain.get_first_retained_height().max(1))?.time_ms,
+                    time_ms => time_ms,
+                });
             }
             let time_ms = checkpoint.time_ms.max(self.first_time_ms.unwrap_or(0));
             if Duration::from_millis(time_ms) >= end_time {
                 break;
             }
             prune_checkpoint(store, &checkpoint, term_length, &mut batch)?;
+            // `prune_certificates` starts after the last gap.
+            if !archived_heights.is_empty()
+                && !is_certificate_kept(height, term_length, chain.get_trusted_height())
+            {
+                batch.delete(Table::Certificates, &height.to_be_bytes());
+            }
             receipt_count += checkpoint.receipt_count;
             newest = Some(checkpoint);
         }
         let Some(newest) = newest else { return Ok(()) };
-        save_first_retained_height(newest.height + 1, &mut batch);
+        if let Some(range) = archived_heights.first_mut() {
+            range.start = newest.height + 1;
+            save_archived_heights(archived_heights, &mut batch);
+        } else {
+            save_first_retained_height(newest.height + 1, &mut batch);
+            chain.set_first_retained_height(newest.height + 1);
+        }
         store.write(batch)?;
-        chain.set_first_retained_height(newest.height + 1);
         backend.prune_history(newest.pivot_height);
         Ok(())
     }

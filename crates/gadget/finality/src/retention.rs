@@ -2,6 +2,8 @@
 //! a node can still follow the handoffs. The other certificates stay for the trusting period, so that a
 //! returning node can compare its history with them. Rules N1 and N8.
 
+use std::ops::Range;
+
 use pawl_certificate::Checkpoint;
 use pawl_store::{Batch, Store, StoreReader, StoreResult, Table, decode_value};
 
@@ -12,6 +14,7 @@ use crate::{
 const FIRST_RETAINED_HEIGHT_KEY: &[u8] = b"retention/v1/first_height";
 /// The next height for [`prune_certificates`]. Without this row, it is the first retained height.
 const FIRST_CERTIFICATE_HEIGHT_KEY: &[u8] = b"retention/v1/first_certificate_height";
+const ARCHIVED_HEIGHTS_KEY: &[u8] = b"retention/v1/archived_heights";
 const CERTIFICATES_PER_BATCH: usize = 1024;
 
 /// Returns the oldest checkpoint whose certificate and receipts are stored, or 0 if none is pruned.
@@ -23,7 +26,31 @@ pub fn save_first_retained_height(height: u64, batch: &mut Batch) {
     batch.put(Table::Metadata, FIRST_RETAINED_HEIGHT_KEY, &height);
 }
 
-fn is_certificate_kept(height: u64, term_length: u64, trusted_height: u64) -> bool {
+/// Returns the heights of the stored checkpoints that precede a gap, in ascending order. Rule N9.
+pub fn load_archived_heights(store: &dyn StoreReader) -> StoreResult<Vec<Range<u64>>> {
+    Ok(store.load(Table::Metadata, ARCHIVED_HEIGHTS_KEY)?.unwrap_or_default())
+}
+
+pub fn save_archived_heights(mut ranges: Vec<Range<u64>>, batch: &mut Batch) {
+    ranges.retain(|range| !range.is_empty());
+    batch.put(Table::Metadata, ARCHIVED_HEIGHTS_KEY, &ranges);
+}
+
+/// Adds the retained checkpoints up to `executed_height` to the archived ones.
+pub fn archive_checkpoints(
+    store: &dyn StoreReader,
+    executed_height: u64,
+    batch: &mut Batch,
+) -> StoreResult<()> {
+    let mut ranges = load_archived_heights(store)?;
+    ranges.push(load_first_retained_height(store)?.max(1)..executed_height + 1);
+    save_archived_heights(ranges, batch);
+    batch.delete(Table::Metadata, FIRST_CERTIFICATE_HEIGHT_KEY);
+    Ok(())
+}
+
+/// Returns whether the certificate at `height` outlasts every retention.
+pub fn is_certificate_kept(height: u64, term_length: u64, trusted_height: u64) -> bool {
     height.is_multiple_of(term_length) || height == trusted_height
 }
 

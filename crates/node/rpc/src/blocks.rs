@@ -18,9 +18,9 @@ const MAX_DAG_BLOCKS: usize = 2000;
 
 /// Fails if the epoch at the pivot `height` is pruned.
 fn require_retained_epoch(view: &NodeView, height: u64) -> QueryResult<()> {
-    match height < DagReader(&*view.snapshot).get_first_retained_height()? {
-        true => Err(report_pruned(&view.status, &format!("pivot height {height} is pruned"))),
-        false => Ok(()),
+    match DagReader(&*view.snapshot).is_epoch_retained(height)? {
+        false => Err(report_pruned(&view.status, &format!("pivot height {height} is pruned"))),
+        true => Ok(()),
     }
 }
 
@@ -97,6 +97,7 @@ pub(crate) fn get_dag(view: &NodeView, parameters: GetDag) -> QueryResult<DagVie
     require_retained_epoch(view, first)?;
     let mut blocks = Vec::new();
     for height in (first..=tip_height).take(limit) {
+        require_retained_epoch(view, height)?;
         let epoch = DagReader(&*view.snapshot).get_epoch(height)?;
         blocks.extend(epoch.into_iter().map(|block| describe_block(&view.status, block)));
         if blocks.len() >= MAX_DAG_BLOCKS {

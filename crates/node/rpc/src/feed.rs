@@ -128,6 +128,10 @@ impl DepositScan {
         let (mut deposits, mut cost) = (Vec::new(), 0);
         // The certificates say which checkpoints have receipts, so a missing list is noticed.
         'scan: while height <= newest {
+            // The next page reports the gap.
+            if !deposits.is_empty() && view.find_retained_range(height)?.is_none() {
+                break;
+            }
             for certificate in load_certificates(view, height, SCAN_STEP)? {
                 if cost >= SCAN_BUDGET {
                     break 'scan;
@@ -201,6 +205,10 @@ fn read_checkpoints(view: &NodeView, parameters: &GetCheckpoints) -> QueryResult
     }
     let mut receipt_count = 0;
     for height in (first..=checkpoint_height).take(limit) {
+        // The next page reports the gap.
+        if height > first && view.find_retained_range(height)?.is_none() {
+            break;
+        }
         let certificate = load_certificate(view, height)?;
         let checkpoint = &certificate.checkpoint;
         let is_end_of_term = checkpoint.next_committee_hash != checkpoint.committee_hash;
@@ -290,7 +298,7 @@ pub(crate) async fn stream_certificates(
 ) -> Result<impl Stream<Item = Result<Certificate, RpcError>>, RpcError> {
     let changes = handle.watch_finality();
     let find_first_height = move |view: &NodeView| match parameters.height {
-        Some(height) => require_retained(&view.status, height.max(1)).map(|()| height.max(1)),
+        Some(height) => require_retained(view, height.max(1)).map(|_| height.max(1)),
         None => Ok(require_current(&view.status)? + 1),
     };
     let height = handle.read_view(find_first_height).await?;

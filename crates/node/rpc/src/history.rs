@@ -2,7 +2,7 @@
 
 use pawl_api::{limits::*, methods::*, *};
 use pawl_certificate::{Certificate, CommitteeRecord, Receipt, StakeTable};
-use pawl_finality::receipt_tables::iter_verified_receipts;
+use pawl_finality::{receipt_tables::iter_verified_receipts, retention::is_certificate_kept};
 use pawl_store::{StoreError, StoreResult};
 
 use crate::{
@@ -45,9 +45,10 @@ fn require_final_height(status: &Status, height: u64) -> QueryResult<()> {
 pub(crate) fn load_certificate(view: &NodeView, height: u64) -> QueryResult<Certificate> {
     require_final_height(&view.status, height)?;
     let certificate = view.history.get_certificate(height)?;
-    // The last certificate of each term outlasts the rest of it.
-    if certificate.is_none() || !height.is_multiple_of(view.status.term_length) {
-        require_retained(&view.status, height)?;
+    if certificate.is_none()
+        || !is_certificate_kept(height, view.status.term_length, view.trusted_height)
+    {
+        require_retained(view, height)?;
     }
     certificate.ok_or_else(|| report_corruption(format!("certificate {height}")))
 }
@@ -59,8 +60,8 @@ pub(crate) fn load_certificates(
     limit: usize,
 ) -> QueryResult<Vec<Certificate>> {
     require_final_height(&view.status, height)?;
-    require_retained(&view.status, height)?;
-    let count = limit.min((view.status.checkpoint_height - height + 1) as usize);
+    let last_height = view.status.checkpoint_height.min(require_retained(view, height)? - 1);
+    let count = limit.min((last_height - height + 1) as usize);
     let certificates = view.history.scan_certificates(height, count)?;
     let (heights, end_height) =
         (certificates.iter().map(|entry| entry.checkpoint.height), height + count as u64);
@@ -76,7 +77,7 @@ pub(crate) fn iter_receipts<'a>(
     certificate: &'a Certificate,
     first_index: u32,
 ) -> QueryResult<impl Iterator<Item = StoreResult<(u32, Receipt)>> + 'a> {
-    require_retained(&view.status, certificate.checkpoint.height)?;
+    require_retained(view, certificate.checkpoint.height)?;
     Ok(iter_verified_receipts(&*view.snapshot, &certificate.checkpoint, first_index))
 }
 
@@ -106,7 +107,12 @@ pub(crate) fn get_certificates(
     parameters: GetCertificates,
 ) -> QueryResult<Vec<Certificate>> {
     let limit = resolve_limit(parameters.limit, MAX_PAGE_SIZE)?;
-    load_certificates(view, parameters.height, limit)
+    let certificates = load_certificates(view, parameters.height, limit)?;
+    // A short page means that no final certificate follows, so it must not end at a gap.
+    if certificates.len() < limit {
+        require_retained(view, parameters.height + certificates.len() as u64)?;
+    }
+    Ok(certificates)
 }
 
 pub(crate) async fn get_receipts(
@@ -143,7 +149,7 @@ pub(crate) fn load_committee(view: &NodeView, term: u64) -> QueryResult<Committe
     match view.history.get_committee(term)? {
         Some(committee) => Ok(committee.get_record().clone()),
         None => {
-            require_retained(&view.status, term * view.status.term_length + 1)?;
+            require_retained(view, term * view.status.term_length + 1)?;
             Err(report_corruption(format!("the committee of term {term}")))
         }
     }

@@ -14,7 +14,7 @@ use crate::{
     history::{iter_receipts, load_certificate, load_committee, report_absence, report_corruption},
     lookups::{is_absence, require_final_transaction},
     recovered_history,
-    retention::require_retained,
+    retention::{report_pruned, require_retained},
     view::NodeView,
 };
 
@@ -59,7 +59,7 @@ fn find_proof(
     };
     let height = position.checkpoint_height;
     let certificate = load_certificate(view, height)?;
-    require_retained(&view.status, height)?;
+    require_retained(view, height)?;
     let index = match output_index {
         Some(_) => select_output(
             view,
@@ -126,7 +126,7 @@ pub(crate) fn get_history_proof(
     view: &NodeView,
     GetHistoryProof { height, trusted_term }: GetHistoryProof,
 ) -> QueryResult<HistoryProof> {
-    require_retained(&view.status, height)?;
+    let end_height = require_retained(view, height)?;
     let trusted = load_committee(view, trusted_term)?;
     if !(1..trusted.first_height).contains(&height) {
         let reason = format!(
@@ -134,6 +134,11 @@ pub(crate) fn get_history_proof(
             trusted.first_height
         );
         return Err(RpcError::for_parameter("height", reason).into());
+    }
+    if trusted.accumulator_size > end_height {
+        let subject =
+            format!("a proof for trusted_term {trusted_term} needs checkpoint {end_height}");
+        return Err(report_pruned(&view.status, &subject));
     }
     let mut proof = HistoryProof {
         committee: load_committee(view, view.compute_term(height))?,

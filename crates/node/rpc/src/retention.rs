@@ -2,7 +2,7 @@
 
 use pawl_api::{ErrorCode, ErrorData, RpcError, Status};
 
-use crate::{engine_handle::QueryError, freshness::create_state_error};
+use crate::{engine_handle::QueryError, freshness::create_state_error, view::NodeView};
 
 /// Returns the error for `subject`, which is or may be in the pruned history.
 pub(crate) fn report_pruned(status: &Status, subject: &str) -> QueryError {
@@ -14,10 +14,11 @@ pub(crate) fn report_pruned(status: &Status, subject: &str) -> QueryError {
     RpcError { data, ..RpcError::new(ErrorCode::Pruned, message) }.into()
 }
 
-pub(crate) fn require_retained(status: &Status, height: u64) -> Result<(), QueryError> {
-    match height < status.first_retained_height {
-        true => Err(report_pruned(status, &format!("checkpoint {height} is pruned"))),
-        false => Ok(()),
+/// Returns the end of the consecutive retained heights from `height`.
+pub(crate) fn require_retained(view: &NodeView, height: u64) -> Result<u64, QueryError> {
+    match view.find_retained_range(height)? {
+        None => Err(report_pruned(&view.status, &format!("checkpoint {height} is pruned"))),
+        Some(range) => Ok(range.end),
     }
 }
 

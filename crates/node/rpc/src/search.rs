@@ -47,7 +47,7 @@ pub(crate) fn find_deposits(
     // Only the first checkpoint of a step can be pruned, which is an error.
     while height >= min_height
         && deposits.len() < MAX_FOUND_DEPOSITS
-        && (cost == 0 || (cost < SEARCH_BUDGET && height >= view.status.first_retained_height))
+        && (cost == 0 || (cost < SEARCH_BUDGET && view.find_retained_range(height)?.is_some()))
     {
         let (certificate, mut matches) = (load_certificate(view, height)?, Vec::new());
         let count = end_index.take().unwrap_or(u32::MAX) as usize;
@@ -83,12 +83,14 @@ fn describe_content(transaction: &Transaction, block_hash: Option<Hash>) -> Tran
 
 /// Returns the blocks that the checkpoint at `height` has made final, in ledger order.
 fn list_final_blocks(view: &NodeView, height: u64) -> QueryResult<Vec<Hash>> {
-    require_retained(&view.status, height)?;
+    require_retained(view, height)?;
     let (dag, checkpoint) =
         (DagReader(&*view.snapshot), load_certificate(view, height)?.checkpoint);
     let mut hashes = Vec::new();
-    for pivot_height in (dag.get_first_retained_height()?.max(1)..=checkpoint.pivot_height).rev() {
-        if hashes.len() >= checkpoint.block_count as usize {
+    for pivot_height in (1..=checkpoint.pivot_height).rev() {
+        if hashes.len() >= checkpoint.block_count as usize
+            || !dag.is_epoch_retained(pivot_height)?
+        {
             break;
         }
         hashes.extend(dag.get_epoch(pivot_height)?.iter().rev().map(|block| block.hash));

@@ -1,11 +1,13 @@
 //! A node at one instant, for reading on any thread.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use pawl_api::{RefusedFork, RpcError, Status};
 use pawl_certificate::Committee;
-use pawl_finality::{certificate_chain::Conflict, history_reader::HistoryReader};
-use pawl_store::Snapshot;
+use pawl_finality::{
+    certificate_chain::Conflict, history_reader::HistoryReader, retention::load_archived_heights,
+};
+use pawl_store::{Snapshot, StoreResult};
 
 use crate::{freshness::require_current, read_queue::ReadContext};
 
@@ -20,6 +22,8 @@ pub(crate) struct NodeView {
     pub conflict: Option<Conflict>,
     /// Whether the history is shown to lead to the trusted checkpoint, if there is one.
     pub is_trusted: bool,
+    /// The height of the trusted checkpoint, or 0.
+    pub trusted_height: u64,
     pub refused_forks: Vec<RefusedFork>,
 }
 
@@ -34,8 +38,18 @@ impl NodeView {
             committee: checkpoints.get_election().get_context().committee.clone(),
             conflict: certificates.get_conflict().cloned(),
             is_trusted: certificates.is_trusted(),
+            trusted_height: certificates.get_trusted_height(),
             refused_forks: context.engine.list_refused_forks(),
         }
+    }
+
+    /// Returns the consecutive retained heights that contain `height`, or `None` if it is pruned or in
+    /// a gap. The range that contains the newest checkpoint ends at `u64::MAX`.
+    pub fn find_retained_range(&self, height: u64) -> StoreResult<Option<Range<u64>>> {
+        if height >= self.status.first_retained_height {
+            return Ok(Some(self.status.first_retained_height..u64::MAX));
+        }
+        Ok(load_archived_heights(&*self.snapshot)?.into_iter().find(|it| it.contains(&height)))
     }
 
     /// Returns the term of the checkpoint at `height`. Rule C1.

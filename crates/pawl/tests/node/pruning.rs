@@ -104,6 +104,22 @@ fn pruned_history_is_never_reported_as_absent() {
 }
 
 #[test]
+fn certificate_of_a_pruned_trusted_checkpoint_is_served() {
+    let fixture = create_test_network();
+    let (node, parameters) = (fixture.start_node(), json!({"height": 1}));
+    node.wait_for_checkpoint(1);
+    let expected = node.call_method("pawl_getCertificate", &parameters).unwrap();
+    drop(node);
+    let hash = &expected["result"]["checkpoint_hash"];
+    let setting = format!("trusted_checkpoint = {{ height = 1, hash = {hash} }}\nlog.format");
+    fixture.edit_file("node.toml", "log.format", &setting);
+    set_retention(&fixture, "1ms");
+    let node = fixture.start_node();
+    wait_until("the pruning", || (node.get_status().first_retained_height > 1).then_some(()));
+    assert_eq!(node.call_method("pawl_getCertificate", &parameters), Some(expected));
+}
+
+#[test]
 fn retention_below_a_day_is_refused() {
     let fixture = Fixture::new();
     set_retention(&fixture, "6m");

@@ -1,5 +1,6 @@
 //! Promises P1 to P5 and handoff, on `pawl node` processes that are observed only through the RPC.
 
+mod history_gap;
 mod network;
 mod pruning;
 mod recovery;

@@ -1,6 +1,7 @@
 //! The block DAG: tables, liveness, epochs, fork choice and pivot times.
 
 mod ancestry;
+mod archive;
 mod arrivals;
 mod bodies;
 mod cache;
@@ -45,6 +46,7 @@ use self::{
     window::Reach,
 };
 pub use self::{
+    archive::{archive_epochs, discard_archived_epochs},
     reader::{DagReader, StoredBlock},
     window::{is_window_complete, restore_window},
 };

@@ -6,6 +6,7 @@ use pawl_certificate::{Hash, Header};
 use pawl_store::{StoreReader, StoreResult, Table};
 
 use super::{
+    archive::load_archived_epochs,
     bodies::read_body,
     record::{Index, Record},
     retention::Retention,
@@ -41,6 +42,15 @@ impl DagReader<'_> {
         Ok(Retention::load(self.0)?.first_body_height)
     }
 
+    /// Returns whether the epoch at the pivot `height` is neither pruned nor in a gap.
+    pub fn is_epoch_retained(&self, height: u64) -> StoreResult<bool> {
+        Ok(height >= self.get_first_retained_height()? || self.is_epoch_archived(height)?)
+    }
+
+    fn is_epoch_archived(&self, height: u64) -> StoreResult<bool> {
+        Ok(load_archived_epochs(self.0)?.iter().any(|range| range.contains(&height)))
+    }
+
     pub fn find_block(&self, hash: &Hash) -> StoreResult<Option<StoredBlock>> {
         Ok(self.find_record(hash)?.map(StoredBlock::from))
     }
@@ -68,17 +78,28 @@ impl DagReader<'_> {
 
     /// Returns `None` also for a block of a pruned epoch.
     fn find_record(&self, hash: &Hash) -> StoreResult<Option<Record>> {
+        if !load_archived_epochs(self.0)?.is_empty()
+            && let Some(index) = self.0.load::<Index>(Table::ArchivedBlocks, &hash.0)?
+            // A crash during `archive_epochs` leaves rows of epochs that are not archived.
+            && let Some(record) = self.0.load::<Record>(Table::Blocks, &index.to_be_bytes())?
+            && let Some(merger) = record.pivot_merger
+            && self.is_epoch_archived(merger.height)?
+        {
+            return Ok(Some(record));
+        }
         let Some(index) = self.0.load(Table::BlockIndex, &hash.0)? else { return Ok(None) };
         let (record, retention) = (self.get_record(index)?, Retention::load(self.0)?);
         Ok(retention.has_body(&record).then_some(record))
     }
 
-    fn get_pivot_record(&self, height: u64) -> StoreResult<Record> {
-        let index = self.0.load(Table::Pivot, &height.to_be_bytes())?;
+    pub(super) fn get_pivot_record(&self, height: u64) -> StoreResult<Record> {
+        let table =
+            if self.is_epoch_archived(height)? { Table::ArchivedBlocks } else { Table::Pivot };
+        let index = self.0.load(table, &height.to_be_bytes())?;
         self.get_record(index.ok_or_else(|| create_missing_error("pivot height", height))?)
     }
 
-    fn get_record(&self, index: Index) -> StoreResult<Record> {
+    pub(super) fn get_record(&self, index: Index) -> StoreResult<Record> {
         let record = self.0.load(Table::Blocks, &index.to_be_bytes())?;
         record.ok_or_else(|| create_missing_error("record", index))
     }

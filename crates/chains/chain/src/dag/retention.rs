@@ -7,7 +7,7 @@ use super::{Dag, record::Record};
 
 pub(super) const RETENTION_KEY: &[u8] = b"dag/retention";
 /// A call starts no further epoch after this many blocks.
-const STEP_BLOCKS: usize = 2048;
+pub(super) const STEP_BLOCKS: usize = 2048;
 
 /// Which epochs are stored, by the height of their pivot block.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,9 @@ impl Dag {
     /// Deletes some of the final epochs below `end_height`. Their records stay while a live block
     /// may depend on them.
     pub fn prune_epochs(&mut self, end_height: u64) -> StoreResult<()> {
+        if end_height > 0 {
+            self.prune_archived_epochs(end_height)?;
+        }
         let checkpoint_height = self.state.checkpoint.height;
         let (mut block_count, mut deleted_bodies) = (0, Vec::new());
         while block_count < STEP_BLOCKS

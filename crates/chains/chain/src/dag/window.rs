@@ -5,22 +5,23 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 
 use super::{
     Dag,
+    archive::load_archived_epochs,
     record::{Index, Link, Record, State},
     retention::{RETENTION_KEY, Retention},
     tables::STATE_KEY,
 };
 use crate::Parameters;
 
-const DAG_TABLES: [Table; 8] = [
-    Table::BlockIndex,
+/// The tables that a restoration clears unless they have archived epochs.
+const CONTENT_TABLES: [Table; 5] = [
+    Table::ArchivedBlocks,
     Table::Blocks,
     Table::Bodies,
     Table::BodyLayouts,
     Table::SegmentReferences,
-    Table::Pivot,
-    Table::SideWeights,
-    Table::UnmergedBlocks,
 ];
+const DAG_TABLES: [Table; 4] =
+    [Table::BlockIndex, Table::Pivot, Table::SideWeights, Table::UnmergedBlocks];
 /// The index of the parent of a restored side block, which no record has.
 const UNKNOWN_INDEX: Index = Index::MAX;
 
@@ -119,6 +120,9 @@ pub fn restore_window(
 ) -> StoreResult<()> {
     let previous_state: Option<State> = store.load(Table::Metadata, STATE_KEY)?;
     DAG_TABLES.into_iter().try_for_each(|table| store.clear_table(table))?;
+    if load_archived_epochs(store)?.is_empty() {
+        CONTENT_TABLES.into_iter().try_for_each(|table| store.clear_table(table))?;
+    }
     let (mut batch, mut state) = (Batch::default(), State::create_genesis(chain_id));
     let mut epochs = Vec::<(u64, Vec<BlockId>)>::new();
     for (key, value) in store.scan(Table::WindowBlocks, &[], usize::MAX)? {

@@ -7,14 +7,17 @@ use std::collections::{BTreeMap, HashSet};
 
 use pawl_certificate::Hash;
 use pawl_finality::{
-    certificate_chain::{CertificateChain, write_restored_chain},
-    retention::{delete_handoffs, delete_history, save_first_retained_height},
+    certificate_chain::write_restored_chain,
+    retention::{
+        archive_checkpoints, delete_handoffs, delete_history, load_archived_heights,
+        save_archived_heights, save_first_retained_height,
+    },
 };
 use pawl_store::{Batch, Entry, Store, StoreError, StoreResult, Table, Write, decode_value};
 use tracing::info;
 
 use super::{Archive, ArchivedSnapshot, Manifest};
-use crate::{ChainBackend, GadgetConfig, state_root::write_restored_root};
+use crate::{ChainBackend, CheckpointChain, GadgetConfig, state_root::write_restored_root};
 
 const INSTALLATION_KEY: &[u8] = b"snapshot/v1/installation";
 /// During an installation, the height of the trusted checkpoint if the replaced history is not linked to it.
@@ -30,11 +33,13 @@ fn load_chunk(store: &dyn Store, hash: &Hash) -> StoreResult<(usize, Vec<Entry>)
     Ok((table_index.into(), rows))
 }
 
-/// Returns false, and changes nothing, if the backend cannot continue from this snapshot.
+/// Returns false, and changes nothing, if the backend cannot continue from this snapshot. With
+/// `keeps_history`, the executed checkpoints are archived instead of deleted (rule N9).
 pub(crate) fn install_snapshot<B: ChainBackend>(
     config: &GadgetConfig,
-    chain: &CertificateChain,
+    checkpoints: &CheckpointChain,
     manifest: &Manifest,
+    keeps_history: bool,
 ) -> StoreResult<bool> {
     let (store, mut first_keys) = (&*config.store, BTreeMap::new());
     for hash in &manifest.chunk_hashes {
@@ -44,7 +49,14 @@ pub(crate) fn install_snapshot<B: ChainBackend>(
     if !B::is_snapshot_complete(manifest, &first_keys) {
         return Ok(false);
     }
-    let mut batch = Batch::default();
+    let (chain, mut batch) = (&checkpoints.certificates, Batch::default());
+    if keeps_history {
+        archive_checkpoints(store, checkpoints.get_executed().height, &mut batch)?;
+        B::archive_history(store, &mut batch)?;
+    } else if !load_archived_heights(store)?.is_empty() {
+        save_archived_heights(Vec::new(), &mut batch);
+        B::discard_archived_history(&mut batch);
+    }
     batch.put(Table::Metadata, INSTALLATION_KEY, manifest);
     if !chain.is_trusted() {
         batch.put(Table::Metadata, UNLINKED_HEIGHT_KEY, &chain.get_trusted_height());
@@ -77,7 +89,9 @@ pub(crate) fn complete_installation<B: ChainBackend>(config: &GadgetConfig) -> S
     let record = &manifest.election.committee;
     let trusted_height = config.trusted_checkpoint.map_or(0, |it| it.height);
     let term_length = record.last_height - height;
-    delete_history(store, height, term_length, trusted_height)?;
+    if load_archived_heights(store)?.is_empty() {
+        delete_history(store, height, term_length, trusted_height)?;
+    }
     if let Some(end_height) = store.load(Table::Metadata, UNLINKED_HEIGHT_KEY)? {
         delete_handoffs(store, end_height, term_length)?;
     }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod comparison;
+mod gap;
 mod install;
 mod manifest;
 mod restorer;
@@ -9,6 +10,7 @@ mod serve;
 mod sync;
 
 pub(crate) use archive::{Archive, ArchivedSnapshot};
+pub(crate) use gap::{GapAcceptance, save_stalled_height};
 pub(crate) use install::complete_installation;
 pub use manifest::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
 pub(crate) use restorer::{Restorer, end_initial_sync};

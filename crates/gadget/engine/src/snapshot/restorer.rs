@@ -7,7 +7,7 @@ use pawl_certificate::{Certificate, Checkpoint};
 use pawl_store::{Batch, Store, StoreResult, Table};
 use tracing::warn;
 
-use super::{SnapshotSync, install::install_snapshot};
+use super::{GapAcceptance, SnapshotSync, install::install_snapshot};
 use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
     RequestId, lag::TOLERATED_LAG_HEIGHTS, pruner::MIN_RETAINED_TERMS,
@@ -41,6 +41,7 @@ pub(crate) struct Restorer<M> {
     is_initial_sync: bool,
     /// During the initial sync, since when the node has had a lease and no proven lag.
     current_since: Option<Duration>,
+    pub gap_acceptance: Option<GapAcceptance>,
     pub sync: Option<SnapshotSync<M>>,
     /// Follows the ids of earlier syncs, whose responses may still arrive.
     next_request_id: RequestId,
@@ -57,6 +58,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
             config.store.load(Table::Metadata, INITIAL_SYNC_KEY)?.unwrap_or(false);
         let (config, genesis) = (config.clone(), genesis.clone());
         let mut restorer = Self {
+            gap_acceptance: GapAcceptance::load(&config)?,
             config,
             genesis,
             retention,
@@ -100,11 +102,16 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         lag_heights == 0 && (age <= max_age || current_duration >= MIN_CURRENT_DURATION)
     }
 
-    /// Returns whether the history may be deleted at the Unix time `time`.
-    fn is_replaceable(&self, checkpoints: &CheckpointChain, time: Duration) -> bool {
+    fn is_gap_due(&self, context: &Context<M>) -> bool {
+        self.gap_acceptance.as_ref().is_some_and(|it| it.is_due(context.now, &context.checkpoints))
+    }
+
+    /// Returns whether a snapshot may be installed at the Unix time `time`.
+    fn is_replaceable(&self, context: &Context<M>, time: Duration) -> bool {
+        let checkpoints = &context.checkpoints;
         let &Checkpoint { time_ms, .. } = checkpoints.get_executed();
         let age = time.saturating_sub(Duration::from_millis(time_ms));
-        (self.is_initial_sync || time_ms > 0 && age > self.retention)
+        (self.is_initial_sync || time_ms > 0 && age > self.retention || self.is_gap_due(context))
             && !checkpoints.is_halted()
             && checkpoints.certificates.get_expiry().is_none()
     }
@@ -119,7 +126,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         if self.is_initial_sync && self.has_caught_up(context) {
             self.set_initial_sync(false)?;
         }
-        if self.is_replaceable(checkpoints, context.get_unix_time()) {
+        if self.is_replaceable(context, context.get_unix_time()) {
             if self.sync.is_none() {
                 self.sync =
                     Some(SnapshotSync::new(&self.config, checkpoints, self.next_request_id)?);
@@ -143,20 +150,21 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
             return Err(EngineError::UntrustedHistory { trusted, own });
         }
         // The wall clock only starts the search. Certified time decides what is deleted.
-        let is_replaceable = self.is_replaceable(&context.checkpoints, sync.get_certified_time());
+        let is_replaceable = self.is_replaceable(context, sync.get_certified_time());
         // The result of a running job belongs to the state that an installation replaces.
         let sync = self.sync.as_mut().filter(|_| !context.checkpoints.is_computing_state_root());
         let Some(sync) = sync else { return Ok(None) };
         let Some(manifest) = sync.take_snapshot(&context.checkpoints, is_replaceable)? else {
             return Ok(None);
         };
-        let height = manifest.get_height();
-        if !install_snapshot::<B>(&self.config, &context.checkpoints.certificates, &manifest)? {
+        let (height, keeps_history) = (manifest.get_height(), self.is_gap_due(context));
+        if !install_snapshot::<B>(&self.config, &context.checkpoints, &manifest, keeps_history)? {
             warn!(height, "the snapshot is too close to the start of protocol version 3");
             return Ok(None);
         }
-        // The node catches up from this snapshot as it would from an empty store.
-        self.set_initial_sync(true)?;
+        // The node catches up from this snapshot as it would from an empty store, unless a further
+        // installation would delete the history that this one has kept.
+        self.set_initial_sync(!keeps_history)?;
         self.config.store.sync()?;
         let checkpoints = CheckpointChain::open::<B>(&self.genesis, &self.config, context.now)?;
         self.take_sync();

@@ -10,14 +10,14 @@ use pawl_store::{Batch, MemoryStore, Store, StoreReader, Table};
 
 use crate::{network::*, raw_peers::*};
 
-const TERM_LENGTH: u64 = 8;
+pub const TERM_LENGTH: u64 = 8;
 
-fn set_retention(config: &mut EngineConfig) {
+pub fn set_retention(config: &mut EngineConfig) {
     config.retention = Some(Duration::from_secs(1));
 }
 
 /// Returns a network whose state has `account_chunk_count` chunks of accounts, after 80 checkpoints.
-fn create_network(account_chunk_count: u32, configure: fn(&mut EngineConfig)) -> Network {
+pub fn create_network(account_chunk_count: u32, configure: fn(&mut EngineConfig)) -> Network {
     start_network(Network::new(0), account_chunk_count, configure)
 }
 
@@ -39,7 +39,7 @@ fn start_network(
 }
 
 /// Sends a transfer each second.
-fn run_to_height(network: &mut Network, height: u64) {
+pub fn run_to_height(network: &mut Network, height: u64) {
     while network.get_status(0).checkpoint_height < height {
         assert!(network.now < Duration::from_secs(1000), "checkpoint {height} was not reached");
         let queries = network.engines[0].query(network.now).unwrap();
@@ -51,12 +51,12 @@ fn run_to_height(network: &mut Network, height: u64) {
     }
 }
 
-fn count_rows(network: &Network, index: usize, table: Table) -> usize {
+pub fn count_rows(network: &Network, index: usize, table: Table) -> usize {
     network.stores[index].scan(table, &[], usize::MAX).unwrap().len()
 }
 
 /// Runs for three terms, in which node `index` must compute the certified state roots.
-fn expect_node_to_follow(network: &mut Network, index: usize) {
+pub fn expect_node_to_follow(network: &mut Network, index: usize) {
     let height = network.get_status(0).checkpoint_height + 3 * TERM_LENGTH;
     run_to_height(network, height);
     let status = network.get_status(index);
@@ -654,7 +654,7 @@ fn snapshot_of_a_peer_without_the_trusted_checkpoint_of_the_current_term_is_not_
     assert_eq!(network.get_status(index).first_retained_height, 0);
 }
 
-fn get_newest_checkpoint(network: &Network) -> CheckpointId {
+pub fn get_newest_checkpoint(network: &Network) -> CheckpointId {
     CheckpointId::from_checkpoint(network.engines[0].get_certificates().get_newest())
 }
 
@@ -699,7 +699,7 @@ fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_from_a_snapshot()
 }
 
 #[test]
-#[ignore = "first_retained_height cannot describe a gap, so a node without a retention installs no snapshot"]
+#[ignore = "no node can tell that a checkpoint is lost everywhere, so only its operator accepts a gap"]
 fn open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history() {
     let mut network = create_network(1, set_retention);
     let store = MemoryStore::clone(&network.stores[0]);
