@@ -1,7 +1,7 @@
 //! Keeps one session with each node, and executes the backend's commands in it.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::BTreeMap,
     convert::Infallible,
     net::SocketAddr,
     sync::{
@@ -55,8 +55,6 @@ const SETUP_ATTEMPT_COUNT: u32 = 3;
 const OPTIONAL_NODE_SETUP_PERIOD: Duration = Duration::from_secs(30);
 /// A replaced peer connection stays open this long, for the announcements that the node has queued on it.
 const CONNECTION_OVERLAP: Duration = Duration::from_secs(1);
-/// Below the 10 s for which the backend ignores a repeated announcement.
-const MEMPOOL_POLL_INTERVAL: Duration = Duration::from_secs(8);
 /// Each is a response, of which a lane has one, or an `inv` of at most 1.6 MB.
 const MAX_QUEUED_EVENTS: usize = 64;
 
@@ -186,11 +184,12 @@ impl NodeLink {
                 info!(?role, node = %client, "work-chain node connected");
                 self.send_report(NodeReport::Connected { session }).await;
                 let is_isolated = self.report_isolation(true).await;
+                let mempool = MempoolReader::default();
                 let Err(error) = tokio::select! {
                     result = self.maintain_connection(session, &peer, is_setup) => result,
-                    result = self.execute_commands(session, &mut commands) => result,
+                    result = self.execute_commands(session, &mut commands, &mempool) => result,
                     result = self.check_health(&peer.is_connected, is_isolated) => result,
-                    result = self.poll_mempool(), if role == NodeRole::Enforcing => match result {},
+                    result = self.poll_mempool(&mempool), if role == NodeRole::Enforcing => match result {},
                 };
                 warn!(?role, error = error.to_string(), "work-chain node disconnected");
                 self.send_report(NodeReport::Disconnected).await;
@@ -361,17 +360,11 @@ impl NodeLink {
 
     /// Announces the transactions that have entered the mempool since its previous listing. The node
     /// discards the announcements that it has queued on a connection when that is replaced.
-    async fn poll_mempool(&self) -> Infallible {
-        let mut listed_hashes: Option<HashSet<_>> = None;
+    async fn poll_mempool(&self, mempool: &MempoolReader) -> Infallible {
         loop {
-            // A failure to read the mempool must not end the session.
-            if let Ok(mut hashes) = list_mempool(&self.endpoint.client).await
-                && let Some(previous) = listed_hashes.replace(hashes.iter().copied().collect())
-            {
-                hashes.retain(|hash| !previous.contains(hash));
-                self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
-            }
-            sleep(MEMPOOL_POLL_INTERVAL).await;
+            let (hashes, delay) = mempool.poll_hashes(&self.endpoint.client).await;
+            self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
+            sleep(delay).await;
         }
     }
 
@@ -379,9 +372,9 @@ impl NodeLink {
         &self,
         session: u64,
         commands: &mut mpsc::UnboundedReceiver<NodeCommand>,
+        mempool: &MempoolReader,
     ) -> Result<Infallible, CallError> {
-        let (NodeEndpoint { role, client, .. }, mempool) =
-            (&self.endpoint, MempoolReader::default());
+        let NodeEndpoint { role, client, .. } = &self.endpoint;
         let has_chain_request = AtomicBool::new(false);
         let execute_command = async |NodeCommand { lane, request, .. }| {
             let is_first = lane == Lane::Chain && !has_chain_request.swap(true, Ordering::Relaxed);

@@ -8,7 +8,11 @@ use std::collections::HashMap;
 use pawl_certificate::Hash;
 use serde::{Deserialize, de::IgnoredAny};
 
-use crate::{CallError, NodeHash, RpcClient, requests::get_parent_hash};
+use crate::{
+    CallError, NodeHash, RpcClient,
+    mempool_reader::{MAX_READ_COUNT, count_transactions},
+    requests::get_parent_hash,
+};
 
 const RESTORED_BLOCK_COUNT: i64 = 10;
 /// Each step repeats the node's fork choice, so the blocks above this many steps are disconnected at once.
@@ -24,6 +28,8 @@ struct HeaderInfo {
 
 /// Returns the mempool's MWEB transactions after the invalidation of the block `hash`. The node does
 /// not announce those that it has restored, and its template does not list them.
+/// Returns none above [`MAX_READ_COUNT`] transactions, because a verbose listing locks the mempool for
+/// seconds. The next poll finds the restored ones.
 pub(crate) async fn list_mweb_transactions(
     client: &RpcClient,
     hash: Hash,
@@ -32,7 +38,9 @@ pub(crate) async fn list_mweb_transactions(
     struct MempoolEntry {
         mwebweight: u64,
     }
-    if client.call::<HeaderInfo>("getblockheader", [NodeHash(hash)]).await?.mweb_header.is_none() {
+    if client.call::<HeaderInfo>("getblockheader", [NodeHash(hash)]).await?.mweb_header.is_none()
+        || count_transactions(client).await? > MAX_READ_COUNT
+    {
         return Ok(Vec::new());
     }
     let entries: HashMap<NodeHash, MempoolEntry> = client.call("getrawmempool", [true]).await?;

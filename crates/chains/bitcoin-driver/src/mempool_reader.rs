@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeSet, HashSet},
     sync::{Mutex, MutexGuard},
+    time::Duration,
 };
 
 use pawl_bitcoin::{NodeRequest, NodeResponse, RawTransaction};
@@ -15,15 +16,31 @@ use crate::{CallError, NodeHash, RpcClient, requests::get_raw_items};
 /// Beyond this many, all are forgotten, and read again when needed.
 const MAX_KNOWN_HASHES: usize = 1 << 15;
 const HASHES_PER_CALL: usize = 64;
-/// Bounds the delay of an invalidation.
+/// These bound the delay of an invalidation, and of a session's first request.
 const MAX_READ_BYTES: usize = 8 << 20;
-/// The mempool is listed again for the transactions that arrive during a read.
+pub(crate) const MAX_READ_COUNT: usize = 1 << 13;
+const MAX_LISTED_COUNT: usize = 1 << 16;
+/// A listing locks the mempool, and so delays blocks. Polls are this far apart per [`HASHES_PER_POLL`]
+/// transactions in the mempool.
+const POLL_INTERVAL: Duration = Duration::from_secs(8);
+/// Half of the announcements that the backend queues for one node.
+const HASHES_PER_POLL: usize = 1 << 14;
+/// A mempool within [`MAX_READ_COUNT`] is listed again for the transactions that arrive during a read.
 const MAX_LISTING_COUNT: usize = 3;
 
 /// Returns the hashes of a node's mempool, parents before their children.
 pub(crate) async fn list_mempool(client: &RpcClient) -> Result<Vec<Hash>, CallError> {
     let hashes: Vec<NodeHash> = client.call("getrawmempool", ()).await?;
     Ok(hashes.into_iter().map(|hash| hash.0).collect())
+}
+
+/// Returns the number of transactions in a node's mempool.
+pub(crate) async fn count_transactions(client: &RpcClient) -> Result<usize, CallError> {
+    #[derive(serde::Deserialize)]
+    struct MempoolInfo {
+        size: usize,
+    }
+    Ok(client.call::<MempoolInfo>("getmempoolinfo", ()).await?.size)
 }
 
 /// Clears each of `hashes` for which the node does not return the bytes in `transactions`.
@@ -47,18 +64,37 @@ pub(crate) async fn verify_submissions(
 
 /// The state of one session.
 #[derive(Default)]
-pub(crate) struct MempoolReader {
+pub struct MempoolReader {
+    hashes: Mutex<MempoolHashes>,
+}
+
+#[derive(Default)]
+struct MempoolHashes {
     /// The transactions that the backend has read from the node, or that the node has accepted from it.
-    known_hashes: Mutex<HashSet<Hash>>,
+    known: HashSet<Hash>,
+    /// Those of the newest listing that have exceeded [`MAX_READ_COUNT`]. Later reads skip them, so that
+    /// they reach the recent transactions, whose lock times a lower tip can violate.
+    skipped: HashSet<Hash>,
+    /// Those of the previous poll, except the ones that it has left for the next.
+    polled: Option<HashSet<Hash>>,
+}
+
+impl MempoolHashes {
+    /// Keeps the first `max_count` of `hashes` that are neither known nor skipped, and skips the others.
+    fn select_unread(&mut self, hashes: &mut Vec<Hash>, max_count: usize) {
+        hashes.retain(|hash| !self.known.contains(hash));
+        self.skipped = hashes.extract_if(.., |hash| self.skipped.contains(hash)).collect();
+        self.skipped.extend(hashes.drain(hashes.len().min(max_count)..));
+    }
 }
 
 impl MempoolReader {
-    fn lock_hashes(&self) -> MutexGuard<'_, HashSet<Hash>> {
-        self.known_hashes.lock().expect("no holder panics")
+    fn lock_hashes(&self) -> MutexGuard<'_, MempoolHashes> {
+        self.hashes.lock().expect("no holder panics")
     }
 
     pub fn record_response(&self, request: &NodeRequest, response: &NodeResponse) {
-        let mut known_hashes = self.lock_hashes();
+        let known_hashes = &mut self.lock_hashes().known;
         if known_hashes.len() > MAX_KNOWN_HASHES {
             known_hashes.clear();
         }
@@ -72,18 +108,38 @@ impl MempoolReader {
         }
     }
 
-    /// Returns parents before their children.
+    /// Returns up to `HASHES_PER_POLL` hashes that the previous poll did not list and the backend has not
+    /// read, and the delay of the next poll. That poll returns the remaining ones.
+    pub async fn poll_hashes(&self, client: &RpcClient) -> (Vec<Hash>, Duration) {
+        // A failure to list the mempool must not end the session.
+        let Ok(mut hashes) = list_mempool(client).await else { return (Vec::new(), POLL_INTERVAL) };
+        let delay = POLL_INTERVAL * hashes.len().div_ceil(HASHES_PER_POLL).max(1) as u32;
+        let mut listed_hashes = HashSet::from_iter(hashes.iter().copied());
+        let mut sets = self.lock_hashes();
+        hashes.retain(|hash| {
+            sets.polled.as_ref().is_some_and(|it| !it.contains(hash)) && !sets.known.contains(hash)
+        });
+        for hash in hashes.drain(hashes.len().min(HASHES_PER_POLL)..) {
+            listed_hashes.remove(&hash);
+        }
+        sets.polled = Some(listed_hashes);
+        (hashes, delay)
+    }
+
+    /// Returns up to `MAX_READ_COUNT` transactions, parents before their children. Returns none from a
+    /// mempool above `MAX_LISTED_COUNT`.
     pub async fn read_unknown(&self, client: &RpcClient) -> Result<Vec<RawTransaction>, CallError> {
         let (mut transactions, mut byte_count) = (Vec::new(), 0);
+        if count_transactions(client).await? > MAX_LISTED_COUNT {
+            return Ok(transactions);
+        }
         for _ in 0..MAX_LISTING_COUNT {
             let mut hashes = list_mempool(client).await?;
-            hashes.retain(|hash| !self.lock_hashes().contains(hash));
-            if hashes.is_empty() {
-                break;
-            }
+            let is_large = hashes.len() > MAX_READ_COUNT;
+            self.lock_hashes().select_unread(&mut hashes, MAX_READ_COUNT - transactions.len());
             for chunk in hashes.chunks(HASHES_PER_CALL) {
                 let chunk = chunk.to_vec();
-                self.lock_hashes().extend(&chunk);
+                self.lock_hashes().known.extend(&chunk);
                 let found =
                     get_raw_items(client, "getrawtransaction", chunk, RawTransaction).await?;
                 transactions
@@ -91,6 +147,9 @@ impl MempoolReader {
                 if byte_count >= MAX_READ_BYTES {
                     return Ok(transactions);
                 }
+            }
+            if hashes.is_empty() || is_large {
+                break;
             }
         }
         Ok(transactions)
