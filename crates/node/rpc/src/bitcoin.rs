@@ -12,7 +12,7 @@ use pawl_bitcoin_driver::{
 };
 use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
 use pawl_finality::receipt_tables::load_position;
-use pawl_gadget::{CheckpointChain, EngineError, Gadget};
+use pawl_gadget::{ChainBackend, CheckpointChain, EngineError, Gadget};
 use pawl_store::Store;
 use serde::de::IgnoredAny;
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot};
@@ -158,7 +158,8 @@ fn describe_work_chain(
         enforcing_height: get_height(NodeRole::Enforcing),
         border_height: get_height(NodeRole::Border),
         final_only_height: get_height(NodeRole::FinalOnly),
-        is_final_only_ready: gadget.get_backend().is_final_only_ready()?,
+        is_final_only_ready: !gadget.get_checkpoints().is_halted()
+            && gadget.get_backend().is_final_only_ready()?,
         minimum_stake: parameters.minimum_stake,
         minimum_first_stake: parameters.minimum_stake.max(seat_share.unwrap_or(Amount(0))),
         lock_margin_ms: parameters.stake.lock_time_ms,
@@ -379,6 +380,20 @@ impl MempoolNode {
         Ok(results.chunks(2).all(|pair| pair.iter().any(Option::is_some)))
     }
 
+    /// Like [`Self::has_unspent_outputs`], but returns `None` if an output is missing and the node's tip is
+    /// not `pivot_tip`. The node may then lack the block that creates that output.
+    async fn check_outputs(
+        &self,
+        outputs: &RequiredOutputs,
+        pivot_tip: BlockId,
+    ) -> Result<Option<bool>, CallError> {
+        let first_tip = get_tip(&self.client).await?;
+        if self.has_unspent_outputs(outputs).await? {
+            return Ok(Some(true));
+        }
+        Ok(([first_tip, get_tip(&self.client).await?] == [pivot_tip; 2]).then_some(false))
+    }
+
     /// Returns the hash of the accepted transaction `digits`, and the node's copy of it. The copy can
     /// differ, because the node accepts any witness for a hash that is in its mempool.
     async fn submit_transaction(&self, digits: &str) -> Result<(Hash, Option<String>), CallError> {
@@ -441,7 +456,8 @@ impl MempoolNode {
     }
 }
 
-/// A retained transaction is pending unless a mined one has spent an output that it depends on.
+/// A transaction that is retained or in a side block is pending, unless a mined one has spent an output
+/// that it depends on.
 async fn get_transaction(
     node: &MempoolNode,
     handle: &EngineHandle,
@@ -453,17 +469,30 @@ async fn get_transaction(
         Err(_) => {}
     }
     let list_outputs = move |gadget: &BitcoinGadget, _: &Status| {
-        Ok(gadget.get_backend().list_required_outputs(hash)?)
+        let backend = gadget.get_backend();
+        let outputs = backend.list_required_outputs(hash)?;
+        Ok((outputs, backend.get_tip(), backend.is_reading_displaced_blocks()))
     };
-    let is_retained = match handle.inspect_engine(LookupKind::Point, list_outputs).await? {
+    let (outputs, tip, is_reading) = handle.inspect_engine(LookupKind::Point, list_outputs).await?;
+    let is_pending = match outputs {
         Some(outputs) => {
             let _guard = node.output_check_lock.lock().await;
-            node.run_calls(node.has_unspent_outputs(&outputs)).await.map_err(report_unavailable)?
+            node.run_calls(node.check_outputs(&outputs, tip)).await.map_err(report_unavailable)?
         }
-        None => false,
+        None => Some(false),
     };
     // The transaction may have been mined since the first search.
-    find_transaction(node, handle, hash, is_retained).await
+    match find_transaction(node, handle, hash, is_pending == Some(true)).await {
+        Err(error)
+            if error.code == ErrorCode::NotFound as i32 && (is_reading || is_pending.is_none()) =>
+        {
+            let message = format!(
+                "transaction {hash} may be pending: the enforcing node's active chain is changing"
+            );
+            Err(RpcError::new(ErrorCode::Syncing, message))
+        }
+        result => result,
+    }
 }
 
 /// With `is_retained`, an unmined transaction is pending even if the mempool lacks it.

@@ -181,8 +181,14 @@ impl BitcoinBackend {
         self.transactions.retained.get_next_sequence()
     }
 
-    /// Returns the outputs that must be unspent for the retained
-    /// transaction `hash` to be mined, or `None` if it is not retained (rule B20).
+    /// Returns whether transactions of an invalidated branch may be unknown to
+    /// [`Self::list_required_outputs`], and be submitted later (rule B16).
+    pub fn is_reading_displaced_blocks(&self) -> bool {
+        self.displaced.is_reading()
+    }
+
+    /// Returns the outputs that must be unspent for the transaction `hash` to be mined, or `None` if it
+    /// is neither retained (rule B20) nor in a stored block.
     pub fn list_required_outputs(&self, hash: Hash) -> StoreResult<Option<RequiredOutputs>> {
         self.transactions.retained.list_required_outputs(&self.mirror, hash)
     }

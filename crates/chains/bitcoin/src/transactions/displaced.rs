@@ -55,6 +55,11 @@ impl DisplacedTransactions {
         self.branches.push_back((tip, fork_height));
     }
 
+    /// Returns whether an invalidated branch may have transactions that have yet to be retained.
+    pub fn is_reading(&self) -> bool {
+        !self.branches.is_empty() || !self.buffered.is_empty()
+    }
+
     pub fn request_block(
         &mut self,
         mirror: &Mirror,

@@ -5,6 +5,7 @@ mod outbound;
 mod queue;
 mod recent_set;
 mod retention;
+mod side_blocks;
 mod support;
 mod template;
 

@@ -16,6 +16,7 @@ use tracing::warn;
 use super::{
     displaced::is_mined,
     queue::{Queued, TransactionQueue},
+    side_blocks::SideBlockReader,
 };
 use crate::{Context, RawTransaction, convert_hash, mirror::Mirror};
 
@@ -516,41 +517,50 @@ impl RetainedTransactions {
         self.hashes.range((hash, 0)..=(hash, u64::MAX)).next().map(|(_, sequence)| *sequence)
     }
 
-    /// Returns the outputs that the transaction `hash` and its retained, unmined ancestors spend and do
+    /// Returns the outputs that the transaction `hash` and its stored, unmined ancestors spend and do
     /// not create, up to [`MAX_CHECKED_TRANSACTIONS`] and [`MAX_CHECKED_INPUTS`].
-    /// Returns `None` if it is not retained.
+    /// Returns `None` if it is neither retained nor in a stored block.
     pub fn list_required_outputs(
         &self,
         mirror: &Mirror,
         hash: Hash,
     ) -> StoreResult<Option<RequiredOutputs>> {
-        let Some(sequence) = self.find_sequence(hash) else { return Ok(None) };
-        let (mut stack, mut visited) = (vec![sequence], BTreeSet::new());
+        let mut side_blocks = SideBlockReader::default();
+        let (mut stack, mut visited) = (vec![hash], BTreeSet::new());
         let (mut outputs, mut remaining_count) = (RequiredOutputs::default(), MAX_CHECKED_INPUTS);
-        let find_unmined = |index: &BTreeSet<(Hash, u64)>, key: Hash| -> StoreResult<_> {
-            let Some(&(_, sequence)) = index.range((key, 0)..=(key, u64::MAX)).next() else {
-                return Ok(None);
-            };
-            let hash = self.entries[&sequence].hash;
-            Ok((!hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))?).then_some(sequence))
-        };
+        if self.find_sequence(hash).is_none() && !side_blocks.has_transaction(mirror, &hash)? {
+            return Ok(None);
+        }
         for _ in 0..MAX_CHECKED_TRANSACTIONS {
-            let Some(sequence) = stack.pop().filter(|_| remaining_count > 0) else { break };
-            let (transaction, mut parents) = (self.read_transaction(sequence)?, Vec::new());
-            let (body, mweb_part) = transaction.decode_parts().ok_or_else(|| {
-                StoreError::corrupt_row(TABLE, &sequence.to_be_bytes(), "it is no transaction")
-            })?;
+            let Some(hash) = stack.pop().filter(|_| remaining_count > 0) else { break };
+            let retained =
+                self.find_sequence(hash).map(|it| self.read_transaction(it)).transpose()?;
+            let Some(transaction) = retained.or_else(|| side_blocks.get_transaction(&hash)) else {
+                continue;
+            };
+            let (body, mweb_part) = transaction
+                .decode_parts()
+                .ok_or_else(|| StoreError::corrupt_row(TABLE, &hash.0, "it is no transaction"))?;
+            let mut parents = Vec::new();
             for input in body.input.iter().take(remaining_count) {
                 remaining_count -= 1;
                 let OutPoint { txid, vout } = input.previous_output;
                 let parent_hash = convert_hash(txid);
-                match find_unmined(&self.hashes, parent_hash)? {
-                    Some(parent) => parents.push(parent),
-                    None => outputs.outpoints.push((parent_hash, vout)),
+                let is_unmined = !is_mined(mirror, &parent_hash)?
+                    && (self.find_sequence(parent_hash).is_some()
+                        || side_blocks.has_transaction(mirror, &parent_hash)?);
+                match is_unmined {
+                    true => parents.push(parent_hash),
+                    false => outputs.outpoints.push((parent_hash, vout)),
                 }
             }
-            for output in &self.entries[&sequence].spent_outputs[body.input.len()..] {
-                parents.extend(find_unmined(&self.creators, *output)?);
+            for output in &transaction.list_spent_outputs()[body.input.len()..] {
+                let creator = self.creators.range((*output, 0)..=(*output, u64::MAX)).next();
+                if let Some(parent_hash) = creator.and_then(|(_, it)| self.entries[it].hash)
+                    && !is_mined(mirror, &parent_hash)?
+                {
+                    parents.push(parent_hash);
+                }
             }
             if mweb_part.is_some() && parents.is_empty() {
                 outputs.mweb_transactions.push(transaction);

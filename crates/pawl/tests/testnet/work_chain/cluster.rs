@@ -3,7 +3,7 @@
 use std::{fs::File, path::PathBuf};
 
 use pawl_api::{Status, methods::GetStatus};
-use pawl_bitcoin_driver::{CallError, get_template_rules};
+use pawl_bitcoin_driver::{CallError, NodeHash, get_template_rules};
 use pawl_testnet::{
     manifest::Manifest,
     ports::{PortRange, reserve_ports},
@@ -74,6 +74,15 @@ impl Cluster {
 
     pub fn get_status(&self, index: usize) -> Option<Status> {
         call_pawl(self.get_rpc_url(index), GetStatus {}).ok()
+    }
+
+    /// Waits until the pawl node `index` has the tip of `node` as its own.
+    #[track_caller]
+    pub fn wait_for_tip(&self, index: usize, node: &WorkNode) {
+        let tip_hash = get_tip_hash(node);
+        wait_until("pawl has the tip", || {
+            self.get_status(index).is_some_and(|it| json!(NodeHash(it.tip_hash)) == tip_hash)
+        });
     }
 
     /// Waits until the pawl node `index` has finalized the height of the tip of `node`.

@@ -2,6 +2,7 @@
 //! they run against that Bitcoin Core or Bitcoin Knots node instead.
 
 mod cluster;
+mod conflict;
 mod contract;
 mod enforcement;
 mod exchange;
@@ -12,5 +13,7 @@ mod operator;
 mod recovery;
 mod retention;
 mod scenarios;
+mod side_blocks;
 mod stake_refusals;
+mod unsent_payments;
 mod wallet_payments;

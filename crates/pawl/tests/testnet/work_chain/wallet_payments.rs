@@ -21,7 +21,7 @@ fn create_split_wallet(node: &WorkNode) {
     mine_blocks(node, 1);
 }
 
-fn send_wallet_payment(node: &WorkNode) -> Value {
+pub fn send_wallet_payment(node: &WorkNode) -> Value {
     call_node(node, "sendtoaddress", json!([create_address(node, "bech32"), 0.0001]))
 }
 

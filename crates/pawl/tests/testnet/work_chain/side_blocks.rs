@@ -1,0 +1,200 @@
+//! A payment that pawl may still submit gets no error 1004 while the enforcing node's active chain lacks it
+//! or its parent.
+
+use std::sync::{Arc, Mutex};
+
+use pawl_api::{ErrorCode, TransactionStatus, methods::GetTransaction};
+use pawl_client::ClientError;
+use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
+use serde_json::{Value, json};
+
+use super::{cluster::*, enforcement::copy_blocks, fixture::*, retention::*};
+use crate::support::*;
+
+fn get_status(cluster: &Cluster, hash: &Value) -> Result<TransactionStatus, ClientError> {
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash }).map(|it| it.status)
+}
+
+/// Returns the first answer that is a status, or `None` if error 1004 comes first.
+#[track_caller]
+fn wait_for_status(cluster: &Cluster, hash: &Value) -> Option<TransactionStatus> {
+    let mut status = None;
+    wait_until("pawl returns a status or error 1004", || match get_status(cluster, hash) {
+        Ok(result) => status.replace(result).is_none(),
+        Err(error) => error.has_code(ErrorCode::NotFound),
+    });
+    status
+}
+
+/// Runs `create_branches` on the enforcing node and a pool's node while pawl is down. After pawl has read
+/// the first branch, the pool's replaces it. No block becomes final.
+fn run_reorg<T>(
+    address_type: &str,
+    create_branches: impl FnOnce(&WorkNode, &WorkNode) -> T,
+    check_before: impl FnOnce(&Cluster, &mut T),
+    check_after: impl Fn(&Cluster, &T),
+) {
+    let cluster = Cluster::create_with_options("--confirmation-delay 1h");
+    let nodes @ [node, pool] = [cluster.get_enforcing_node(0), &cluster.work_chain.stock_pool_node];
+    let [process, _pool] = nodes.map(|it| cluster.start_node(it));
+    create_funded_wallet(node);
+    send_balance(node, address_type);
+    mine_blocks(node, 1);
+    let first_height = cluster.work_chain.anchor_height + 1;
+    copy_blocks(node, pool, first_height);
+    let mut result = create_branches(node, pool);
+    call_node(node, "unloadwallet", json!(["test", false]));
+    // The restart clears the cache from which the node restores MWEB transactions.
+    stop_processes(vec![process]);
+    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    cluster.wait_for_tip(0, node);
+    check_before(&cluster, &mut result);
+
+    mine_blocks(pool, 3);
+    copy_blocks(pool, node, first_height);
+    assert_eq!(get_tip_hash(node), get_tip_hash(pool));
+    cluster.wait_for_tip(0, node);
+    check_after(&cluster, &result);
+    stop_processes(vec![signer]);
+    let _signer = cluster.start_pawl(0);
+    check_after(&cluster, &result);
+}
+
+/// Mines 30 chained payments in two blocks. After a reorg, the node restores only 25 to its mempool.
+fn mine_chained_payments(node: &WorkNode) -> Vec<Value> {
+    Vec::from_iter((0..2).flat_map(|_| {
+        let hashes = Vec::from_iter((0..15).map(|_| send_balance(node, "bech32")));
+        mine_blocks(node, 1);
+        hashes
+    }))
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledged_child_of_a_payment_in_a_side_block_is_pending() {
+    run_reorg(
+        "bech32",
+        |node, _| mine_chained_payments(node),
+        |cluster, hashes| {
+            let node = cluster.get_enforcing_node(0);
+            call_node(node, "loadwallet", json!(["test"]));
+            let child = call_node(node, "getrawtransaction", json!([send_balance(node, "bech32")]));
+            hashes.push(send_through_pawl(cluster, child.as_str().unwrap()));
+        },
+        |cluster, hashes| {
+            assert!(!is_in_mempool(cluster.get_enforcing_node(0), &hashes[30]));
+            assert_eq!(wait_for_status(cluster, &hashes[30]), Some(TransactionStatus::Pending));
+        },
+    );
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn coinbase_and_double_spent_payments_of_a_side_block_are_not_found() {
+    run_reorg(
+        "bech32",
+        |node, pool| {
+            call_node(pool, "sendrawtransaction", json!([create_payment(node)]));
+            let mut hashes = mine_chained_payments(node);
+            hashes.push(call_node(node, "getblock", json!([get_tip_hash(node)]))["tx"][0].take());
+            hashes
+        },
+        |cluster, hashes| {
+            assert_eq!(wait_for_status(cluster, &hashes[29]), Some(TransactionStatus::Mined));
+        },
+        |cluster, hashes| {
+            hashes.iter().for_each(|it| assert_eq!(wait_for_status(cluster, it), None))
+        },
+    );
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn mweb_payment_of_a_side_block_is_pending() {
+    if !is_litecoin() {
+        return;
+    }
+    run_reorg(
+        "mweb",
+        |node, _| {
+            let hash = send_balance(node, "mweb");
+            mine_blocks(node, 1);
+            hash
+        },
+        |cluster, hash| assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Mined)),
+        |cluster, hash| {
+            assert!(!is_in_mempool(cluster.get_enforcing_node(0), hash));
+            assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Pending));
+        },
+    );
+}
+
+/// Routes the signer's calls to its enforcing node through a proxy. A call that contains all of `patterns`
+/// waits while the returned mutex is locked.
+fn install_call_gate(cluster: &Cluster, patterns: Vec<String>) -> Arc<Mutex<()>> {
+    let gate = Arc::new(Mutex::new(()));
+    let (node_address, proxy_gate) =
+        (cluster.get_enforcing_node(0).get_rpc_address().to_string(), gate.clone());
+    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
+        if patterns.iter().all(|it| request.contains(it)) {
+            drop(proxy_gate.lock());
+        }
+    });
+    configure_proxy(cluster, &node_address, &proxy_address);
+    gate
+}
+
+/// Asserts that the signer, which is current, answers error 1001 for `hash`.
+#[track_caller]
+fn assert_undecided(cluster: &Cluster, hash: &Value) {
+    wait_until("pawl reports that the payment may be pending", || {
+        let error = get_status(cluster, hash).unwrap_err();
+        assert!(!error.has_code(ErrorCode::NotFound), "{error}");
+        error.has_code(ErrorCode::Syncing) && error.to_string().contains("may be pending")
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledged_payment_is_not_unknown_while_the_node_lacks_its_parent_block() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let gate = install_call_gate(&cluster, vec!["\"submitblock\"".into()]);
+    let (process, _signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let hash = send_through_pawl(&cluster, create_payment(node).as_str().unwrap());
+
+    let guard = gate.lock();
+    drop(process);
+    std::fs::remove_dir_all(cluster.launcher.network_directory.join(&node.directory)).unwrap();
+    let _process = cluster.start_node(node);
+    assert_undecided(&cluster, &hash);
+    drop(guard);
+    assert_eq!(wait_for_status(&cluster, &hash), Some(TransactionStatus::Pending));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_of_an_invalidated_branch_is_not_unknown_before_its_block_is_read() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    let final_hash = mine_blocks(node, 1);
+    cluster.wait_for_final_tip(0, node);
+    stop_processes(vec![signer]);
+    call_node(node, "invalidateblock", json!([final_hash]));
+    let hashes = mine_chained_payments(node);
+    call_node(node, "reconsiderblock", json!([final_hash]));
+
+    let tip_header = call_node(node, "getblockheader", json!([get_tip_hash(node)]));
+    let patterns = vec!["\"getblock\"".into(), tip_header["previousblockhash"].to_string()];
+    let gate = install_call_gate(&cluster, patterns);
+    let (guard, _signer) = (gate.lock(), cluster.start_pawl(0));
+    wait_until("the branch is displaced", || get_tip_hash(node) == final_hash);
+    assert_undecided(&cluster, &hashes[29]);
+    drop(guard);
+    assert_eq!(wait_for_status(&cluster, &hashes[29]), Some(TransactionStatus::Pending));
+}
