@@ -23,7 +23,7 @@ const MAX_LISTED_COUNT: usize = 1 << 16;
 /// A listing locks the mempool, and so delays blocks. Polls are this far apart per [`HASHES_PER_POLL`]
 /// transactions in the mempool.
 const POLL_INTERVAL: Duration = Duration::from_secs(8);
-/// Half of the announcements that the backend queues for one node.
+/// Bounds the backend's reads and relays for one poll, as while the node loads a saved mempool.
 const HASHES_PER_POLL: usize = 1 << 14;
 /// A mempool within [`MAX_READ_COUNT`] is listed again for the transactions that arrive during a read.
 const MAX_LISTING_COUNT: usize = 3;

@@ -74,14 +74,15 @@ async fn invalidation_waits_for_no_read_of_a_mempool_above_65536_transactions() 
 }
 
 #[tokio::test]
-async fn polls_of_a_large_mempool_are_rarer_and_announce_each_hash_within_the_queue_limit() {
+async fn polls_of_a_large_mempool_are_rarer_and_announce_each_hash_once() {
     let client = start_mempool_mock(vec![1, 40_000, 40_000, 40_000, 40_000]);
     let (reader, mut announced_hashes) = (MempoolReader::default(), Vec::new());
     assert_eq!(reader.poll_hashes(&client).await, (Vec::new(), Duration::from_secs(8)));
     for _ in 0..4 {
         let (hashes, delay) = reader.poll_hashes(&client).await;
         assert_eq!(delay, Duration::from_secs(24));
-        announced_hashes.extend(hashes.into_iter().take(32_768));
+        assert!(hashes.len() <= 16_384);
+        announced_hashes.extend(hashes);
     }
     assert!(announced_hashes == create_hashes(1..40_000), "{} hashes", announced_hashes.len());
 }
@@ -105,4 +106,11 @@ async fn transfer_inside_mweb_is_accepted_with_more_than_the_base_fee() {
         }
     });
     assert_eq!(response.await, NodeResponse::Sent(vec![Some(Hash::ZERO)]));
+}
+
+#[tokio::test]
+#[ignore = "the read is bounded, because it delays the invalidation"]
+async fn open_defect_large_mempool_is_read_completely_before_an_invalidation() {
+    let (client, reader) = (start_mempool_mock(vec![10_000]), MempoolReader::default());
+    assert_eq!(reader.read_unknown(&client).await.unwrap().len(), 10_000);
 }

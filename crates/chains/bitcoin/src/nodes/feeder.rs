@@ -122,7 +122,9 @@ impl Feeder {
             (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks), Some(reader)) => {
                 reader.add_blocks(step, &hashes, blocks);
             }
-            (_, NodeResponse::Branches(branches), _) => self.hidden_blocks.add_branches(&branches),
+            (_, NodeResponse::Branches(branches), _) => {
+                self.hidden_blocks.add_branches(step.mirror, &branches)?
+            }
             (NodeRequest::InvalidateBlock(_), ..) => {
                 (self.accepted, self.retry_at) =
                     (None, step.context.now + RETRY_DELAY * u32::from(!has_moved));

@@ -3,14 +3,19 @@
 //! `reconsiderblock` also restores a block's descendants. So a hidden block that becomes final stays
 //! hidden until the checkpoint has reached the height of its last descendant.
 
+use std::mem;
+
 use pawl_certificate::{BlockId, Hash};
+use pawl_store::StoreResult;
 use tracing::error;
 
 use super::Step;
-use crate::{Branch, NodeRequest};
+use crate::{Branch, NodeRequest, mirror::Mirror};
 
 #[derive(Default)]
 pub(super) struct HiddenBlocks {
+    /// Whether the blocks that an earlier session has hidden are listed. They descend from the node's tip.
+    has_initial_branches: bool,
     /// The greatest height at which the node is known to have had an uncertified block.
     max_height: u64,
     /// A final block that the node has marked invalid, and whether its descendants have been listed.
@@ -20,7 +25,7 @@ pub(super) struct HiddenBlocks {
 impl HiddenBlocks {
     /// Returns whether a node whose `tip` is final can no longer show a block that is not.
     pub fn is_resolved(&self, tip: BlockId) -> bool {
-        tip.height >= self.max_height && self.marked_block.is_none()
+        self.has_initial_branches && tip.height >= self.max_height && self.marked_block.is_none()
     }
 
     pub fn has_marked_block(&self) -> bool {
@@ -31,11 +36,22 @@ impl HiddenBlocks {
         self.marked_block = Some((block, false));
     }
 
-    pub fn add_branches(&mut self, branches: &[Branch]) {
-        let Some((block, _)) = self.marked_block else { return };
+    pub fn add_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
+        if !mem::replace(&mut self.has_initial_branches, true) {
+            for Branch { root, tip } in branches {
+                // A branch that conflicts with a final block never returns.
+                if root.height > mirror.tree.get_checkpoint().height
+                    || mirror.contains_block(*root)?
+                {
+                    self.max_height = self.max_height.max(tip.height);
+                }
+            }
+        }
+        let Some((block, _)) = self.marked_block else { return Ok(()) };
         let heights = branches.iter().filter(|it| it.root == block).map(|it| it.tip.height);
         self.max_height = heights.fold(self.max_height, u64::max);
         self.marked_block = Some((block, true));
+        Ok(())
     }
 
     /// `first_hash` is the node's active block above the checkpoint, if it has one.
@@ -45,6 +61,13 @@ impl HiddenBlocks {
         tip: BlockId,
         first_hash: Option<Hash>,
     ) -> Option<NodeRequest> {
+        let list_branches = |height| NodeRequest::ListBranches {
+            min_tip_height: height,
+            root_heights: height..height + 1,
+        };
+        if !self.has_initial_branches {
+            return Some(list_branches(tip.height + 1));
+        }
         let finalized_height = mirror.tree.get_checkpoint().height;
         if let Some(hash) = first_hash.filter(|_| certified.admits_uncertified(context)) {
             if tip.height > self.max_height {
@@ -61,10 +84,7 @@ impl HiddenBlocks {
             return has_lease.then_some(NodeRequest::InvalidateBlock(hash));
         }
         match self.marked_block? {
-            (BlockId { height, .. }, false) => Some(NodeRequest::ListBranches {
-                min_tip_height: height,
-                root_heights: height..height + 1,
-            }),
+            (block, false) => Some(list_branches(block.height)),
             (block, true) => (self.marked_block.take_if(|_| finalized_height >= self.max_height))
                 .map(|_| NodeRequest::ReconsiderBlock(block.hash)),
         }

@@ -35,7 +35,9 @@ use crate::{
 };
 
 const OWN_NODE: Source = Source::Node(NodeRole::Enforcing);
-const MAX_ANNOUNCED_HASHES: usize = 1 << 15;
+/// For each node. A mempool of the default 300 MB holds about half as many of the smallest transactions.
+const MAX_ANNOUNCED_HASHES: usize = 1 << 19;
+const MAX_UNVERIFIED_HASHES: usize = 1 << 15;
 /// The driver's limit on a response holds this many of the largest standard transactions.
 const MAX_HASHES_PER_READ: usize = 64;
 /// The time before a border node that gave no template is asked again.
@@ -243,7 +245,7 @@ impl TransactionRelay {
                     self.request_sequence,
                 ),
             };
-            if !is_verified && self.unverified_hashes.len() < MAX_ANNOUNCED_HASHES {
+            if !is_verified && self.unverified_hashes.len() < MAX_UNVERIFIED_HASHES {
                 self.unverified_hashes.insert(hash);
             }
             if !is_verified && !is_cached {
@@ -417,6 +419,9 @@ impl TransactionRelay {
             std::iter::from_fn(|| queue.pop_front()).filter(|it| !self.accepted.contains(it));
         // Two connections announce the same hash while one replaces the other.
         let mut hashes: IndexSet<Hash> = IndexSet::from_iter(unknown.take(MAX_HASHES_PER_READ));
+        if queue.is_empty() {
+            queue.shrink_to(MAX_HASHES_PER_READ);
+        }
         if role == NodeRole::Enforcing {
             let count = self.unverified_hashes.len().min(MAX_HASHES_PER_READ - hashes.len());
             hashes.extend(self.unverified_hashes.drain(..count));
@@ -461,5 +466,28 @@ impl TransactionRelay {
         }
         self.validate_at = self.inbound.is_empty().then(|| context.now + self.batch_delay);
         Some(NodeRequest::SendTransactions(batch.into_transactions()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use pawl_store::MemoryStore;
+
+    use super::*;
+
+    #[test]
+    fn every_transaction_of_a_full_border_mempool_is_requested() {
+        let store = Arc::new(MemoryStore::default());
+        let retained = RetainedTransactions::open(store, Duration::ZERO).unwrap();
+        let mut relay = TransactionRelay::new(Duration::ZERO, retained);
+        let create_hash = |index: u32| RawTransaction(index.to_be_bytes().into()).compute_digest();
+        let hashes = Vec::from_iter((0..270_000).map(create_hash));
+        relay.handle_announcement(NodeRole::Border, hashes.clone());
+        for chunk in hashes.chunks(MAX_HASHES_PER_READ) {
+            let expected = NodeRequest::GetTransactions(chunk.to_vec());
+            assert_eq!(relay.request_announced(NodeRole::Border), Some(expected));
+        }
     }
 }

@@ -28,6 +28,9 @@ const CAPACITY_BYTES: usize = 32 << 20;
 /// The memory of an entry. It counts against the capacity, as do the stored bytes.
 const ENTRY_BYTES: usize = 384;
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Among this many of the oldest entries of [`Origin::OtherNode`], an accepted one is evicted first. pawl
+/// may have the only copy of a refused one, and reads the border node's whole mempool at each connection.
+const MAX_EVICTION_CANDIDATES: usize = 1024;
 /// Bounds the store reads of one slice.
 const MAX_CHECKS_PER_STEP: usize = 128;
 /// Bounds the store reads for one status query.
@@ -289,7 +292,14 @@ impl RetainedTransactions {
                     || entry.answer == Answer::Refused
                     || entry.mining_block.is_some()
             };
-            let Some(&sequence) = usage.sequences.iter().find(is_evictable) else { return false };
+            let candidate_count =
+                if origin == Origin::OtherNode { MAX_EVICTION_CANDIDATES } else { 0 };
+            let Some(&sequence) = (usage.sequences.iter().take(candidate_count))
+                .find(|it| self.entries[*it].answer == Answer::Accepted)
+                .or_else(|| usage.sequences.iter().find(is_evictable))
+            else {
+                return false;
+            };
             if origin >= Origin::DeadBlock {
                 let hash = self.entries[&sequence].hash;
                 warn!(?origin, ?hash, CAPACITY_BYTES, "evicting the oldest retained transaction");
@@ -658,5 +668,24 @@ mod tests {
         retained.record_refusal(Duration::ZERO, &Hash([1; 32]));
         assert!(retained.reserve_capacity(Origin::Client, BYTE_COUNT));
         assert!(retained.entries.keys().eq(&[0, 3]));
+    }
+
+    #[test]
+    fn accepted_backlog_of_the_border_node_evicts_no_older_refused_transaction() {
+        let store = Arc::new(MemoryStore::default());
+        let mut retained = RetainedTransactions::open(store, Duration::ZERO).unwrap();
+        let transaction = RawTransaction(vec![0; CAPACITY_BYTES / 100].into());
+        let row = Row { origin: Origin::OtherNode, expiry_time_s: 0, transaction };
+        for index in 0..200 {
+            let (digest, sequence) = (Hash([index; 32]), retained.get_next_sequence());
+            assert!(retained.reserve_capacity(row.origin, ENTRY_BYTES + row.transaction.0.len()));
+            retained.insert_entry(Duration::ZERO, sequence, digest, &row);
+            match index {
+                0 => retained.record_refusal(Duration::ZERO, &digest),
+                _ => _ = retained.mark_accepted(&digest),
+            }
+        }
+        let is_retained = [0, 1, 199].map(|index| retained.contains_digest(&Hash([index; 32])));
+        assert_eq!(is_retained, [true, false, true]);
     }
 }

@@ -2,10 +2,10 @@
 //! they run against that Bitcoin Core or Bitcoin Knots node instead.
 
 mod cluster;
-mod conflict;
 mod contract;
 mod enforcement;
 mod exchange;
+mod final_only;
 mod fixture;
 mod mweb;
 mod node_checks;

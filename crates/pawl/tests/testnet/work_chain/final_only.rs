@@ -1,0 +1,96 @@
+//! `is_final_only_ready` in a conflict, and with hidden blocks.
+
+use std::fs;
+
+use pawl_api::{FinalityState, work_chain::GetWorkChain};
+use pawl_testnet::{files::copy_directory, process::stop_processes};
+use serde_json::json;
+
+use super::{cluster::*, enforcement::copy_blocks, fixture::*};
+use crate::support::*;
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_not_ready_in_a_conflict() {
+    let cluster = Cluster::create_files();
+    let nodes @ [first, second, final_only] = [
+        cluster.get_enforcing_node(0),
+        cluster.get_enforcing_node(1),
+        &cluster.work_chain.final_only_node,
+    ];
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    // With the key of node 0 and a copy of its guard, node 1 certifies another block at the same height.
+    let directory = cluster.launcher.network_directory.join("nodes");
+    copy_directory(&directory.join("node-0/guard"), &directory.join("node-1/guard")).unwrap();
+    let config_path = directory.join("node-1/config.toml");
+    let follower_config = fs::read_to_string(&config_path).unwrap();
+    let signer_section = "[signer]\nkeystore_file = '../node-0/keystore.json'\n\
+                          password_file = '../node-0/password.txt'\nguard_directory = 'guard'";
+    fs::write(&config_path, format!("{follower_config}\n{signer_section}")).unwrap();
+    let duplicate_signer = cluster.start_pawl(1);
+    mine_blocks(second, 1);
+    cluster.wait_for_final_tip(1, second);
+    stop_processes(vec![duplicate_signer]);
+    fs::write(&config_path, follower_config).unwrap();
+
+    let (_signer, final_hash) = (cluster.start_pawl(0), mine_blocks(first, 1));
+    let is_ready =
+        || call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready;
+    wait_until("the final-only node is ready", || {
+        get_tip_hash(final_only) == final_hash && is_ready()
+    });
+    let _follower = cluster.start_pawl(1);
+    wait_until("the signer detects the conflict", || {
+        cluster.get_status(0).is_some_and(|it| it.finality == FinalityState::Conflict)
+    });
+    assert!(!is_ready());
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_not_ready_with_blocks_that_an_earlier_process_has_hidden() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, final_only, pool] = [
+        cluster.get_enforcing_node(0),
+        &cluster.work_chain.final_only_node,
+        &cluster.work_chain.stock_pool_node,
+    ];
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    let first_height = cluster.work_chain.anchor_height + 1;
+    let first_hash = mine_blocks(pool, 1);
+    let tip_hash = mine_blocks(pool, 2);
+    copy_blocks(pool, final_only, first_height);
+    call_node(final_only, "invalidateblock", json!([first_hash]));
+
+    let _signer = cluster.start_pawl(0);
+    let get_work_chain = || call_pawl(cluster.get_rpc_url(0), GetWorkChain {});
+    let mut sample_count = 0;
+    wait_until("pawl has reported the connected final-only node 10 times", || {
+        if let Ok(info) = get_work_chain() {
+            assert!(!info.is_final_only_ready);
+            sample_count += usize::from(info.final_only_height.is_some());
+        }
+        sample_count == 10
+    });
+    copy_blocks(pool, node, first_height);
+    wait_until("the final-only node is ready", || get_work_chain().unwrap().is_final_only_ready);
+    assert_eq!(get_tip_hash(final_only), tip_hash);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_ready_below_a_fork_that_conflicts_with_a_final_block() {
+    let cluster = Cluster::create_files();
+    let (node, final_only) = (cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node);
+    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    let final_hash = mine_blocks(node, 1);
+    cluster.wait_for_final_tip(0, node);
+    stop_processes(vec![signer]);
+    let _final_only = cluster.start_node(final_only);
+    mine_blocks(final_only, 5);
+    let _signer = cluster.start_pawl(0);
+    wait_until("the final-only node is ready", || {
+        get_tip_hash(final_only) == final_hash
+            && call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
+    });
+}
