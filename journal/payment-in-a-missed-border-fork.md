@@ -12,4 +12,4 @@ That broke the promise that no body of a refused fork is requested, and a second
 
 **Why it is open.** A block does not show whether a transaction passed a mempool or was inserted by the fork's miner, who pays no fee. A smaller limit or a later submission would still let that miner revive a cancelled payment. The old bug only delays a payment until it is sent again.
 
-**Test.** `open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners`.
+**Tests.** `no_body_of_a_refused_border_fork_is_requested` fails with the attempt. It allows one read of the border node's tip, which the check of `rpcserialversion` makes at each connection and discards. The open defect is `open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners`.

@@ -7,6 +7,11 @@
 **Attempt, undone before its release.** After each invalidation, pawl retained the unconfirmed payments that the node's wallets had made since it began.
 A second tester (a model) showed that pawl then paid what a wallet with `walletbroadcast=0` had withheld. The manual of 0.3.0 allows that setting.
 
+**Second attempt, not merged.** The wallet can submit its own payments again. On litecoind 0.21.2, `importmulti` with one script restored an evicted payment, but no abandoned one, and none with `walletbroadcast=0`. `rescanblockchain` and an empty import restored nothing.
+pawl would have to write a script into every loaded wallet, and repeat that until the tip has passed each lock time. That would also restore a payment that its owner is about to abandon.
+
+**Runs of the tester's load.** Six runs of 180 s, with seeds 3, 11, 13, 2701, 2702 and 2703, credited all of their 3,435 payments. Seeds 11 and 13 had failed before, and the fault is unchanged: a seed fixes the faults, but not the timing of payments and blocks.
+
 **Why it is open.** A refused payment and a withheld one are both unconfirmed, not abandoned and absent from the mempool, and pawl cannot see the setting. A payment cannot be undone, while a delayed one can be sent again, so pawl reads no wallet.
 
-**Tests.** `open_defect_payments_that_a_wallet_makes_during_an_invalidation_become_final`. The scenarios had missed this kind of fault because their payments have no lock time, so `wallet_payments_in_a_deep_fork_become_final` and `wallet_payments_under_a_censor_become_final` pay with `sendtoaddress`.
+**Tests.** `withheld_and_abandoned_wallet_payments_are_not_sent_after_an_invalidation` fails with the first attempt. The open defect is `open_defect_payments_that_a_wallet_makes_during_an_invalidation_become_final`. The scenarios had missed this kind of fault because their payments have no lock time, so `wallet_payments_in_a_deep_fork_become_final` and `wallet_payments_under_a_censor_become_final` pay with `sendtoaddress`.
