@@ -13,6 +13,7 @@ const BLOCKED_RESERVE_DIVISOR: usize = 4;
 /// The priority with which a new transaction asks for capacity.
 #[derive(Clone, Copy)]
 pub(super) struct Priority {
+    /// 0 only for a transaction that uses no nonce.
     pub rank: u64,
     pub is_ready: bool,
     pub follows_gap: bool,

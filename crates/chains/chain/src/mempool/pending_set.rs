@@ -30,6 +30,8 @@ use crate::{
 const ENTRY_OVERHEAD_BYTES: usize = 350;
 /// Upper bound on pending transactions that cost pairings: 32 blocks' worth.
 const MAX_PAIRING_TRANSACTIONS: usize = 512;
+/// Further capacity for transactions without a nonce, because a signer submits its evidence only once.
+const RESERVED_NONCELESS_TRANSACTIONS: usize = 512;
 /// The index by recipient is dropped after this many pivot tips without a lookup.
 const RECIPIENT_INDEX_RETENTION_TIPS: u32 = 256;
 
@@ -232,7 +234,8 @@ impl PendingSet {
 
     /// Returns whether a transaction with `priority` fits, if necessary after an eviction.
     pub fn has_capacity(&self, priority: Priority) -> bool {
-        let pairing_limit = MAX_PAIRING_TRANSACTIONS / if priority.is_ready { 1 } else { 2 };
+        let pairing_limit = MAX_PAIRING_TRANSACTIONS / if priority.is_ready { 1 } else { 2 }
+            + if priority.rank == 0 { RESERVED_NONCELESS_TRANSACTIONS } else { 0 };
         // Without this bound, a client's descending nonces would each evict another to the store.
         let is_distant = priority.is_retained
             && priority.follows_gap

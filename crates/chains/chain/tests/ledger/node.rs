@@ -143,9 +143,12 @@ pub struct Node {
 
 impl Node {
     pub fn new(limits: Limits) -> Self {
+        Self::from_genesis(create_genesis(), limits)
+    }
+
+    pub fn from_genesis(genesis: Genesis, limits: Limits) -> Self {
         let (inner, written_rows) = Default::default();
         let store = Arc::new(CrashingStore { inner, remaining_batches: 0.into(), written_rows });
-        let genesis = create_genesis();
         let (dag, ledger, mempool) = open(&store, &genesis, limits);
         let chain_id = genesis.compute_chain_id();
         let verifier = Verifier::new(Arc::new(Bls::default()), chain_id);

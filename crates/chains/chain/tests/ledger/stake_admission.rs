@@ -20,6 +20,24 @@ fn top_ups_below_a_pending_nonce_leave_capacity_for_other_senders() {
 }
 
 #[test]
+fn evidence_is_admitted_and_mined_while_locks_fill_the_capacity_for_pairings() {
+    let (mut genesis, senders) = (create_genesis(), 0..513);
+    let create_account = |index| pawl_chain::GenesisAccount {
+        address: get_address(index),
+        balance: pawl_certificate::Amount(BALANCE),
+    };
+    genesis.accounts = senders.clone().map(create_account).collect();
+    let mut node = Node::from_genesis(genesis, Limits::default());
+    let locks =
+        Vec::from_iter(senders.map(|it| node.sign(it, 0, create_lock(1, it, MINIMUM_STAKE))));
+    assert_eq!(locks.iter().filter(|lock| node.submit(lock).is_ok()).count(), 512);
+    let evidence = node.sign(2, 0, node.create_evidence(0, 1));
+    assert_eq!(node.submit(&evidence), Ok(Admission::Added));
+    node.restart();
+    assert!(node.mine().contains(&evidence));
+}
+
+#[test]
 fn next_nonce_follows_a_lock_whose_funding_is_pending() {
     let (mut node, sender) = (Node::new(Limits::default()), ACCOUNT_COUNT);
     node.submit(&node.sign_transfer(0, 0, sender, MINIMUM_STAKE)).unwrap();
