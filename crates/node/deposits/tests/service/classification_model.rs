@@ -11,7 +11,7 @@ use pawl_fixtures::*;
 
 use crate::{
     Setup,
-    recovery::{RecoverySetup, recover_chain},
+    recovery::{RecoverySetup, edit_state, recover_chain},
     run_with,
 };
 
@@ -114,8 +114,13 @@ impl Model {
         self.database.query_rows(&query).concat()
     }
 
-    /// Runs the instance `index` up to the current step, and follows the advice of each error.
     fn run_instance(&mut self, index: usize, should_prune_addresses: bool, is_rescan: bool) {
+        self.run_with_remedies(index, should_prune_addresses, is_rescan);
+        self.assert_invariants(index, is_rescan);
+    }
+
+    /// Runs the instance `index` up to the current step, and follows the advice of each error.
+    fn run_with_remedies(&mut self, index: usize, should_prune_addresses: bool, is_rescan: bool) {
         let (setup, height) = self.get_chain();
         setup.node.set_final_height(height);
         self.write_file(index);
@@ -207,7 +212,6 @@ impl Model {
         self.assert_rows(decided_rows, config.accepted_internal_transfer_height);
         self.external_senders = config.external_senders;
         self.reversed_senders.extend(config.reversed_senders);
-        self.assert_invariants(index, is_rescan);
     }
 
     fn write_file(&self, index: usize) {
@@ -275,6 +279,26 @@ impl Model {
         }
     }
 
+    /// Adds `byte` at the stored cursor, and then advances that cursor before the automatic rescan runs.
+    /// The remedy of an error in that rescan therefore applies from a later height.
+    fn add_address_with_delayed_rescan(&mut self, index: usize, byte: u8) {
+        let mut first_height = 0.into();
+        // No rescan is scheduled while the range of the database starts after its cursor.
+        edit_state(&self.database, |state| {
+            let next_height = state["checkpoint_height"].as_u64().unwrap() + 1;
+            first_height = std::mem::replace(&mut state["first_height"], next_height.into());
+        });
+        let query = "SELECT CAST(max(id) + 1 AS text) FROM pawl_address_changes";
+        let change_id: i64 = self.database.query_rows(query)[0][0].parse().unwrap();
+        self.files[index].insert(byte);
+        self.run_with_remedies(index, false, false);
+        edit_state(&self.database, |state| {
+            state["first_height"] = first_height;
+            state["first_unscanned_change_id"] = change_id.into();
+        });
+        self.run_instance(index, false, false);
+    }
+
     fn repair_rows(&mut self, index: usize, id_remainder: u64) {
         self.run_instance(index, false, true);
         let all_rows = self.read_rows();
@@ -328,6 +352,13 @@ fn run_history(seed: u64, workload: Workload) -> usize {
     };
     model.run_instance(0, false, false);
     let (mut backup, mut backup_step) = (fs::read(&model.database.location).unwrap(), 1);
+    if workload == Workload::FundedWallets {
+        // A retired hot wallet.
+        model.files[0].insert(5);
+        model.run_instance(0, false, false);
+        model.step = 2;
+        model.prune_address(0, 5);
+    }
     for step in 2..=2 * CHAIN_LENGTH {
         model.step = step;
         let index = random.sample_below(2) as usize;
@@ -363,8 +394,14 @@ fn run_history(seed: u64, workload: Workload) -> usize {
                 model.files.iter_mut().for_each(|file| file.extend([byte]));
                 model.run_instance(index, false, false);
             }
+            _ if workload == Workload::FundedWallets && step <= CHAIN_LENGTH => {
+                model.add_address_with_delayed_rescan(index, 2 * byte.div_ceil(2));
+            }
             _ => {}
         }
+    }
+    if workload == Workload::FundedWallets {
+        (0..2).for_each(|id_remainder| model.repair_rows(0, id_remainder));
     }
     model.run_instance(0, false, true);
     model.stop_count
