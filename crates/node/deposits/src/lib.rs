@@ -6,6 +6,7 @@ mod backdated_senders;
 mod classification;
 mod database;
 mod failure;
+mod first_column;
 mod history_scan;
 mod metrics;
 mod metrics_server;

@@ -9,6 +9,8 @@ use csv::{ByteRecord, ReaderBuilder};
 use pawl_certificate::{Address, Amount};
 use pawl_text_file::open_text_file;
 
+use crate::first_column::FirstColumn;
+
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
 const MIN_ADDRESS_LENGTH: usize = 20;
@@ -142,10 +144,7 @@ pub(crate) struct Layout {
     /// The next row to read.
     offset: usize,
     line_number: u64,
-    /// Whether a first value has started with a digit, so that `#1001` may be a row that is commented out.
-    has_numeric_value: bool,
-    /// The first line with a first value such as `#1001`.
-    numbered_line_number: Option<u64>,
+    first_column: FirstColumn,
 }
 
 fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
@@ -194,6 +193,8 @@ impl Layout {
     /// Earlier rows are titles.
     pub fn detect(bytes: &[u8]) -> Result<Option<Self>> {
         let (mut title_count, mut first_commented_row) = (0, None);
+        // The number and delimiter of the first skipped line that has an address and a first value such as `#1001`.
+        let mut first_hash_row = None;
         for (layout, line, records) in iter_lines(bytes) {
             let line_number = layout.line_number;
             let result = layout.detect_columns(line, &records);
@@ -206,16 +207,33 @@ impl Layout {
                 }
                 // Without a header, an earlier line that starts with `#` may be a row too.
                 let has_header = !records.iter().any(|(_, record)| has_valid_address(record));
-                let Self { offset, line_number, .. } = first_commented_row
-                    .filter(|_| !has_header && layout.address_index > 0)
-                    .unwrap_or(layout);
+                let first_row =
+                    first_commented_row.filter(|_| !has_header && layout.address_index > 0);
+                if first_hash_row.is_some_and(|(_, delimiter)| {
+                    first_row.is_none() || layout.delimiter != Some(delimiter)
+                }) {
+                    break;
+                }
+                let Self { offset, line_number, .. } = first_row.unwrap_or(layout);
                 return Ok(Some(Self { offset, line_number, ..layout }));
             }
             if records.iter().any(|(_, record)| has_valid_address(record)) {
                 first_commented_row.get_or_insert(layout);
+                let hash_record = records.iter().find(|(_, record)| {
+                    has_valid_address(record)
+                        && is_hash_value(&record[0])
+                        && !resembles_address(&record[0])
+                });
+                first_hash_row =
+                    first_hash_row.or(hash_record.map(|(delimiter, _)| (line_number, *delimiter)));
             }
             let text = trim_field(remove_comment(line));
             title_count += u64::from(!text.is_empty() && !text.eq_ignore_ascii_case("address"));
+        }
+        if let Some((line_number, _)) = first_hash_row {
+            bail!(
+                "line {line_number}: a leading `#` may mark a comment or be part of a value; delete the row, or add a header that names the column `address`"
+            );
         }
         Ok(None)
     }
@@ -230,10 +248,6 @@ impl Layout {
             // In `#,address`, the first column holds the row numbers.
             let is_numbered_header = !has_address && trim_field(&record[0]) == "#";
             if is_comment(line) && !is_numbered_header {
-                ensure!(
-                    !has_address || !is_hash_value(&record[0]) || resembles_address(&record[0]),
-                    "a leading `#` may mark a comment or be part of a value; delete the row, or add a header that names the column `address`"
-                );
                 continue;
             }
             let index = match has_address {
@@ -284,7 +298,7 @@ impl Layout {
                 visit_row(&record).map_err(|error| anyhow!("line {line_number}{error:#}"))?;
             }
         }
-        Ok(())
+        self.first_column.require_no_ambiguity()
     }
 
     /// Returns false for a comment, and fails if `record` may be a comment or data. `is_quoted` refers to
@@ -295,29 +309,14 @@ impl Layout {
         if self.address_index == 0 || !resembles_address(address) {
             return Ok(!has_marker);
         }
-        let (text, mut ambiguous_line_number) = (String::from_utf8_lossy(&record[0]), None);
+        let text = String::from_utf8_lossy(&record[0]);
         let text = text.trim_matches(is_padding);
-        self.has_numeric_value |= text.starts_with(char::is_numeric);
-        if has_marker && !is_error_value(text) {
-            let number = text[1..].trim_start();
-            if !number.starts_with(char::is_numeric) || !number.chars().all(char::is_alphanumeric) {
-                ambiguous_line_number = Some(self.line_number);
-            } else if self.numbered_line_number.is_none() {
-                self.numbered_line_number = Some(self.line_number);
-                tracing::warn!(
-                    self.line_number,
-                    "rows of the list that start with `#` and a number are read as data"
-                );
-            }
+        if !has_marker {
+            self.first_column.add_plain_value(text);
+        } else if !is_error_value(text) {
+            self.first_column.add_marked_value(&text[1..], self.line_number)?;
         }
-        match ambiguous_line_number.or(self.numbered_line_number.filter(|_| self.has_numeric_value))
-        {
-            Some(line_number) => bail!(
-                "line {line_number}: a leading `#` may mark a comment or be part of a value; delete the row to skip its \
-                 address, or put its first value in double quotes to read it"
-            ),
-            None => Ok(true),
-        }
+        Ok(true)
     }
 
     /// Returns `None` for a row without data: an empty one, a comment, a header or a total.

@@ -108,12 +108,21 @@ fn mistyped_first_address_is_an_error_and_no_title() {
 #[test]
 fn row_that_may_be_data_or_a_comment_is_an_error() {
     for (template, expected) in [
-        ("#N/A,$\nname,$\n", "line 1"),
-        ("#1 Crypto Ltd,$\nname,$\n", "line 1"),
+        ("#N/A,$\n", "line 1"),
+        ("#1 former wallet,$\nname,address\na,$\n", "line 1"),
+        ("#1 former wallet,$\n$\n", "line 1"),
+        ("#1 former wallet,$\nname;$\n", "line 1"),
+        ("#OLD,$\nname,$\n", "line 1"),
         ("name,address\na,$\n#former wallet,$\n", "line 3"),
         ("name,address\n# of units,$\n", "line 2"),
         ("name,address\n# 2027-01-05 removed: bob,$\n", "line 2"),
-        ("name,address\n#1 Crypto Ltd,$\n", "line 2"),
+        ("name,address\na,$\n#2027-01-05 removed: bob,$\n", "line 3"),
+        ("name,address\na,$\n# 24 Hour Fitness,$\n", "line 3"),
+        ("name,address\na,$\n#3M Corp,$\n", "line 3"),
+        ("email,address\na@example.com,$\n#1b@example.com,$\n", "line 3"),
+        ("id,address\n1,$\n#2 removed,$\n", "line 3"),
+        ("id,address\n#2027-001,$\n2027-002,$\n", "line 2"),
+        ("id,address\nINV-1,$\n#INV-2,$\n", "line 3"),
         ("name,address\n#,$\n", "line 2"),
         ("id,address\n#1,$\n2,$\n", "line 2"),
         ("id,address\n1,$\n# 2,$\n", "line 3"),
@@ -122,7 +131,20 @@ fn row_that_may_be_data_or_a_comment_is_an_error() {
     ] {
         let list = template.replace('$', &Address([1; 32]).to_string());
         let error = read_addresses(&list).expect_err(template);
-        assert!(error.starts_with(expected), "{template}: {error}");
+        if !template.contains('#') {
+            assert_eq!(error, format!("{expected}: expected an address"));
+            continue;
+        }
+        assert!(
+            error.starts_with(&format!("{expected}: a leading `#` may mark")),
+            "{template}: {error}"
+        );
+        if error.contains("double quotes") {
+            let (start, row) = list.split_once('#').unwrap();
+            let quoted = format!("{start}\"#{}", row.replacen(',', "\",", 1));
+            let expected = vec![Address([1; 32]); template.matches('$').count()];
+            assert_eq!(read_addresses(&quoted), Ok(expected), "{template}");
+        }
     }
 }
 
@@ -151,6 +173,8 @@ fn first_value_may_start_with_a_hash_sign() {
     for value in [
         "\"#1 Crypto Ltd\"",
         "\"# 1\"",
+        "#1 Crypto Ltd",
+        "#2027-001",
         "#1001",
         "# 2",
         "#DIV/0!",
@@ -162,8 +186,22 @@ fn first_value_may_start_with_a_hash_sign() {
     ] {
         assert_both_addresses(&format!("name,address\n{value},$1\nname,$2\n"));
         assert_both_addresses(&format!("name\t$1\n{value}\t$2\n"));
+        assert_both_addresses(&format!("{value},$1\nname,$2\n"));
     }
+    assert_both_addresses("id,address\n#2027-001,$1\n#2027/002,$2\n");
+    assert_both_addresses("id,address\n#INV-001,$1\n#A1002,$2\n");
     assert_both_addresses("\"#1 Crypto Ltd\",\"$1\"\n\"name\",\"$2\"\n");
+}
+
+#[test]
+fn name_with_a_hash_sign_is_data_beside_names_that_start_with_a_digit() {
+    let names = ["#1 Crypto Ltd", "24 Hour Fitness", "3M", "Alice"];
+    let expected = [1, 2, 3, 4].map(|byte| (Address([byte; 32]), Amount(1)));
+    let rows =
+        names.iter().zip(expected).map(|(name, (address, _))| format!("{name},{address},1\n"));
+    let list = format!("name,address,balance\n{}", String::from_iter(rows));
+    assert_eq!(read_addresses(&list), Ok(expected.map(|(address, _)| address).into()));
+    assert_eq!(read_balance_list(write_list(&list).path()).unwrap(), expected);
 }
 
 #[test]

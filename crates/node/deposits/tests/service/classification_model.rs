@@ -151,7 +151,8 @@ impl Model {
                 config.accepted_missing_row_count = count.parse().ok();
                 continue;
             }
-            let (step, Receipt { transaction_hash, sender, .. }) = self.find_named_transfer(&error);
+            let (step, Receipt { transaction_hash, sender, recipient, .. }) =
+                self.find_named_transfer(&error);
             let (byte, actions) = (sender.0[0], self.read_actions(sender));
             assert!(!self.read_rows().contains_key(&transaction_hash), "{error}");
             if error.contains(&format!("is from the pruned address {sender},")) {
@@ -175,6 +176,8 @@ impl Model {
                     "{error}"
                 );
                 self.files.iter_mut().for_each(|file| file.retain(|it| *it != byte));
+                // The pruning must not also remove a recipient that only the other file lists.
+                self.files[index].insert(recipient.0[0]);
                 self.write_file(index);
                 config.should_prune_addresses = true;
                 decided_rows.insert(transaction_hash, true);
