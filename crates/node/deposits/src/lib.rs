@@ -5,6 +5,7 @@ mod automatic_rescan;
 mod backdated_senders;
 mod classification;
 mod database;
+mod enforcing_node_check;
 mod failure;
 mod first_column;
 mod history_scan;

@@ -19,13 +19,13 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::automatic_rescan::RescanStart;
+use crate::{automatic_rescan::RescanStart, enforcing_node_check::EnforcingNodeCheck};
 
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other nodes may take once one has answered.
 const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const METHOD_NOT_FOUND_CODE: i32 = -32601;
+pub(crate) const METHOD_NOT_FOUND_CODE: i32 = -32601;
 
 /// Every node has failed a call, which may succeed later.
 #[derive(Debug, thiserror::Error)]
@@ -152,6 +152,10 @@ impl Nodes {
             checks.spawn_on(check, &self.runtime);
         }
         checks
+    }
+
+    pub fn start_enforcing_node_check(&self) -> EnforcingNodeCheck {
+        EnforcingNodeCheck::start(&self.clients, &self.runtime)
     }
 
     /// Warns, in the background, of each node that reports another chain than `chain_id`.

@@ -321,7 +321,11 @@ impl Layout {
 
     /// Returns `None` for a row without data: an empty one, a comment, a header or a total.
     fn read_address(&self, record: &ByteRecord) -> Result<Option<ListedAddress>> {
-        let text = trim_field(remove_comment(record.get(self.address_index).unwrap_or_default()));
+        let get_text = |index| trim_field(remove_comment(record.get(index).unwrap_or_default()));
+        // Outputs are appended to a table as lines of their own.
+        let is_output =
+            self.address_index > 0 && record.len() == 1 && parse_outpoint(get_text(0)).is_some();
+        let text = get_text(if is_output { 0 } else { self.address_index });
         let result = parse_address(text);
         let is_blank =
             text.is_empty() && (self.delimiter.is_none() || !record.iter().any(resembles_address));

@@ -22,6 +22,7 @@ use crate::{
     address_file::AddressFile,
     automatic_rescan::{RescanStart, apply_rescan_start, resume_deferred_rescan},
     classification::{Scan, ScanKind},
+    enforcing_node_check::EnforcingNodeCheck,
     failure::is_temporary_failure,
     metrics::Metrics,
     network_check::{NetworkCheck, UnconfirmedNetwork},
@@ -56,6 +57,7 @@ struct Worker {
     runtime: Handle,
     watchdog: Watchdog,
     metrics: Arc<Metrics>,
+    enforcing_node_check: EnforcingNodeCheck,
     nodes: Nodes,
     store: Store,
     row_audit: RowAudit,
@@ -213,6 +215,7 @@ impl Worker {
             runtime,
             watchdog,
             metrics,
+            enforcing_node_check: nodes.start_enforcing_node_check(),
             nodes,
             store,
             row_audit,
@@ -300,7 +303,9 @@ impl Worker {
             let should_probe =
                 self.config.metrics_address.is_some() && batch.checkpoints.is_empty();
             if !should_probe || self.store.check_connection().is_ok() {
-                self.metrics.record_idle_nodes(&self.stream.get_health());
+                let health =
+                    self.enforcing_node_check.mark_disconnected_nodes(self.stream.get_health());
+                self.metrics.record_idle_nodes(&health);
             }
             // The nodes may have pruned the rescan's next checkpoint.
             if retention_check_time.elapsed() >= RELOAD_INTERVAL
@@ -375,6 +380,7 @@ impl Worker {
             if let Some(health) = stream.map(DepositStream::get_health)
                 && health.checkpoint_age >= self.config.stall_timeout
             {
+                let health = self.enforcing_node_check.mark_disconnected_nodes(health);
                 tracing::warn!("{name} has stalled: {health}");
                 is_stalled = true;
             }

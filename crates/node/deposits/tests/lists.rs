@@ -225,3 +225,10 @@ fn long_words_are_no_mistyped_addresses() {
 fn comment_above_a_plain_list_may_hold_a_separator_and_an_address() {
     assert_both_addresses("# former wallet, $2\n$1\n$2\n");
 }
+
+#[test]
+fn output_that_is_appended_to_a_table_is_read() {
+    let (address, output) = (Address([1; 32]), format!("{}:1\n", "07".repeat(32)));
+    let expected = vec![address, read_addresses(&output).unwrap()[0]];
+    assert_eq!(read_addresses(&format!("name,address\na,{address}\n{output}")), Ok(expected));
+}

@@ -66,6 +66,7 @@ fn service_is_ready_between_slow_blocks_until_finality_pauses() {
     let start = MockNode::start(&setup.chain, move |page| page.finality = *shared.lock().unwrap());
     setup.node = setup._runtime.block_on(start);
     setup.node.set_final_height(4);
+    setup.node.set_network("litecoin");
     let config = ServiceConfig {
         stall_timeout: Duration::from_secs(2),
         ..setup.create_config(&database, 5)
@@ -76,6 +77,12 @@ fn service_is_ready_between_slow_blocks_until_finality_pauses() {
             |age| text.contains(&format!("\npawl_deposits_checkpoint_age_seconds {age}.0"));
         text.contains("\npawl_deposits_ready 1") && !(0..3).any(has_age)
     });
+    for (enforcing_height, expected) in [(None, 0), (Some(1), 1)] {
+        setup.node.set_enforcing_height(enforcing_height);
+        wait_for_metrics(&address, |text| {
+            text.contains(&format!("\npawl_deposits_ready {expected}"))
+        });
+    }
     *finality.lock().unwrap() = FinalityState::Paused;
     wait_for_metrics(&address, |text| text.contains("\npawl_deposits_ready 0"));
     setup.node.set_final_height(5);
