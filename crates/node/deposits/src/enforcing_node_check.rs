@@ -25,9 +25,9 @@ pub(crate) struct EnforcingNodeCheck {
 
 impl EnforcingNodeCheck {
     /// Polls each of `clients` until the result is dropped, or the node shows that it runs the built-in chain.
-    pub fn start(clients: &[Client], runtime: &Handle) -> Self {
+    pub fn start(clients: Vec<Client>, runtime: &Handle) -> Self {
         let (mut disconnection_flags, mut tasks) = (Vec::new(), JoinSet::new());
-        for client in clients.iter().cloned() {
+        for client in clients {
             let is_disconnected = Arc::new(AtomicBool::new(false));
             disconnection_flags.push(is_disconnected.clone());
             let poll = async move {

@@ -155,7 +155,7 @@ impl Nodes {
     }
 
     pub fn start_enforcing_node_check(&self) -> EnforcingNodeCheck {
-        EnforcingNodeCheck::start(&self.clients, &self.runtime)
+        EnforcingNodeCheck::start(self.clients.clone(), &self.runtime)
     }
 
     /// Warns, in the background, of each node that reports another chain than `chain_id`.
