@@ -120,15 +120,28 @@ fn member_whose_process_or_disk_hangs_stops_counting() {
     }
 }
 
-#[test]
-fn member_whose_disk_hangs_between_blocks_stops_counting() {
+fn start_idle_simulation() -> Simulation {
     let mut config = create_config();
     config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
     config.traffic.deposits_per_second = 0.0;
-    let mut simulation = start_simulation(config);
+    start_simulation(config)
+}
+
+#[test]
+fn member_whose_disk_hangs_between_blocks_stops_counting() {
+    let mut simulation = start_idle_simulation();
     simulation.apply_action(create_sync_delay(1, TIMEOUT));
     simulation.run_for(Duration::from_millis(3500));
     assert!(!get_can_stop(&mut simulation, 0));
+}
+
+#[test]
+fn member_whose_guard_hangs_between_blocks_stops_counting() {
+    let mut simulation = start_idle_simulation();
+    simulation.block_guard(1, TIMEOUT);
+    simulation.run_for(Duration::from_millis(3500));
+    assert!(!simulation.wait_until(TIMEOUT / 2, |it| get_can_stop(it, 0)));
+    assert!(simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
 }
 
 #[test]

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use pawl_engine::{Completion, Input, Job, Priority};
 use pawl_signer::SignRequest;
-use rand::RngExt;
+use rand::{Rng, RngExt};
 
 use super::{Simulation, Task};
-use crate::cost;
+use crate::{Hardware, cost};
 
 /// Models a large state, so that checkpoints and crashes occur while its root is computed.
 const BACKGROUND_JITTER_FACTOR: u32 = 100;
@@ -23,7 +23,22 @@ pub(super) struct ScheduledJob {
     completion_time: Duration,
 }
 
+impl Hardware {
+    /// A probe of the guard draws nothing, since that would give each recorded seed other blocks and faults.
+    pub(crate) fn draw_job_jitter(&self, job: &Job, rng: &mut impl Rng) -> Duration {
+        match job {
+            Job::Sign(SignRequest::ProbeDisk) => Duration::ZERO,
+            _ => rng.random_range(Duration::ZERO..=self.job_jitter),
+        }
+    }
+}
+
 impl Simulation {
+    /// Makes the local guard of `node` complete no request for `duration`. The store is unaffected.
+    pub fn block_guard(&mut self, node: usize, duration: Duration) {
+        self.nodes[node].guard_idle_at = self.now + duration;
+    }
+
     /// Starts `job` at the end of the turn that requested it.
     pub(super) fn schedule_job(&mut self, node: usize, job: Job) {
         let job = match job {
@@ -34,7 +49,7 @@ impl Simulation {
         };
         let machine = &mut self.nodes[node];
         let (hardware, start) = (machine.hardware, machine.finish_turn(self.now));
-        let jitter = self.rng.random_range(Duration::ZERO..=hardware.job_jitter);
+        let jitter = hardware.draw_job_jitter(&job, &mut self.rng);
         let completion_time = match &job {
             Job::Persist => start + jitter + hardware.sync_latency,
             Job::Sign(request) => {
@@ -46,8 +61,10 @@ impl Simulation {
                         | SignRequest::Resume { .. }
                 );
                 let latency = jitter + hardware.sync_latency * u32::from(is_recorded);
-                let signed_at =
-                    machine.cpu.run_foreground(start, cost::BLS_SIGNATURE, hardware.cpu_share);
+                let signed_at = match request {
+                    SignRequest::ProbeDisk => start,
+                    _ => machine.cpu.run_foreground(start, cost::BLS_SIGNATURE, hardware.cpu_share),
+                };
                 machine.guard_idle_at = machine.guard_idle_at.max(signed_at) + latency;
                 machine.guard_idle_at
             }
