@@ -284,9 +284,9 @@ impl Startup<'_> {
             move_to_recovered_network(last_height, cursor, store, &mut state)?;
         }
         ensure!(
-            !(config.should_defer_indexes && state.has_previous_network())
-                || state.credits.last_id > state.previous_chain_last_credit_id,
-            "the recovered network may repeat credits; start without --defer-indexes until it has a new one"
+            !(config.should_defer_indexes && state.has_previous_network()),
+            "after --previous-chain, only the unique index prevents a second row for a deposit that is mined again; \
+             start without --defer-indexes"
         );
         if let Some(list) = watch_list {
             list.remove_unlisted_addresses(store, &mut state, 0)?;

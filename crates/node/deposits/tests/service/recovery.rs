@@ -484,6 +484,30 @@ fn recovered_network_repeats_no_credit_and_needs_a_complete_database() {
 }
 
 #[test]
+fn displaced_deposit_that_is_mined_after_a_new_credit_gets_no_second_row() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    previous.run_until(&database, 3).unwrap();
+    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    [33, 30].into_iter().for_each(|id| chain.append_checkpoint(vec![create_receipt(id)]));
+    let next = Setup::new(chain);
+    next.node.set_network("litecoin");
+    let previous_chain = Some((previous.chain.committees[0].get_record().chain_id, 2));
+    let run_until = |height, should_defer_indexes| {
+        let config = next.create_config(&database, height);
+        run_with(
+            ServiceConfig { address_file: None, previous_chain, should_defer_indexes, ..config },
+            |_| {},
+        )
+    };
+    assert_eq!(run_until(1, false).unwrap(), [create_receipt(33)]);
+    let expected = database.read_credits();
+    assert_error(run_until(2, true), "after --previous-chain, only the unique index");
+    assert_eq!(run_until(2, false).unwrap(), []);
+    assert_eq!(database.read_credits(), expected);
+}
+
+#[test]
 #[ignore = "a node can deny a recovery without proof"]
 fn open_defect_new_database_detects_a_recovery_that_every_node_denies() {
     let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
