@@ -24,5 +24,7 @@ Then each height is either retained and answered as before, or gets error 1007:
 **Cost and limits.** One new table and three metadata rows. The gap ends at the peers' newest snapshot, so it includes what they still retain. Peers are not served the archived checkpoints, and `pawl genesis recover` refuses the directory.
 An archived deposit has no proof for a record from after the gap. Blocks that were not final at the gap stay on disk.
 
+**A regression.** An independent tester (a model) found that the automatic rescan of `pawl deposits` stalled on such a node, which serves the rescan's first checkpoint but not the gap. The rescan now starts at the node's `first_retained_height`, and names the omitted checkpoints as for a pruned node. `automatic_rescan_starts_after_a_gap` shows it.
+
 **Tests.** `history_gaps.rs`, which also restarts after each batch of the installation, and `node_with_a_gap_serves_both_sides_and_refuses_what_touches_the_gap`.
 `open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history` shows that the node waits without a decision.

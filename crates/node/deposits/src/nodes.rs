@@ -241,11 +241,18 @@ impl Nodes {
         for client in self.clients.clone() {
             let request =
                 GetCheckpoints { height, limit: Some(1), include_committee: None, wait_ms: None };
-            calls.spawn(async move { timeout(FIRST_ANSWER_TIMEOUT, client.call(request)).await });
+            calls.spawn(timeout(FIRST_ANSWER_TIMEOUT, async move {
+                // A node with a gap serves `height`, but neither the gap nor a proof for a later record.
+                let (page, status) = tokio::join!(client.call(request), client.get_status());
+                page.map(|_| status.map_or(0, |it| it.first_retained_height))
+            }));
         }
         let mut retained_heights = Vec::new();
         while let Some(result) = calls.join_next().await {
             match result {
+                Ok(Ok(Ok(first_height))) if first_height > height => {
+                    retained_heights.push(first_height)
+                }
                 Ok(Ok(Ok(_))) => return (height, false),
                 Ok(Ok(Err(ClientError::Rpc(error)))) => {
                     retained_heights.extend(error.data.and_then(|it| it.first_retained_height))

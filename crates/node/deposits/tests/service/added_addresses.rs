@@ -131,3 +131,14 @@ fn unreachable_node_delays_only_the_pruned_part_of_an_automatic_rescan() {
         assert_eq!(run_with(config, |_| {}).unwrap(), expected.map(create_receipt));
     }
 }
+
+#[test]
+fn automatic_rescan_starts_after_a_gap() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(12)), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 9).unwrap();
+    setup.node.set_gap(4);
+    setup.watch_recipients(&[0]);
+    assert_eq!(setup.run_until(&database, 9).unwrap(), [60, 72].map(create_receipt));
+}
