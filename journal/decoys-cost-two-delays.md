@@ -1,25 +1,21 @@
-# Decoys could delay a deposit by two delays
+# Decoys can delay a deposit by two delays
 
-An independent tester (a model) found it by rerunning a test that cf3adc0 had replaced. It is shown only in a unit test.
-The manual allows a first attack 1.3 delays. A signer preferred no honest block to a decoy until the deposit had been late for nearly two.
+An independent tester (a model) found it by rerunning a test that cf3adc0 had replaced. It is open, and shown only in a unit test.
+The manual allows a first attack 1.3 delays. A signer prefers no honest block to a decoy until the deposit has been late for nearly two.
 
 ## Cause
 
-A transaction that only the censor's own funding can consume keeps a lateness of `D` (rule I2). It had weight until the deposit's lateness reached `2D` (rule I8).
+A transaction that only the censor's own funding can consume keeps a lateness of `D` (rule I2). It has weight until the deposit's lateness reaches `2D` (rule I8).
 
-## Fix
+## A fix was built and not kept
 
-Once a certain transaction is the latest, and late by `D`, uncertain ones have no overdue weight, whatever their number and age. The old rule reached that state at `2D`, so the rules differ only between the two.
-Ages, the depth of a fork, the test for a full block and the tie-break are unchanged.
+In 8de7683, uncertain transactions lost their overdue weight once a certain one was the latest, and late by `D`. In the unit test the deposit then won after 185 s. The simulator's tests and 3,000 new seeds passed.
 
-**Cost.** An honest uncertain transaction, such as a stake transaction, also lacks that weight for as long as a certain one is that late.
+It was not run beside signers of 0.3.0. By reading, with many decoys those reject the block that a new proposer selects between `D` and `2D`, so a mixed committee would fail rounds. Decoys would also still cost each later deposit one delay.
 
-**Tests.** `decoys_delay_a_deposit_by_no_more_than_a_first_attack` and `deposit_outweighs_a_decoy_after_one_delay`.
+## A lower cap
 
-## One delay remains open
+A cap of `D/2` would meet the manual. By reading, the same cap bounds the depth at which a signer accepts an honest block, also for a deposit that depends on another unfinalized transfer.
+An honest block may take `3D/4` to return, so that cap would trade a delay for a halt. A cap of `3D/4` still costs 1.5 delays.
 
-Nothing confines decoys to a window's first attack, so they can still delay a later deposit by `D`: `open_defect_decoys_delay_no_deposit_after_the_first_attack`. These were rejected by reading:
-
-- **A threshold below `D`.** An honest block may take `3D/4` to return, so some certain transaction would always be that late, and uncertain ones would never have weight.
-- **A lower cap in rule I2.** That cap also bounds the depth at which a signer accepts an honest block, so it would trade a delay for a halt.
-- **No weight for a transaction that has reached the cap.** The censor would keep a supply just below it.
+`open_defect_decoys_delay_a_deposit_by_no_more_than_a_first_attack` shows it.

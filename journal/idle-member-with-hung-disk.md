@@ -7,20 +7,15 @@
 **Fix.** A signer without an eligible block starts a sync after a second without one.
 The first form did so in every state. It added syncs ahead of votes, and `full_blocks_that_exceed_the_epoch_limit_do_not_prevent_inclusion` then failed with 91.6 s against its limit of 90 s.
 
+**Open.** Another tester (a model) showed that this misses a guard on another disk, which only a vote writes to.
+
 **Cost.** One sync a second on an idle signer.
 
 **Test.** `member_whose_disk_hangs_between_blocks_stops_counting`.
 
-## A guard on another disk
+## A probe of the guard was built and not kept
 
-Another tester (a model) showed that the fix missed the guard's disk, which only a vote wrote to.
+In 36c6ae4, an idle signer made its guard rewrite and sync the lock file once a second. The tester's script and `open_defect_member_whose_guard_hangs_between_blocks_stops_counting` passed with it.
+Two simulator tests failed while each probe drew a random delay, which gave their seeds other runs, and passed without that draw.
 
-**Fix.** An idle signer also sends its guard a probe, which rewrites and syncs the eight bytes of the lock file. It never writes the record, so it cannot weaken the guard.
-An overdue probe stops the heartbeats as an overdue vote does, and a failed one fails the guard. A remote guard receives it as an empty address record, which release 0.3.0 answers without a sync.
-
-**Cost.** A second sync each second on an idle signer. A vote can wait for one probe, and a write error between blocks now needs a restart.
-
-**Tests.** `member_whose_guard_hangs_between_blocks_stops_counting` and `probe_reaches_the_disk_of_a_remote_guard`.
-
-In the simulator, each probe first drew a random delay, which gave every seed another run. The 20 fixed seeds then missed one kind of fault, and
-`proposals_that_name_stale_blocks_stop_no_pivot_time` measured 185.2 s against its limit of 185 s. A probe now takes the disk's latency and draws nothing, and both pass unchanged.
+Its risks exceed the fault. That file holds the bound that detects a rollback, one transient disk error would stop an idle signer until a restart, a vote could wait for a probe, and a remote guard received it as an empty address record.

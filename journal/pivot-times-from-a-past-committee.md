@@ -31,3 +31,8 @@ To mislead it, 201 seats of a past committee must now be faulty or behind, its o
 | `syncing_signer_adopts_no_time_from_a_third_of_a_past_committee`, and the seed | The fix |
 | `syncing_signer_with_a_guard_completes_no_quorum_of_a_past_committee` | The check of the guard |
 | `signer_that_restarts_without_a_quorum_has_current_times_once_it_returns` | The repeated query. The times were then 13 s short. |
+
+## A regression (open)
+
+An independent tester (a model) found a further cost. Three of five signers stop, one returns, one of its attesters stops, and the other two return. Blocks then waited 47 s in place of 31 s.
+Each repeated query discards the answers that wait for a quorum, so the first to return has no times to pass on. No fix has been tried.

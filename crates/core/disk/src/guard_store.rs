@@ -221,13 +221,4 @@ impl GuardStore for SqliteGuardStore {
     fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
         self.replace_record(record).map_err(|error| describe_error(&self.directory, &error))
     }
-
-    /// Rewrites the bound in the lock file, so that no write touches the database.
-    fn probe_disk(&mut self) -> StoreResult<()> {
-        let (file, mut bound_bytes) = (&self.lock.file, [0; 8]);
-        file.read_at(&mut bound_bytes, 0)
-            .and_then(|_| file.write_all_at(&bound_bytes, 0))
-            .and_then(|()| file.sync_data())
-            .map_err(|error| describe_error(&self.directory, &error.into()))
-    }
 }

@@ -25,11 +25,6 @@ pub trait GuardStore: Send {
     /// Replaces the record atomically, and returns only once it is durable. After an error the
     /// store holds either the old or the new record.
     fn save_record(&mut self, record: &[u8]) -> StoreResult<()>;
-
-    /// Completes a durable write to the store's disk, if it has one. The record does not change.
-    fn probe_disk(&mut self) -> StoreResult<()> {
-        Ok(())
-    }
 }
 
 /// Why the guard released no signature.
@@ -129,12 +124,6 @@ impl Signer {
     /// Signs `compute_resume_hash(chain_id, suspended_term)`.
     pub fn sign_resume(&self, suspended_term: u64) -> Signature {
         self.key.sign_message(&compute_resume_hash(&self.chain_id, suspended_term).0)
-    }
-
-    /// Blocks or fails if the disk would block or fail a vote. Rule A20.
-    pub fn probe_disk(&mut self) -> Result<(), GuardError> {
-        self.require_record()?;
-        self.store.probe_disk().map_err(|error| self.record_failure(&error))
     }
 
     /// Returns the VRF proof for `height`. It has one possible value, so nothing is recorded.
@@ -347,16 +336,12 @@ impl Signer {
         }
         if let Err(error) = self.store.save_record(&record.to_bytes()) {
             // The store now holds either record, so only a reload can tell what is allowed.
-            return Err(self.record_failure(&error));
+            let reason = format!("cannot write the guard ({error}); repair its disk and restart");
+            self.failure = Some(reason.clone());
+            return Err(GuardError::Failed(reason));
         }
         (self.record, self.is_record_durable) = (Some(record), true);
         Ok(())
-    }
-
-    fn record_failure(&mut self, error: &StoreError) -> GuardError {
-        let reason = format!("cannot write the guard ({error}); repair its disk and restart");
-        self.failure = Some(reason.clone());
-        GuardError::Failed(reason)
     }
 }
 

@@ -50,12 +50,11 @@ pub enum SignRequest {
     Recover {
         newest: Option<Arc<Certificate>>,
     },
-    ProbeDisk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SignResponse {
-    /// The signature is `None` for `MarkStale`, `Recover` and `ProbeDisk`.
+    /// The signature is `None` for `MarkStale` and `Recover`.
     pub result: Result<Option<Signature>, GuardError>,
     /// The guard after the request.
     pub state: GuardState,
@@ -122,7 +121,6 @@ impl Signer {
             SignRequest::AddressRecord { record_bytes } => self.sign_address_record(record_bytes),
             SignRequest::Resume { suspended_term } => self.sign_resume(*suspended_term),
             SignRequest::MarkStale => return self.mark_stale().map(|()| None),
-            SignRequest::ProbeDisk => return self.probe_disk().map(|()| None),
             SignRequest::Recover { newest } => {
                 return self.recover_guard(newest.as_deref()).map(|()| None);
             }

@@ -29,15 +29,10 @@ impl GuardStore for Disk {
         Ok(self.record.lock().unwrap().clone())
     }
 
-    fn probe_disk(&mut self) -> StoreResult<()> {
+    fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
         if std::mem::take(&mut self.is_full) {
             return Err(StoreError::io("the guard", "disk full"));
         }
-        Ok(())
-    }
-
-    fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
-        self.probe_disk()?;
         *self.record.lock().unwrap() = Some(record.to_vec());
         Ok(())
     }
@@ -417,13 +412,4 @@ fn remote_guard_signs_no_height_again_under_a_forged_committee() {
     };
     assert_eq!(call_remote_guard(&fixture, request), Err(GuardError::WrongQuorum));
     assert_eq!(request_sign(&fixture, 4), Err(GuardError::WrongQuorum));
-}
-
-#[test]
-fn probe_reaches_the_disk_of_a_remote_guard() {
-    let mut fixture = Fixture::new();
-    assert_eq!(call_remote_guard(&fixture, SignRequest::ProbeDisk), Ok(()));
-    fixture.disk.is_full = true;
-    let result = call_remote_guard(&fixture, SignRequest::ProbeDisk);
-    assert!(matches!(result, Err(GuardError::Failed(_))), "{result:?}");
 }

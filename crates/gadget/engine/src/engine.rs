@@ -533,8 +533,6 @@ impl<B: ChainBackend> Gadget<B> {
             (SignPurpose::Voter(id), _) => {
                 self.run_voter(VoterInput::Completion(id, VoterCompletion::Signed(response)))
             }
-            // The guard's state holds a failure.
-            (SignPurpose::ProbeDisk, _) => Ok(()),
             // Only a remote guard fails these, and both are repeated.
             (_, None) => Ok(()),
             (SignPurpose::AddressRecord(record), Some(signature)) => {
@@ -616,16 +614,6 @@ impl<B: ChainBackend> Gadget<B> {
                 && backend.get_newest_eligible()?.is_none()
             {
                 context.persistence.request_sync();
-            }
-            if signing.guard_queue.is_probe_due(context.now)
-                && signing.voter.get_guard_record().is_some()
-                && backend.get_newest_eligible()?.is_none()
-            {
-                signing.guard_queue.send_request(
-                    context,
-                    SignPurpose::ProbeDisk,
-                    SignRequest::ProbeDisk,
-                );
             }
             signing.send_heartbeat(context, backend, is_chain_ready);
         }

@@ -7,10 +7,7 @@ use pawl_peers::AddressRecord;
 use pawl_signer::SignRequest;
 use tracing::warn;
 
-use crate::{
-    Context, Job, Output,
-    sync_monitor::{PROBE_INTERVAL, SYNC_TIMEOUT},
-};
+use crate::{Context, Job, Output, sync_monitor::SYNC_TIMEOUT};
 
 /// Beyond this many, the voter's requests are dropped. It repeats them.
 const MAX_OUTSTANDING_REQUESTS: usize = 64;
@@ -19,14 +16,12 @@ pub(crate) enum SignPurpose {
     Voter(RequestId),
     AddressRecord(AddressRecord),
     Resume { suspended_term: u64 },
-    ProbeDisk,
 }
 
 #[derive(Default)]
 pub(crate) struct GuardQueue {
     /// Each with the time of its request.
     outstanding: VecDeque<(SignPurpose, Duration)>,
-    probe_at: Duration,
 }
 
 impl GuardQueue {
@@ -36,11 +31,6 @@ impl GuardQueue {
 
     pub fn is_overdue(&self, now: Duration) -> bool {
         self.outstanding.front().is_some_and(|(_, sent_at)| now > *sent_at + SYNC_TIMEOUT)
-    }
-
-    /// Returns whether the guard has been idle for so long that its disk may hang unnoticed. Rule A20.
-    pub fn is_probe_due(&self, now: Duration) -> bool {
-        self.outstanding.is_empty() && now >= self.probe_at
     }
 
     pub fn send_request<M>(
@@ -53,7 +43,6 @@ impl GuardQueue {
         if request_count >= MAX_OUTSTANDING_REQUESTS && matches!(purpose, SignPurpose::Voter(_)) {
             return warn!(request_count, "the guard does not answer; dropping a request");
         }
-        self.probe_at = context.now + PROBE_INTERVAL;
         self.outstanding.push_back((purpose, context.now));
         context.outputs.push_back(Output::Job(Job::Sign(request)));
     }

@@ -167,18 +167,3 @@ fn guard_written_by_626f18d_opens() {
     let record = GuardRecord::from_bytes(&bytes, &PUBLIC_KEY.parse().unwrap()).unwrap();
     assert_eq!(record.get_last_signed_height(), 2);
 }
-
-#[test]
-fn probe_keeps_the_record_and_the_detection_of_a_rollback() {
-    let directory = tempdir().unwrap();
-    let mut store = SqliteGuardStore::open(directory.path()).unwrap();
-    for record in [b"first", NEWEST_RECORD] {
-        store.save_record(record).unwrap();
-        store.probe_disk().unwrap();
-        assert_eq!(load_record(copy_directory(directory.path()).path()).unwrap().unwrap(), record);
-    }
-    let killed = copy_directory(directory.path());
-    fs::remove_file(killed.path().join("guard.sqlite-wal")).unwrap();
-    let error = load_record(killed.path()).unwrap_err().to_string();
-    assert!(error.contains("expected at least 1"), "{error}");
-}

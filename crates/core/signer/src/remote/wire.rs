@@ -104,8 +104,6 @@ impl From<SignRequest> for Request {
             SignRequest::VrfProof { height } => Self::VrfProof { height },
             SignRequest::AddressRecord { record_bytes } => Self::AddressRecord { record_bytes },
             SignRequest::Resume { suspended_term } => Self::Resume { suspended_term },
-            // No address record is empty. A guard of release 0.3.0 could not decode a new variant.
-            SignRequest::ProbeDisk => Self::AddressRecord { record_bytes: Vec::new() },
             SignRequest::MarkStale => Self::MarkStale,
             SignRequest::Recover { newest } => Self::Recover { newest: copy_certificate(newest) },
         }
@@ -149,9 +147,6 @@ impl Request {
             }
             Self::Timeout { height, round } => SignRequest::Timeout { height, round },
             Self::VrfProof { height } => SignRequest::VrfProof { height },
-            Self::AddressRecord { record_bytes } if record_bytes.is_empty() => {
-                SignRequest::ProbeDisk
-            }
             Self::AddressRecord { record_bytes } => SignRequest::AddressRecord { record_bytes },
             Self::Resume { suspended_term } => SignRequest::Resume { suspended_term },
             Self::MarkStale => SignRequest::MarkStale,

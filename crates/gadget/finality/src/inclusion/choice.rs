@@ -10,11 +10,7 @@ use super::{
 
 /// Weighs each transaction by the milliseconds by which its lateness exceeds `threshold`.
 fn weigh_lateness(tree: &BlockTree, threshold: Duration) -> Coverage {
-    tree.compute_coverage(|entry| compute_weight(entry, threshold))
-}
-
-fn compute_weight(entry: &Entry, threshold: Duration) -> u64 {
-    entry.lateness.duration.saturating_sub(threshold).as_millis() as u64
+    tree.compute_coverage(|it| it.lateness.duration.saturating_sub(threshold).as_millis() as u64)
 }
 
 /// The coverage of the transactions whose lateness exceeds a threshold.
@@ -24,16 +20,9 @@ struct LateCoverage {
 }
 
 impl LateCoverage {
-    fn new(tree: &BlockTree, thresholds: &Thresholds, threshold: Duration) -> Self {
+    fn new(tree: &BlockTree, threshold: Duration) -> Self {
         let counts = tree.compute_coverage(|entry| u64::from(entry.lateness.duration > threshold));
-        // Rule I8. Possibly only a censor's blocks can consume an uncertain transaction.
-        let is_certainty_required = tree.has_overdue_certain_entry(thresholds.delay);
-        let weights =
-            tree.compute_coverage(|entry| match is_certainty_required && entry.is_uncertain() {
-                true => 0,
-                false => compute_weight(entry, threshold),
-            });
-        Self { weights, counts }
+        Self { weights: weigh_lateness(tree, threshold), counts }
     }
 
     /// Returns whether the node at `index` covers `quarter_count` quarters of the weight or is full.
@@ -91,7 +80,7 @@ fn compute_overdue_threshold(tree: &BlockTree, thresholds: &Thresholds) -> Durat
 
 /// Rule I6. Returns the index of the block to require. That may be the root.
 pub(super) fn select_block(tree: &BlockTree, thresholds: &Thresholds) -> usize {
-    let overdue = LateCoverage::new(tree, thresholds, compute_overdue_threshold(tree, thresholds));
+    let overdue = LateCoverage::new(tree, compute_overdue_threshold(tree, thresholds));
     let late_weights = weigh_lateness(tree, thresholds.get_late_threshold()).by_node;
     let get_score = |index: usize| (overdue.weights.by_node[index], late_weights[index]);
     let is_premature = find_premature_blocks(tree, thresholds.margin);
@@ -156,7 +145,6 @@ pub(super) fn check_block(
     let overdue_threshold = compute_overdue_threshold(tree, thresholds);
     let late = LateCoverage::new(
         tree,
-        thresholds,
         (tree.max_lateness / 2).saturating_sub(thresholds.get_late_threshold()) + tolerance,
     );
     let is_displaced = find_displaced_chains(tree, thresholds);
@@ -175,9 +163,7 @@ pub(super) fn check_block(
     if index <= tree.tip_index {
         return Ok(());
     }
-    if !LateCoverage::new(tree, thresholds, overdue_threshold + tolerance)
-        .is_sufficient(tree, index, 2)
-    {
+    if !LateCoverage::new(tree, overdue_threshold + tolerance).is_sufficient(tree, index, 2) {
         return Err(Objection::LowCoverage);
     }
     let is_gain = |threshold: Duration| {

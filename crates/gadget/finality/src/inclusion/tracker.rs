@@ -138,10 +138,6 @@ impl Entry {
         matches!(self.position, Position::Excluded { .. })
     }
 
-    pub fn is_uncertain(&self) -> bool {
-        matches!(self.position, Position::Excluded { is_certain: false, .. })
-    }
-
     /// Returns whether the age runs. A transaction that no honest block consumes must not outweigh, for
     /// ever, one that each of them does.
     fn is_aging(&self, observation: &Observation) -> bool {

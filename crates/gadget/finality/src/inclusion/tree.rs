@@ -151,14 +151,6 @@ impl<'a> BlockTree<'a> {
         self.is_fallback = true;
     }
 
-    /// Returns whether a certain excluded transaction has the greatest lateness, and at least `delay`.
-    pub fn has_overdue_certain_entry(&self, delay: Duration) -> bool {
-        let min_lateness = self.max_lateness.max(delay);
-        self.excluded_entries
-            .iter()
-            .any(|it| !it.is_uncertain() && it.lateness.duration >= min_lateness)
-    }
-
     /// Returns the number of blocks and of their entries.
     pub fn count_items(&self) -> usize {
         self.nodes.iter().map(|node| 1 + node.entries.len()).sum::<usize>()

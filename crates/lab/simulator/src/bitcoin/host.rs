@@ -210,7 +210,7 @@ impl BitcoinSimulation {
 
     fn schedule_job(&mut self, index: usize, job: Job) {
         let hardware = self.config.base.hardware;
-        let start = self.now + hardware.draw_job_jitter(&job, &mut self.rng);
+        let start = self.now + self.rng.random_range(Duration::ZERO..=hardware.job_jitter);
         let guard_idle_at = &mut self.get_process(index).guard_idle_at;
         let time = match job {
             Job::Verify(_) => start,

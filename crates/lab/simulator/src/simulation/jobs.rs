@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use pawl_engine::{Completion, Input, Job, Priority};
 use pawl_signer::SignRequest;
-use rand::{Rng, RngExt};
+use rand::RngExt;
 
 use super::{Simulation, Task};
-use crate::{Hardware, cost};
+use crate::cost;
 
 /// Models a large state, so that checkpoints and crashes occur while its root is computed.
 const BACKGROUND_JITTER_FACTOR: u32 = 100;
@@ -21,16 +21,6 @@ pub(super) struct ScheduledJob {
     /// The number of batches that were written before the job.
     write_position: u64,
     completion_time: Duration,
-}
-
-impl Hardware {
-    /// A probe of the guard draws nothing, since that would give each recorded seed other blocks and faults.
-    pub(crate) fn draw_job_jitter(&self, job: &Job, rng: &mut impl Rng) -> Duration {
-        match job {
-            Job::Sign(SignRequest::ProbeDisk) => Duration::ZERO,
-            _ => rng.random_range(Duration::ZERO..=self.job_jitter),
-        }
-    }
 }
 
 impl Simulation {
@@ -49,7 +39,7 @@ impl Simulation {
         };
         let machine = &mut self.nodes[node];
         let (hardware, start) = (machine.hardware, machine.finish_turn(self.now));
-        let jitter = hardware.draw_job_jitter(&job, &mut self.rng);
+        let jitter = self.rng.random_range(Duration::ZERO..=hardware.job_jitter);
         let completion_time = match &job {
             Job::Persist => start + jitter + hardware.sync_latency,
             Job::Sign(request) => {
@@ -61,10 +51,8 @@ impl Simulation {
                         | SignRequest::Resume { .. }
                 );
                 let latency = jitter + hardware.sync_latency * u32::from(is_recorded);
-                let signed_at = match request {
-                    SignRequest::ProbeDisk => start,
-                    _ => machine.cpu.run_foreground(start, cost::BLS_SIGNATURE, hardware.cpu_share),
-                };
+                let signed_at =
+                    machine.cpu.run_foreground(start, cost::BLS_SIGNATURE, hardware.cpu_share);
                 machine.guard_idle_at = machine.guard_idle_at.max(signed_at) + latency;
                 machine.guard_idle_at
             }
