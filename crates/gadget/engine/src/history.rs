@@ -92,8 +92,8 @@ impl<M: BorshSerialize + Clone> History<M> {
         }
         Some(format!(
             "its peers have pruned checkpoint {}; connect it to a node without history.retention, or \
-             start from a snapshot, with history.retention, an empty data_directory and a recent \
-             trusted_checkpoint",
+             start from a snapshot, with history.retention, a new data_directory and a recent \
+             trusted_checkpoint. To keep its history, restart it without history.retention",
             height + 1
         ))
     }
