@@ -11,6 +11,7 @@ A second tester (a model) showed that pawl then paid what a wallet with `walletb
 pawl would have to write a script into every loaded wallet, and repeat that until the tip has passed each lock time. That would also restore a payment that its owner is about to abandon.
 
 **Runs of the tester's load.** Six runs of 180 s, with seeds 3, 11, 13, 2701, 2702 and 2703, credited all of their 3,435 payments. Seeds 11 and 13 had failed before, and the fault is unchanged: a seed fixes the faults, but not the timing of payments and blocks.
+On a later build, seeds 3, 2704 and 2706 passed. Seed 2705 missed 1 of 612 payments, for which the wallet had logged `cannot be broadcast immediately, non-final`.
 
 **Why it is open.** A refused payment and a withheld one are both unconfirmed, not abandoned and absent from the mempool, and pawl cannot see the setting. A payment cannot be undone, while a delayed one can be sent again, so pawl reads no wallet.
 

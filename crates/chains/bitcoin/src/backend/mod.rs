@@ -198,7 +198,7 @@ impl BitcoinBackend {
         self.miner_admission.is_admitted()
     }
 
-    /// Returns whether the final-only node is connected, and its tip is final.
+    /// Returns whether the final-only node is connected and has caught up, and its tip is final.
     pub fn is_final_only_ready(&self) -> StoreResult<bool> {
         self.final_only.get_resolved_tip().map_or(Ok(false), |tip| self.is_final(&tip.hash))
     }

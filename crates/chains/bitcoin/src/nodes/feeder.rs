@@ -31,6 +31,9 @@ pub(crate) struct Feeder {
     retry_at: Duration,
     /// Only the final-only node has any.
     hidden_blocks: HiddenBlocks,
+    /// The finalized height when pawl was first current in this session. The node may have lost blocks up
+    /// to it, and `listsinceblock` can return a lower cursor while those are submitted again.
+    min_ready_height: Option<u64>,
     /// Whether another peer can give the final-only node a block at any moment.
     pub has_other_peers: bool,
     /// Only the border node is read.
@@ -47,6 +50,7 @@ impl Feeder {
             read_blocks: Vec::new(),
             retry_at: Duration::ZERO,
             hidden_blocks: HiddenBlocks::default(),
+            min_ready_height: None,
             has_other_peers: false,
             reader: (role == NodeRole::Border).then(BorderReader::default),
         }
@@ -60,9 +64,10 @@ impl Feeder {
         self.locator.get_tip()
     }
 
-    /// Returns the node's tip, unless it has other peers, or hidden blocks that may return.
+    /// Returns the node's tip, unless it has other peers, or hidden or lost blocks that may return.
     pub fn get_resolved_tip(&self) -> Option<BlockId> {
         self.get_node_tip()
+            .filter(|tip| self.min_ready_height.is_some_and(|height| tip.height >= height))
             .filter(|tip| !self.has_other_peers && self.hidden_blocks.is_resolved(*tip))
     }
 
@@ -80,6 +85,12 @@ impl Feeder {
     }
 
     pub fn run_step(&mut self, step: &mut Step, history: &mut HistoryReader) -> StoreResult<()> {
+        if self.min_ready_height.is_none()
+            && step.certified.admits_uncertified(step.context)
+            && step.context.peers.get_leases().is_valid(step.context.lease_time)
+        {
+            self.min_ready_height = Some(step.mirror.tree.get_checkpoint().height);
+        }
         if let Some((request, response)) = step.sessions.take_response(self.role, Lane::Chain) {
             self.handle_response(step, request, response)?;
         }

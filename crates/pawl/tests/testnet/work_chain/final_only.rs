@@ -1,4 +1,4 @@
-//! `is_final_only_ready` in a conflict, and with hidden blocks.
+//! `is_final_only_ready` in a conflict, and with hidden or lost blocks.
 
 use std::fs;
 
@@ -6,8 +6,20 @@ use pawl_api::{FinalityState, work_chain::GetWorkChain};
 use pawl_testnet::{files::copy_directory, process::stop_processes};
 use serde_json::json;
 
-use super::{cluster::*, enforcement::copy_blocks, fixture::*};
+use super::{cluster::*, enforcement::copy_blocks, fixture::*, side_blocks::install_call_gate};
 use crate::support::*;
+
+#[track_caller]
+fn assert_not_ready(cluster: &Cluster) {
+    let mut sample_count = 0;
+    wait_until("pawl has reported the connected final-only node 10 times", || {
+        if let Ok(info) = call_pawl(cluster.get_rpc_url(0), GetWorkChain {}) {
+            assert!(!info.is_final_only_ready);
+            sample_count += usize::from(info.final_only_height.is_some());
+        }
+        sample_count == 10
+    });
+}
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
@@ -64,14 +76,7 @@ fn final_only_node_is_not_ready_with_blocks_that_an_earlier_process_has_hidden()
 
     let _signer = cluster.start_pawl(0);
     let get_work_chain = || call_pawl(cluster.get_rpc_url(0), GetWorkChain {});
-    let mut sample_count = 0;
-    wait_until("pawl has reported the connected final-only node 10 times", || {
-        if let Ok(info) = get_work_chain() {
-            assert!(!info.is_final_only_ready);
-            sample_count += usize::from(info.final_only_height.is_some());
-        }
-        sample_count == 10
-    });
+    assert_not_ready(&cluster);
     copy_blocks(pool, node, first_height);
     wait_until("the final-only node is ready", || get_work_chain().unwrap().is_final_only_ready);
     assert_eq!(get_tip_hash(final_only), tip_hash);
@@ -93,4 +98,23 @@ fn final_only_node_is_ready_below_a_fork_that_conflicts_with_a_final_block() {
         get_tip_hash(final_only) == final_hash
             && call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
     });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_not_ready_until_it_has_the_blocks_that_were_final_at_its_start() {
+    let cluster = Cluster::create_files();
+    let (node, final_only) = (cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node);
+    let gate = install_call_gate(&cluster, final_only, vec!["\"submitblock\"".into()]);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    let final_hash = mine_blocks(node, 3);
+    cluster.wait_for_final_tip(0, node);
+
+    let (guard, _final_only) = (gate.lock(), cluster.start_node(final_only));
+    assert_not_ready(&cluster);
+    drop(guard);
+    wait_until("the final-only node is ready", || {
+        call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
+    });
+    assert_eq!(get_tip_hash(final_only), final_hash);
 }

@@ -130,12 +130,15 @@ fn mweb_payment_of_a_side_block_is_pending() {
     );
 }
 
-/// Routes the signer's calls to its enforcing node through a proxy. A call that contains all of `patterns`
+/// Routes the signer's calls to `node` through a proxy. A call that contains all of `patterns`
 /// waits while the returned mutex is locked.
-fn install_call_gate(cluster: &Cluster, patterns: Vec<String>) -> Arc<Mutex<()>> {
+pub fn install_call_gate(
+    cluster: &Cluster,
+    node: &WorkNode,
+    patterns: Vec<String>,
+) -> Arc<Mutex<()>> {
     let gate = Arc::new(Mutex::new(()));
-    let (node_address, proxy_gate) =
-        (cluster.get_enforcing_node(0).get_rpc_address().to_string(), gate.clone());
+    let (node_address, proxy_gate) = (node.get_rpc_address().to_string(), gate.clone());
     let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
         if patterns.iter().all(|it| request.contains(it)) {
             drop(proxy_gate.lock());
@@ -160,7 +163,7 @@ fn assert_undecided(cluster: &Cluster, hash: &Value) {
 fn acknowledged_payment_is_not_unknown_while_the_node_lacks_its_parent_block() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
-    let gate = install_call_gate(&cluster, vec!["\"submitblock\"".into()]);
+    let gate = install_call_gate(&cluster, node, vec!["\"submitblock\"".into()]);
     let (process, _signer) = (cluster.start_node(node), cluster.start_pawl(0));
     create_funded_wallet(node);
     cluster.wait_for_final_tip(0, node);
@@ -191,7 +194,7 @@ fn payment_of_an_invalidated_branch_is_not_unknown_before_its_block_is_read() {
 
     let tip_header = call_node(node, "getblockheader", json!([get_tip_hash(node)]));
     let patterns = vec!["\"getblock\"".into(), tip_header["previousblockhash"].to_string()];
-    let gate = install_call_gate(&cluster, patterns);
+    let gate = install_call_gate(&cluster, node, patterns);
     let (guard, _signer) = (gate.lock(), cluster.start_pawl(0));
     wait_until("the branch is displaced", || get_tip_hash(node) == final_hash);
     assert_undecided(&cluster, &hashes[29]);
