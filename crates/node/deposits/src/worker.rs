@@ -570,7 +570,8 @@ impl Worker {
                 .take_if(|it| !it.covers_checkpoint(last.height + 1, last.time_ms));
         }
         if let Some(list) = &mut self.watch_list {
-            let time_ms = checkpoints.last().map_or(0, |it| it.certificate.checkpoint.time_ms);
+            let last = checkpoints.last().filter(|_| !batch.is_rescan);
+            let time_ms = last.map_or(0, |it| it.certificate.checkpoint.time_ms);
             list.remove_unlisted_addresses(&mut self.store, &mut state, time_ms)?;
         }
         let credits =
