@@ -8,9 +8,10 @@ A member counted if any of its links approved, and the node's own key counted ev
 
 ## Fix
 
-A member counts if all its linked nodes approve, and a standby does not count its own key. The guide says to approve on each standby.
+The link whose heartbeats say that it votes decides. Without one, a member counts if all its linked nodes approve. A standby does not count its own approval. The guide says to approve on each standby.
 `approval_of_a_standby_counts_only_if_its_active_node_approves` shows it.
 
 ## Cost
 
-The count is too low while only a member's active node approves. It decides nothing.
+A first version always required all nodes. A second tester (a model) showed a change that took effect while the status counted 150 seats.
+The count can still be wrong for a member that runs 0.3.0, which sends no heartbeats, and whose nodes differ. It decides nothing.

@@ -5,22 +5,24 @@ use pawl_certificate::{Announcement, Hash, PublicKey};
 use pawl_finality::election::HeightContext;
 use pawl_status::{ChangeState, ChangeStatus};
 
-use crate::Context;
+use crate::{Context, signing::Signing};
 
-/// Lists the certified change, if one is pending, and `approved_changes`. `own_key` is `None` on a standby.
+/// Lists the certified change, if one is pending, and those that `signing` approves. `own_key` is `None` on a standby.
 pub(crate) fn list_changes<M: BorshSerialize + Clone>(
     context: &Context<M>,
     own_key: Option<PublicKey>,
-    approved_changes: &[Announcement],
+    signing: Option<&Signing>,
 ) -> Vec<ChangeStatus> {
+    let approved_changes = signing.map_or(&[][..], |it| &it.voter.get_policy().approved_changes);
     let height_context = context.checkpoints.get_election().get_context();
     let unapproved =
         height_context.pending_announcement.filter(|it| !approved_changes.contains(it));
     let describe_change = |change: &Announcement| {
         let hash = change.compute_hash(&context.checkpoints.get_chain_id());
         let (state, reason) = classify_change(height_context, change);
-        let is_approving =
-            |key: &PublicKey| Some(*key) == own_key || has_approval(context, key, &hash);
+        let is_approving = |key: &PublicKey| {
+            Some(*key) == own_key || signing.is_some_and(|it| has_approval(context, it, key, &hash))
+        };
         let approving_seats = (state == ChangeState::Approved).then(|| {
             let members = height_context.committee.get_record().members.iter();
             members
@@ -34,19 +36,20 @@ pub(crate) fn list_changes<M: BorshSerialize + Clone>(
     unapproved.iter().chain(approved_changes).map(describe_change).collect()
 }
 
-/// Any node of `key` can be the active one, so each must approve.
+/// The node of `key` that votes decides. If none does, any can be the next, so each must approve.
 fn has_approval<M: BorshSerialize + Clone>(
     context: &Context<M>,
+    signing: &Signing,
     key: &PublicKey,
     hash: &Hash,
 ) -> bool {
-    let mut peers = context
-        .peers
-        .get_signer_links(key)
-        .iter()
-        .filter_map(|&it| context.peers.get(it))
-        .peekable();
-    peers.peek().is_some() && peers.all(|peer| peer.approved_changes.contains(hash))
+    let links = context.peers.get_signer_links(key);
+    let is_approving =
+        |link| context.peers.get(link).is_some_and(|peer| peer.approved_changes.contains(hash));
+    match links.iter().find(|link| signing.voting_members.is_link_voting(context.now, **link)) {
+        Some(link) => is_approving(*link),
+        None => !links.is_empty() && links.iter().copied().all(is_approving),
+    }
 }
 
 pub(crate) fn classify_change(

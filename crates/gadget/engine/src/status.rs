@@ -109,7 +109,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
                     .as_ref()
                     .filter(|it| it.state != SignerState::Standby)
                     .map(|it| it.public_key),
-                self.signing.map_or(&[], |it| &it.voter.get_policy().approved_changes),
+                self.signing,
             ),
             signer,
         };

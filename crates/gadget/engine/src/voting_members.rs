@@ -116,7 +116,11 @@ impl VotingMembers {
         member: &PublicKey,
     ) -> bool {
         let mut links = context.peers.get_signer_links(member).iter();
-        links.any(|link| self.links.get(link).is_some_and(|it| context.now < it.voting_until))
+        links.any(|link| self.is_link_voting(context.now, *link))
+    }
+
+    pub fn is_link_voting(&self, now: Duration, connection: ConnectionId) -> bool {
+        self.links.get(&connection).is_some_and(|it| now < it.voting_until)
     }
 
     /// Returns whether `member` has a link on which the heartbeats have not stopped.

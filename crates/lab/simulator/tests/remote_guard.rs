@@ -182,27 +182,28 @@ fn open_defect_standby_that_missed_blocks_votes_on_time_after_it_takes_over() {
     }
 }
 
-/// Node 0, with 150 seats, and node 1, with 50, approve the change. Node 0 then loses the signer to its standby.
+/// Node 0 has 150 seats, and loses the signer to its standby, node 4. Node 1 has 50 seats.
 #[test]
 fn approval_of_a_standby_counts_only_if_its_active_node_approves() {
-    for (approving_nodes, expected_seats) in [(vec![0, 1], [50, 50]), (vec![0, 1, 4], [200, 200])] {
+    for (approving_nodes, expected_seats) in
+        [(vec![0, 1], 50), (vec![1, 4], 200), (vec![0, 1, 4], 200)]
+    {
         let mut config = Config::with_equal_signers(4, Duration::from_secs(1));
         (config.nodes[0].stake, config.parameters.term_length) = (300, 1000);
         let role = Role::Standby { original: 0 };
         config.nodes.push(NodeConfig { role, has_key: true, ..NodeConfig::create_observer() });
         let parameters = Parameters { revision: 1, evidence_terms: 7, ..config.parameters };
         let change = Announcement { version: PROTOCOL_VERSION, parameters };
-        config.changes.push((change, approving_nodes));
+        config.changes.push((change, approving_nodes.clone()));
         let mut simulation = Simulation::new(config);
         for is_cut in [true, false] {
             simulation.set_guard_link_cut(0, is_cut);
             simulation.run_for(Duration::from_secs(20));
         }
         assert_eq!(find_active_node(&mut simulation), Some(4));
-        let seats = [0, 1].map(|node| {
+        for node in approving_nodes {
             let status = simulation.get_engine(node).unwrap().create_status().unwrap();
-            status.changes[0].approving_seats.unwrap()
-        });
-        assert_eq!(seats, expected_seats);
+            assert_eq!(status.changes[0].approving_seats, Some(expected_seats), "node {node}");
+        }
     }
 }
