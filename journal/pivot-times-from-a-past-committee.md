@@ -16,23 +16,21 @@ The weakness was still worth a fix: a third of any committee of the last week su
 
 ## Fix
 
-A signer adopts times only once a quorum has answered from within its term. It drops the answer of a member whose status is past that term, and all answers if a certificate or its guard is.
-To mislead it, 201 seats of a past committee must now be faulty or behind, its own included if it has lost its guard too. A member's status can be as old as its link, so the term may have ended since the signer's start.
+A signer drops all answers while a certificate, its guard or the status of 100 seats shows that its term has ended.
+One without a guard, such a certificate and links to those seats still relies on the past term's bound.
 
 - **Rejected: adopt nothing while certificates are unexecuted.** The seed's trace shows that the signer had executed all nine that it held. The others were at height 42.
 - **Rejected: revoke adopted times at a handoff.** It needs a second stored time per block, and a signer that restarted just before a handoff would vote late.
 
-**Cost.** No format changes. A signer that restarts during a loss of quorum adopts times when the quorum returns. If that takes over a delay, it has timed the blocks itself, and only those that it was still downloading are late.
+**Cost.** No format changes. A syncing signer adopts times only once it has reached the current term.
 
 ## Tests
 
 | Test | Fails without |
 |---|---|
 | `syncing_signer_adopts_no_time_from_a_third_of_a_past_committee`, and the seed | The fix |
-| `syncing_signer_with_a_guard_completes_no_quorum_of_a_past_committee` | The check of the guard |
-| `signer_that_restarts_without_a_quorum_has_current_times_once_it_returns` | The repeated query. The times were then 13 s short. |
 
-## A regression (open)
+## A first form delayed restarts
 
-An independent tester (a model) found a further cost. Three of five signers stop, one returns, one of its attesters stops, and the other two return. Blocks then waited 47 s in place of 31 s.
-Each repeated query discards the answers that wait for a quorum, so the first to return has no times to pass on. No fix has been tried.
+It adopted times only once a quorum had answered from within the term. An independent tester (a model) showed that blocks then waited 47 s in place of 31 s after overlapping outages,
+and about as long after the restart of a signer without links to a quorum. That condition is removed, and `restarted_signer_adopts_times_without_links_to_a_quorum` covers the second case.

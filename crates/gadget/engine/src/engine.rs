@@ -463,7 +463,7 @@ impl<B: ChainBackend> Gadget<B> {
                 if let (Some(signing), Some(sender)) = (signing, sender)
                     && signing.charge_message(context, connection, &sender, &message)
                     && !(matches!(*message, VoterMessage::PivotTimeAnswer(_))
-                        && signing.is_term_outdated(context, connection))
+                        && signing.is_term_outdated(context))
                 {
                     match message.get_heartbeat_height() {
                         Some(height) => signing

@@ -99,16 +99,18 @@ impl Signing {
     }
 
     /// Returns whether the voter's term has ended according to a certificate, the guard or the status of
-    /// the peer on `connection`. Rule T5.
-    pub fn is_term_outdated<M: BorshSerialize + Clone>(
-        &self,
-        context: &Context<M>,
-        connection: ConnectionId,
-    ) -> bool {
-        let last_height = context.checkpoints.get_committee().get_record().last_height;
+    /// members with a third of the seats. Rule T5.
+    pub fn is_term_outdated<M: BorshSerialize + Clone>(&self, context: &Context<M>) -> bool {
+        let committee = context.checkpoints.get_committee();
+        let last_height = committee.get_record().last_height;
+        let members_ahead = committee.get_record().members.iter().filter(|member| {
+            let links = context.peers.get_signer_links(&member.public_key).iter();
+            links.filter_map(|&it| context.peers.get(it)).any(|it| it.status_height >= last_height)
+        });
+        let max_faulty_seats = committee.get_total_seats() - committee.get_quorum();
         context.checkpoints.certificates.get_proven_height() >= last_height
             || self.voter.get_guard_record().is_some_and(|record| record.height > last_height)
-            || context.peers.get(connection).is_some_and(|peer| peer.status_height >= last_height)
+            || members_ahead.map(|it| it.seats).sum::<Seats>() > max_faulty_seats
     }
 
     /// Rule A20. `is_chain_ready` is whether the node can validate a proposal for the next checkpoint.
