@@ -8,7 +8,7 @@ A review of the documents by a model found them. In each case the stronger promi
 | No promise of safety depends on wall clocks. | Text. Expiry reads the clock, but it is a further check against committees that exceed the bound of P1. |
 | Finality resumes by itself when 201 seats return. | Defect after a pause of over 7 days: `open_defect_finality_resumes_after_a_pause_that_exceeds_the_trusting_period`. |
 | No answer is more than 5 s stale. | Defect for a node whose only members and bootstrap peers are faulty: `open_defect_false_lease_of_one_member_does_not_make_an_isolated_node_current`. Also [if its only honest peer lacks the old handoffs](false-lease-beside-a-snapshot-peer.md). |
-| An acknowledged transaction is kept until it is final. | [Fixed](acknowledged-transaction-lost-in-a-crash.md) for a crash beside Litecoin. [Fixed](acknowledged-transaction-expired.md) in rule L15. Defects: `open_defect_acknowledged_resume_has_a_state_after_an_equivalent_one_is_final`, and the limits of rule B20. |
+| An acknowledged transaction is kept until it is final. | [Fixed](acknowledged-transaction-lost-in-a-crash.md) for a crash beside Litecoin. [Fixed](acknowledged-transaction-expired.md) in rule L15. [Fixed](acknowledged-resume-unknown.md) for a `resume_stake`. Defects: the limits of rule B20. |
 | The enforcing node never leaves the certified chain. | [Fixed](reconnecting-peer-ends-enforcement.md) for a foreign peer that kept it away. [Defect](reindexed-node-on-a-displaced-branch.md) after `-reindex` or a crash. |
 | A certificate that fails R1 causes `conflict`. | Text. The code does that; rule C7 and three descriptions of the state were wrong. |
 | A transaction of a halted chain that gets 1004 has no effect. | Text. The meaning follows from the chain that it was signed for, and the table of errors now says so. Defect for the stake transactions of a chain that release 0.2.0 recovered. |

@@ -1,4 +1,4 @@
-# Open: acknowledged evidence becomes unknown
+# Acknowledged evidence became unknown
 
 **Found by** an independent tester (a model).
 
@@ -8,4 +8,4 @@
 
 **Not fixed.** One design was considered and not built: a record that always means `pending`. On a pruned node it would also report a final transaction as pending for good, where the node now answers 1007. A correct `failed` needs the key in the record, which changes the store's format.
 
-**Test.** `open_defect_acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final`.
+**Test.** `acknowledged_evidence_has_a_state_after_equivalent_evidence_is_final`, which passes since [a later fix](displaced-evidence-has-a-state.md).

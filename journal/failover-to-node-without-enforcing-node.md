@@ -20,4 +20,4 @@ In `crates/lab/simulator/tests/bitcoin/faults.rs`, `signer_without_its_enforcing
 
 ## What remains
 
-A member whose disk hangs between blocks counts for `can_stop` until its next sync is overdue: `open_defect_member_whose_disk_hangs_between_blocks_stops_counting`. Detecting that needs a periodic write and sync on every idle signer, which was not built.
+A member whose disk hangs between blocks counted for `can_stop` until its next sync was overdue. [A later fix](idle-member-with-hung-disk.md) covers the data directory, but not the guard's disk.

@@ -8,4 +8,4 @@ Found by an independent tester (a model), in the fixes for [comments](commented-
 
 **Cost.** A row that is commented out as `#name,ADDRESS` is read again, as in 0.3.0, because it equals a row whose name starts with `#`. A mistyped first address that lacks a digit or is split in two can pass for a title if its case changes rarely.
 
-**Tests.** `first_value_may_start_with_a_hash_sign`, `long_words_are_no_mistyped_addresses` and `open_defect_row_that_is_commented_out_without_a_space_is_skipped`.
+**Tests.** `first_value_may_start_with_a_hash_sign` and `long_words_are_no_mistyped_addresses`. The rule for `#` was [replaced](ambiguous-hash-rows.md).

@@ -6,7 +6,7 @@ An independent tester (a model) found it. A node that restarted 45 s into a paus
 
 **Fix.** The reason of a pause gives the newest checkpoint's age, which survives a restart. In a pause the page also estimates the lag from that age and the block's timestamp. The lag is `unknown` while the node is `syncing` or lacks its enforcing node, and the latter is shown as `disconnected`. The node detects a suspension in about 12 s.
 
-A restart still resets `finality_lag_ms` and its metric. The alerts do not use them.
+`finality_lag_ms` and its metric omit a node's downtime (rule T3). In a later run with a restart 20 s into a pause, they were not reset. The alerts do not use them.
 
 **Cost.** Beside a Bitcoin-family node, one more request per poll.
 

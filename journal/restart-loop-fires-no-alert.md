@@ -8,4 +8,4 @@ An independent tester (a model) found it. The service restarted every 62 s and c
 
 **Cost.** None.
 
-**Test.** `a_stall_fires_its_alert_although_restarts_reset_the_age`.
+**Test.** A case of `service_alerts_fire_only_for_their_faults`.

@@ -356,3 +356,14 @@ fn open_defect_node_follows_a_quorum_whose_clocks_lag_by_more_than_the_trusting_
         );
     }
 }
+
+#[test]
+#[ignore = "only the wall clock shows the age of a certified time (rule U6)"]
+fn open_defect_trust_expires_on_a_node_whose_clock_is_behind() {
+    // The genesis is 45 s old, and the trusting period is 20 s.
+    let mut network = create_timed_history(0, 45.0);
+    let result = network.open_node(MemoryStore::default(), |config| {
+        config.unix_time_origin = GENESIS_TIME - Duration::from_secs(40);
+    });
+    assert!(matches!(result, Err(EngineError::ExpiredHistory(_))), "{result:?}");
+}
