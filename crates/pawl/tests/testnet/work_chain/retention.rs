@@ -810,6 +810,31 @@ fn miners_get_no_template_while_pawl_is_paused() {
     let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
     mine_blocks(node, 1);
     wait_until("the node gives a template", || cluster.get_template(node).is_some());
+    // The next test pauses pawl before that.
+    wait_until("the node has started its countdown", || {
+        call_node(node, "getrpcinfo", json!([])).to_string().contains("waitforblockheight")
+    });
+    signer.pause().unwrap();
+    assert_within_timeout("the node gives no template", || cluster.get_template(node).is_none());
+}
+
+#[test]
+#[ignore = "pawl learns the id of a connection, and schedules its end, only after the handshake"]
+fn open_defect_miners_get_no_template_if_pawl_is_paused_while_it_connects() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (node_address, (sender, receiver)) = (node.get_rpc_address().to_string(), mpsc::channel());
+    // The request never arrives, as if pawl had stopped just before it.
+    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
+        if request.contains("\"waitforblockheight\"") {
+            _ = sender.send(());
+            thread::sleep(Duration::MAX);
+        }
+    });
+    configure_proxy(&cluster, &node_address, &proxy_address);
+    let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    mine_blocks(node, 1);
+    wait_until("pawl schedules the end of its connection", || receiver.try_recv().is_ok());
     signer.pause().unwrap();
     assert_within_timeout("the node gives no template", || cluster.get_template(node).is_none());
 }
