@@ -26,7 +26,10 @@ An archived deposit has no proof for a record from after the gap. Blocks that we
 
 **A regression.** An independent tester (a model) found that the automatic rescan of `pawl deposits` stalled on such a node, which serves the rescan's first checkpoint but not the gap. The rescan now starts at the node's `first_retained_height`, and names the omitted checkpoints as for a pruned node. `automatic_rescan_starts_after_a_gap` shows it.
 
-**Open.** The same tester made a node accept a gap after a fork in its last term, whose certificates the peers had deleted. It then reported a deposit of that fork as final, also with a recent `trusted_checkpoint`. Archiving only up to the last certificate that a peer has confirmed would prevent that, and hide up to a term of genuine history. It was not built.
+**A second regression.** The same tester made a node accept a gap after a fork in its last term, whose certificates the peers had deleted. It then reported a deposit of that fork as final, also with a recent `trusted_checkpoint`. The comparison had fallen back to the last handoff, which suffices only if the installation deletes the history.
+The node now asks for a manifest only of a peer that has served its newest certificate, and otherwise refuses the gap. `checkpoint_of_another_history_is_not_archived` shows it.
+A genuine and a forked last term give the node the same inputs, so it refuses both. That costs availability: after the trusting period, only a node that stopped at a handoff can accept a gap. If the signers' retention exceeds the trusting period, every gap is that old.
+Archiving only up to the handoff would let the node continue. It was not built, because the transaction index, the blocks and the pruner would each need a rule for the hidden rows.
 
 **Tests.** `history_gaps.rs`, which also restarts after each batch of the installation, and `node_with_a_gap_serves_both_sides_and_refuses_what_touches_the_gap`.
 `open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history` shows that the node waits without a decision.

@@ -66,6 +66,14 @@ impl<M: BorshSerialize + Clone> History<M> {
         let unserved_checkpoint = self.get_sync().and_then(SnapshotSync::get_unserved_checkpoint);
         let acceptance = self.restorer.as_ref().and_then(|it| it.gap_acceptance.as_ref());
         if acceptance.is_some_and(|it| it.is_applicable(&context.checkpoints)) {
+            if self.get_sync().is_some_and(SnapshotSync::is_history_unconfirmed) {
+                return Some(format!(
+                    "its peers have pruned checkpoint {}; it refuses the gap, because no peer has \
+                     certificate {height} to confirm its history; connect it to a node that has, or keep \
+                     this data_directory and start on a new one",
+                    height + 1
+                ));
+            }
             let action = match unserved_checkpoint {
                 Some(_) => {
                     "to continue with a gap, remove trusted_checkpoint or set it to this node's last handoff"

@@ -131,6 +131,10 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
                 self.sync =
                     Some(SnapshotSync::new(&self.config, checkpoints, self.next_request_id)?);
             }
+            let keeps_history = self.is_gap_due(context);
+            if let Some(sync) = &mut self.sync {
+                sync.keeps_history = keeps_history;
+            }
         } else if !checkpoints.is_computing_state_root()
             && let Some(sync) = self.take_sync()
         {

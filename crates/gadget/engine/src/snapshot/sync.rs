@@ -96,6 +96,11 @@ pub(crate) struct SnapshotSync<M> {
     comparison_heights: BTreeMap<ConnectionId, u64>,
     /// The links that have served `trusted_checkpoint`.
     confirming_links: BTreeSet<ConnectionId>,
+    /// The links that lack a certificate of a comparison, and so cannot confirm the stored history.
+    inconclusive_links: BTreeSet<ConnectionId>,
+    /// Whether the stored history stays final after the installation. A manifest is then requested only
+    /// from a peer that has confirmed it. Rule N9.
+    pub keeps_history: bool,
     /// A stored checkpoint that a peer has contradicted, and that is not linked to `trusted_checkpoint`.
     pub foreign_checkpoint: Option<CheckpointId>,
     /// The link whose page is being verified. It may have closed.
@@ -145,6 +150,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             fetches: FetchTable::with_next_id(next_id),
             comparison_heights: BTreeMap::new(),
             confirming_links: BTreeSet::new(),
+            inconclusive_links: BTreeSet::new(),
+            keeps_history: false,
             foreign_checkpoint: None,
             verifying_link: None,
             waiting_pages: VecDeque::new(),
@@ -169,6 +176,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         self.fetches.remove_peer(connection);
         self.comparison_heights.remove(&connection);
         self.confirming_links.remove(&connection);
+        self.inconclusive_links.remove(&connection);
         self.waiting_pages.retain(|(sender, ..)| *sender != connection);
     }
 
@@ -205,6 +213,14 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     /// Returns `trusted_checkpoint` if no manifest can be requested, because no link has served it.
     pub fn get_unserved_checkpoint(&self) -> Option<CheckpointId> {
         self.get_required_checkpoint().filter(|_| self.confirming_links.is_empty())
+    }
+
+    /// Returns whether no manifest can be requested, because no compared link has confirmed the stored history.
+    pub fn is_history_unconfirmed(&self) -> bool {
+        self.keeps_history
+            && self.download.is_none()
+            && !self.inconclusive_links.is_empty()
+            && self.comparison_heights.keys().eq(&self.inconclusive_links)
     }
 
     /// Deletes what was downloaded. No state root is being computed.
@@ -300,6 +316,9 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             if height > 0 && executed_height > 0 && !checkpoints.is_at_snapshot() {
                 return Some(Purpose::Comparison(height));
             }
+            if self.keeps_history && self.inconclusive_links.contains(&connection) {
+                return None;
+            }
             return Some(match self.get_required_checkpoint() {
                 Some(trusted) if !self.confirming_links.contains(&connection) => {
                     Purpose::TrustedCheckpoint(trusted.height)
@@ -338,6 +357,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 let handoff_height = height - height % self.term_length;
                 let next_height = if handoff_height < height { handoff_height } else { 0 };
                 self.comparison_heights.insert(connection, next_height);
+                self.inconclusive_links.insert(connection);
             }
             (_, SnapshotResponse::Unavailable) => {
                 self.fetches.record_failure(context.now, connection)

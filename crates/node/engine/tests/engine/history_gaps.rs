@@ -203,3 +203,28 @@ fn crash_during_the_installation_loses_no_history() {
     }
     panic!("the node executed no checkpoint after a snapshot");
 }
+
+#[test]
+fn checkpoint_of_another_history_is_not_archived() {
+    let [mut network, mut other] = [(); 2].map(|()| create_network(1, set_retention));
+    other.engines[0].set_hash_rate(other.now, 3.0 * DIFFICULTY as f64);
+    run_to_height(&mut other, 85);
+    let foreign = get_newest_checkpoint(&other);
+    run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
+    let own = network.engines[0].get_certificates().get_certificate(foreign.height).unwrap();
+    assert_ne!(own.unwrap().checkpoint_hash, foreign.hash);
+    delete_pruned_certificates(&mut network);
+    network.open_node(MemoryStore::clone(&other.stores[0]), |_| {}).unwrap();
+    network.run_for(5.0);
+    let index = copy_node(&mut network, 1, accept_gap);
+    network.run_for(40.0);
+    let ranges = list_archived_heights(&network, index);
+    assert!(!ranges.iter().any(|range| range.contains(&foreign.height)), "archived: {ranges:?}");
+    // The status reports the search for a snapshot during its first 10 s.
+    network.run_for(10.0);
+    let status = network.get_status(index);
+    assert!(status.reason.contains("it refuses the gap"), "{}", status.reason);
+    let heights = get_retained_heights(&mut network, 1);
+    assert_eq!(get_retained_heights(&mut network, index), heights);
+    assert_eq!(read_history(&network, index, &heights), read_history(&network, 1, &heights));
+}

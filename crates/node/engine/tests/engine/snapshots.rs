@@ -505,7 +505,7 @@ fn create_foreign_store(network: &Network, height: u64) -> MemoryStore {
 }
 
 /// Leaves node 0 with only the handoffs of its pruned terms, as after a snapshot or with release 0.3.0.
-fn delete_pruned_certificates(network: &mut Network) {
+pub fn delete_pruned_certificates(network: &mut Network) {
     let mut batch = Batch::default();
     for height in 1..network.get_status(0).first_retained_height {
         if !height.is_multiple_of(TERM_LENGTH) {
