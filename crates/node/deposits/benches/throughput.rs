@@ -81,6 +81,7 @@ fn create_config(
         should_prune_addresses: false,
         should_defer_indexes: false,
         initial_cursor,
+        initial_block_interval_ms: 0,
         start_height: None,
         pin_hash: None,
         min_confirmation_delay: None,

@@ -44,6 +44,8 @@ pub struct ServiceConfig {
     pub should_defer_indexes: bool,
     /// The start of the trusted record's term. It authenticates every earlier position.
     pub initial_cursor: StreamCursor,
+    /// The mean time between blocks in the record of `initial_cursor`, or 0 if it has none.
+    pub initial_block_interval_ms: u64,
     /// The first checkpoint that a new database credits. By default it skips no deposit.
     pub start_height: Option<u64>,
     /// Restarts the trusting period of the cursor with this hash, after a pause of finality.

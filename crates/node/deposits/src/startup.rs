@@ -208,6 +208,10 @@ impl Startup<'_> {
     ) -> Result<State> {
         let (config, Plan { mut state, is_version_1, recovered_cursor }) = (self.config, plan);
         resume_deferred_rescan(&mut state);
+        // Schema version 3 did not store it, and the next checkpoint may take several minutes.
+        if state.block_interval_ms == 0 && !state.is_unused() {
+            state.block_interval_ms = config.initial_block_interval_ms;
+        }
         ensure!(
             watch_list.is_some() || take_unscanned_additions(&mut state).is_none(),
             "the rescan for added addresses is pending; complete it with --addresses before you change to --all-addresses"

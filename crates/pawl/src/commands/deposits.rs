@@ -116,6 +116,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = ServiceConfig {
         rpc_urls: arguments.rpc_urls,
         initial_cursor: StreamCursor::from_committee(&committee),
+        initial_block_interval_ms: committee
+            .get_record()
+            .parameters
+            .map_or(0, |it| it.block_interval_ms),
         pin_hash: arguments.pin,
         min_confirmation_delay: arguments.min_confirmation_delay,
         start_height: arguments.start_height,

@@ -59,6 +59,7 @@ impl Setup {
             should_prune_addresses: false,
             should_defer_indexes: false,
             initial_cursor: StreamCursor::from_committee(&self.chain.committees[0]),
+            initial_block_interval_ms: 0,
             pin_hash: None,
             min_confirmation_delay: None,
             start_height: None,

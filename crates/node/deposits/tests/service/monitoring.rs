@@ -13,7 +13,7 @@ use pawl_certificate::Receipt;
 use pawl_deposits::ServiceConfig;
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, run_with};
+use crate::{Setup, assert_error, recovery::edit_state, run_with};
 
 /// Returns the metrics address. No other test uses the loopback `host`, so the port stays free.
 fn start_service(
@@ -85,6 +85,25 @@ fn service_is_ready_between_slow_blocks_until_finality_pauses() {
     }
     *finality.lock().unwrap() = FinalityState::Paused;
     wait_for_metrics(&address, |text| text.contains("\npawl_deposits_ready 0"));
+    setup.node.set_final_height(5);
+    service.join().unwrap().unwrap();
+}
+
+#[test]
+fn upgraded_database_awaits_a_block_before_its_first_checkpoint() {
+    let (mut setup, database) =
+        (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
+    let start = MockNode::start(&setup.chain, |page| page.finality = FinalityState::Waiting);
+    setup.node = setup._runtime.block_on(start);
+    setup.node.set_final_height(4);
+    setup.run_until(&database, 4).unwrap();
+    edit_state(&database, |state| {
+        state.remove("block_interval_ms");
+    });
+    let config =
+        ServiceConfig { initial_block_interval_ms: 150_000, ..setup.create_config(&database, 5) };
+    let (address, service) = start_service(config, "127.0.26.3");
+    wait_for_metrics(&address, |text| text.contains("\npawl_deposits_awaiting_block 1"));
     setup.node.set_final_height(5);
     service.join().unwrap().unwrap();
 }
