@@ -23,6 +23,7 @@ pub(crate) fn record_additions(state: &mut State, first_change_id: i64) {
 /// Cancels the automatic rescan, and returns the first row of the log that still needs one.
 pub(crate) fn take_unscanned_additions(state: &mut State) -> Option<i64> {
     let rescan = state.rescan.take_if(|rescan| rescan.first_change_id.is_some());
+    state.rescan = state.rescan.or(state.suspended_rescan.take());
     resume_deferred_rescan(state);
     let change_id = rescan.and_then(|rescan| rescan.first_change_id);
     change_id.into_iter().chain(state.first_unscanned_change_id.take()).min()
@@ -43,13 +44,18 @@ pub(crate) struct RescanStart {
     pub is_uncertain: bool,
 }
 
-/// Starts the automatic rescan at `start`, or advances a pending one to it.
+/// Starts the automatic rescan at `start`, or advances a pending one to it. It suspends a requested rescan,
+/// unless that is a repair.
 pub(crate) fn apply_rescan_start(
     state: &mut State,
     RescanStart { cursor: start, is_uncertain }: RescanStart,
 ) {
     let (first_height, rescan) = match state.rescan {
-        None if state.first_unscanned_change_id.is_some() => {
+        None | Some(Rescan { first_change_id: None, .. })
+            if state.first_unscanned_change_id.is_some()
+                && state.missing_rows.compute_total() == 0 =>
+        {
+            state.suspended_rescan = state.rescan;
             let first_change_id = state.first_unscanned_change_id.take();
             (
                 state.get_first_certain_height(),
@@ -76,10 +82,12 @@ pub(crate) fn apply_rescan_start(
             first_height,
             last_height = start.checkpoint_height,
             "every node has pruned these checkpoints; if an added address has deposits in them, \
-             run --rescan with a node that retains them"
+             run --rescan with a node that retains them and all later ones"
         );
     }
-    state.rescan = (start.checkpoint_height < rescan.end.checkpoint_height).then_some(rescan);
+    state.rescan = (start.checkpoint_height < rescan.end.checkpoint_height)
+        .then_some(rescan)
+        .or_else(|| state.suspended_rescan.take());
 }
 
 #[cfg(test)]

@@ -96,7 +96,11 @@ impl Scan<'_> {
             credits.iter().chain(&internal_transfers).partition(|row| {
                 self.repairs_all_addresses(row, state) || self.is_restored(row, list, state)
             });
-        late_rows.add_rows(other_rows);
+        // A sweep from a pruned recipient may have been credited before the loss of the row was detected.
+        let pruned_rows = restored_rows.iter().copied().filter(|row| {
+            !self.repairs_all_addresses(row, state) && list.was_removed(&row.receipt.recipient)
+        });
+        late_rows.add_rows(pruned_rows.chain(other_rows).collect());
         Ok(NewRows { restored_count: restored_rows.len() as u64, credits })
     }
 
@@ -115,6 +119,21 @@ impl Scan<'_> {
     fn is_restored(&self, transfer: &Deposit, list: &WatchList, state: &State) -> bool {
         self.kind == ScanKind::Repair
             && list.was_watched_at(&transfer.receipt.recipient, self.get_position(transfer, state))
+    }
+
+    /// Returns whether a rescan before schema version 4 may have classified `transfer`.
+    fn has_legacy_rescan(&self, transfer: &Deposit, state: &State) -> bool {
+        // Heights start again on each chain.
+        let height = if self.halted_change_ids.is_some() { 1 } else { transfer.checkpoint_height };
+        height <= state.last_legacy_rescan_height
+    }
+
+    /// Returns whether the log determines the table of the missing row of `transfer`.
+    fn is_log_reliable(&self, transfer: &Deposit, list: &WatchList, state: &State) -> bool {
+        // Every scan covered a recipient that was never removed, so its row existed.
+        let was_credit = state.missing_rows.has_all_internal_transfers
+            && !list.was_removed(&transfer.receipt.recipient);
+        !state.has_unlogged_scans && (!self.has_legacy_rescan(transfer, state) || was_credit)
     }
 
     /// A pending removal applies at once to a rescan.
@@ -155,7 +174,8 @@ impl Scan<'_> {
             senders.extend(store.find_recipient(hash, output_index)?);
         }
         // A missing row returns to the table that it was in, whatever was listed afterwards.
-        let is_restored = self.is_restored(transfer, list, state) && !state.has_unlogged_scans;
+        let is_restored =
+            self.is_restored(transfer, list, state) && self.is_log_reliable(transfer, list, state);
         let last_position = if is_restored { position } else { LogPosition::END };
         senders.retain(|address| list.was_added_by(address, last_position));
         // A restore may have lost the height of this change.
@@ -184,13 +204,26 @@ impl Scan<'_> {
             return Ok(true);
         }
         if senders.iter().any(was_watched) {
+            // Before schema version 4, a rescan credited the transfers from a sender that was pruned by then.
+            if self.kind == ScanKind::Repair
+                && self.has_legacy_rescan(transfer, state)
+                && !state.missing_rows.has_all_credits
+                && !self.is_restored(transfer, list, state)
+                && senders.iter().all(|address| list.was_removed(address))
+            {
+                self.require_repair_decision(transfer, store)?;
+            }
             return Ok(true);
         }
+        // A first scan runs ahead of the repair, so a missing row may pay any sender.
+        let may_lack_earlier_row =
+            self.kind == ScanKind::First && state.missing_rows.compute_total() > 0;
         // A retired address of the operator, or a customer's own that was listed by mistake.
         let mut ambiguous_sender = senders.iter().find(|address| {
             !is_restored
                 && !self.is_listed(address, list)
-                && list.find_first_coverage(address, position, state).is_some()
+                && (may_lack_earlier_row
+                    || list.find_first_coverage(address, position, state).is_some())
         });
         let mut has_paid_sender = false;
         for address in &senders {
@@ -220,7 +253,10 @@ impl Scan<'_> {
         if is_restored || !senders.iter().any(|address| self.is_listed(address, list)) {
             // A rescan that ran before the pruning has classified this transfer as internal.
             let was_pruned_later = |it| list.find_first_coverage(it, position, state).is_some();
-            if external_senders.iter().any(was_pruned_later) && !store.has_transfer(transfer)? {
+            if !is_restored
+                && external_senders.iter().any(was_pruned_later)
+                && !store.has_transfer(transfer)?
+            {
                 if self.kind == ScanKind::Repair && !state.missing_rows.has_all_internal_transfers {
                     return self.require_repair_decision(transfer, store).map(|()| true);
                 }

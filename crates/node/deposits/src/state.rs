@@ -26,6 +26,9 @@ pub(crate) struct State {
     pub credits: TableSummary,
     pub internal_transfers: TableSummary,
     pub rescan: Option<Rescan>,
+    /// A requested rescan that no node served. It resumes after `rescan`, which is then an automatic one.
+    #[serde(default)]
+    pub suspended_rescan: Option<Rescan>,
     /// Tells a rescan that a restore has discarded from one that is complete.
     pub rescan_request_count: u64,
     /// The credits up to this row precede the newest recovery.
@@ -94,6 +97,10 @@ pub(crate) struct State {
     /// rows, or a rescan has extended the range of the database.
     #[serde(default)]
     pub has_unlogged_scans: bool,
+    /// The cursor's height at the migration to schema version 4 if a rescan preceded it, and otherwise 0.
+    /// Earlier versions did not store `has_unlogged_scans`.
+    #[serde(default)]
+    pub last_legacy_rescan_height: u64,
     /// The transaction hash and output index of credits that the address log does not identify as credits:
     /// the sender is in `--external-senders`, or was added after the rescan that wrote the row.
     #[serde(default)]
@@ -110,6 +117,7 @@ impl State {
             credits: TableSummary::default(),
             internal_transfers: TableSummary::default(),
             rescan: None,
+            suspended_rescan: None,
             rescan_request_count: 0,
             previous_chain_last_credit_id: 0,
             previous_chain_last_internal_id: 0,
@@ -133,8 +141,18 @@ impl State {
             backdated_additions: None,
             is_history_start_known: true,
             has_unlogged_scans: false,
+            last_legacy_rescan_height: 0,
             listed_sender_credit_keys: BTreeSet::new(),
         }
+    }
+
+    /// Converts the value of schema version 2 or 3, in which any rescan may have extended the range.
+    pub fn migrate_rescans(mut self: Box<Self>) -> Box<Self> {
+        if self.rescan_request_count > 0 {
+            self.last_legacy_rescan_height = self.cursor.checkpoint_height.max(1);
+        }
+        self.has_unlogged_scans = self.rescan.is_some();
+        self
     }
 
     /// Returns the stored least confirmation delay. The reported one applies until the cursor has its own.

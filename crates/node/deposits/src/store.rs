@@ -143,7 +143,10 @@ impl Store {
         let Some(row) = self.query_rows(query, &[])?.pop() else { return Ok(StoredState::Missing) };
         match row[0].parse()? {
             1 => serde_json::from_str(&row[1]).map(StoredState::Version1),
-            2..=SCHEMA_VERSION => serde_json::from_str(&row[1]).map(StoredState::Current),
+            2 | 3 => {
+                serde_json::from_str(&row[1]).map(State::migrate_rescans).map(StoredState::Current)
+            }
+            SCHEMA_VERSION => serde_json::from_str(&row[1]).map(StoredState::Current),
             version => bail!("pawl_cursor.version is {version}, expected 1 to {SCHEMA_VERSION}"),
         }
         .context("pawl_cursor.cursor is corrupt")

@@ -148,6 +148,11 @@ impl WatchList {
         })
     }
 
+    /// Returns whether the log has a removal of `address`, even if an addition follows it.
+    pub fn was_removed(&self, address: &Address) -> bool {
+        self.removals.contains_key(address)
+    }
+
     pub fn awaits_removal(&self, address: &Address) -> bool {
         self.pending_pruning.as_ref().is_some_and(|it| it.addresses.contains(address))
             && !self.file.contains(address)

@@ -642,7 +642,7 @@ impl Worker {
             self.initial_node_height = None;
         }
         let first_change_id =
-            state.rescan.map_or(state.first_unscanned_change_id, |it| it.first_change_id);
+            state.rescan.and_then(|it| it.first_change_id).or(state.first_unscanned_change_id);
         let anchor = select_anchor(&self.config, state);
         self.automatic_rescan_bounds =
             first_change_id.map(|_| (anchor, state.get_first_certain_height()));
@@ -769,7 +769,7 @@ fn advance_cursor<'a>(state: &mut State, batch: &'a Batch) -> &'a [VerifiedCheck
         *cursor = last.cursor;
     }
     if get_height(last) == end_height {
-        state.rescan = None;
+        state.rescan = state.suspended_rescan.take();
     }
     checkpoints
 }

@@ -1,9 +1,12 @@
 //! An added address neither hides an earlier deposit nor turns a lost credit into an internal transfer.
 
-use std::time::UNIX_EPOCH;
+use std::{
+    sync::mpsc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use pawl_certificate::{Address, Receipt};
-use pawl_deposits::{ServiceConfig, run_service};
+use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
 
 use crate::{Setup, assert_error, run_with, sort_receipts};
@@ -141,4 +144,52 @@ fn automatic_rescan_starts_after_a_gap() {
     setup.node.set_gap(4);
     setup.watch_recipients(&[0]);
     assert_eq!(setup.run_until(&database, 9).unwrap(), [60, 72].map(create_receipt));
+}
+
+#[test]
+fn requested_rescan_that_waits_for_a_node_delays_no_automatic_rescan() {
+    for should_restart in [false, true] {
+        let (setup, database) =
+            (Setup::new(TestChain::create_sample(12)), TestDatabase::create_sqlite());
+        setup.watch_recipients(&[9]);
+        setup.run_until(&database, 11).unwrap();
+        // The requested rescan stores the first term, and the node then prunes the second.
+        setup.watch_recipients(&[1, 2, 3]);
+        let config = setup.create_config(&database, 11);
+        let rescan_config =
+            ServiceConfig { rescan: Some(RescanRequest::Complete), ..config.clone() };
+        assert_error(
+            run_service(rescan_config.clone(), |_| anyhow::bail!("interrupted")),
+            "interrupted",
+        );
+        setup.node.set_first_retained_height(7);
+        setup.watch_recipients(&[0]);
+        let (height_sender, heights) = mpsc::channel();
+        let service = std::thread::spawn(move || {
+            run_service(config, move |credits| {
+                let Some(credit) = credits.first() else { return Ok(()) };
+                height_sender.send(credit.deposit.checkpoint_height)?;
+                anyhow::ensure!(!should_restart, "interrupted");
+                Ok(())
+            })
+        });
+        assert_eq!(heights.recv_timeout(Duration::from_secs(50)), Ok(7));
+        setup.node.set_first_retained_height(0);
+        let result = service.join().unwrap();
+        if should_restart {
+            assert_error(result, "interrupted");
+            // A new request keeps the range of the suspended one.
+            let rescan = Some(RescanRequest::FromHeight(10));
+            let initial_cursor =
+                pawl_client::StreamCursor::from_committee(&setup.chain.committees[3]);
+            run_with(ServiceConfig { rescan, initial_cursor, ..rescan_config }, |_| {}).unwrap();
+        } else {
+            result.unwrap();
+        }
+        // The automatic rescan omits the pruned first term, unless the new request has rescheduled it.
+        let mut expected = setup.list_receipts(11);
+        expected
+            .retain(|receipt| should_restart || ![20, 32].map(create_receipt).contains(receipt));
+        assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+    }
 }

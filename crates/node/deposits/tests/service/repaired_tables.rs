@@ -1,7 +1,7 @@
 //! A repair or a restore keeps the table of each transfer, or stops.
 
 use pawl_certificate::{Address, Receipt};
-use pawl_deposits::{RescanRequest, ServiceConfig};
+use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
 
 use crate::{Setup, assert_error, recovery::edit_state, run_with};
@@ -21,9 +21,19 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Self {
+        Self::with_second_checkpoint(Vec::new())
+    }
+
+    /// In checkpoint 2, the address `sender_byte` pays address 2.
+    fn with_second_transfer(sender_byte: u8) -> Self {
+        let sender = Address([sender_byte; 32]);
+        Self::with_second_checkpoint(vec![Receipt { sender, ..create_receipt(2) }])
+    }
+
+    fn with_second_checkpoint(receipts: Vec<Receipt>) -> Self {
         let mut chain = TestChain::create_sample(0);
         chain.append_checkpoint(vec![Receipt { sender: SENDER, ..create_receipt(1) }]);
-        chain.append_checkpoint(Vec::new());
+        chain.append_checkpoint(receipts);
         let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
         let config =
             ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 2) };
@@ -44,6 +54,12 @@ impl Scenario {
         TABLES.iter().for_each(|table| self.database.execute_sql(&format!("DELETE FROM {table}")));
         self.config.rescan = Some(RescanRequest::Complete);
         self.config.accepted_internal_transfer_height = None;
+    }
+
+    /// Removes what release 0.3.0 did not store about a rescan.
+    fn convert_to_version_3(&self) {
+        edit_state(&self.database, |state| state["has_unlogged_scans"] = false.into());
+        self.database.execute_sql("UPDATE pawl_cursor SET version = 3");
     }
 
     /// Asserts that the transfer is internal with `list`, before and after a repair.
@@ -134,4 +150,88 @@ fn deposit_from_a_watched_external_sender_is_an_error_and_a_credit_after_the_pru
     assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
     scenario.delete_row();
     assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
+}
+
+/// Address 1 is pruned between its deposit and its sweep, and the deposit's row is missing.
+fn create_pruned_sweep_scenario() -> Scenario {
+    let mut scenario = Scenario::with_second_transfer(1);
+    scenario.config.until_height = Some(1);
+    assert_eq!(scenario.run_with_lists(&[&[1, 2], &[2]]).unwrap(), ONE_CREDIT);
+    scenario.config.until_height = Some(2);
+    scenario.delete_row();
+    scenario
+}
+
+#[test]
+fn sweep_from_a_pruned_address_is_an_error_while_its_deposit_is_missing() {
+    let Scenario { setup, database, config } = create_pruned_sweep_scenario();
+    // Only the live stream receives a checkpoint.
+    setup.node.set_first_retained_height(2);
+    let result = run_service(config, |_| anyhow::bail!("the sweep's checkpoint is stored"));
+    assert_error(result, "is from the pruned address");
+    assert_eq!(database.read_credits(), []);
+}
+
+#[test]
+fn repair_stops_at_a_deposit_whose_sweep_was_credited_before_the_loss_was_detected() {
+    let scenario = create_pruned_sweep_scenario();
+    // Hides the loss until the sweep is stored, as the interval between two counts does.
+    edit_state(&scenario.database, |state| {
+        state["credits"]["row_count"] = 0.into();
+        state["credits"]["last_transaction_hash"].take();
+    });
+    assert_eq!(scenario.setup.run_until(&scenario.database, 2).unwrap().len(), 1);
+    edit_state(&scenario.database, |state| state["credits"]["row_count"] = 2.into());
+    assert_error(scenario.run_with_lists(&[&[2]]), "--reversed-senders");
+}
+
+#[test]
+fn credit_from_an_external_sender_that_was_listed_again_stays_a_credit() {
+    let mut scenario = Scenario::with_second_transfer(3);
+    scenario.config.until_height = Some(1);
+    scenario.run_with_lists(&[&[0, 1, 2, 3], &[0, 1, 2]]).unwrap();
+    scenario.config.until_height = Some(2);
+    scenario.config.external_senders = vec![Address([3; 32])];
+    assert_eq!(scenario.run_with_lists(&[&[0, 1, 2], &[0, 1, 2, 3], &[0, 1, 2]]).unwrap(), [1, 1]);
+    scenario.delete_row();
+    assert_eq!(scenario.run_with_lists(&[&[0, 1, 2]]).unwrap(), [1, 1]);
+}
+
+#[test]
+fn transfer_below_the_start_height_of_version_3_stays_internal() {
+    let mut scenario = Scenario::new();
+    scenario.config.start_height = Some(2);
+    scenario.run_with_lists(&[&[1]]).unwrap();
+    scenario.config.rescan = Some(RescanRequest::FromHeight(1));
+    scenario.run_with_lists(&[&[0, 1]]).unwrap();
+    scenario.convert_to_version_3();
+    scenario.assert_stays_internal(&[0, 1]);
+}
+
+#[test]
+fn credit_of_version_3_stays_a_credit_if_no_internal_transfer_is_missing() {
+    let mut scenario = Scenario::new();
+    scenario.config.rescan = Some(RescanRequest::Complete);
+    assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
+    scenario.convert_to_version_3();
+    scenario.delete_row();
+    assert_eq!(scenario.run_with_lists(&[&[0, 1]]).unwrap(), ONE_CREDIT);
+}
+
+#[test]
+fn repair_stops_at_a_late_credit_of_version_3_whose_sender_was_pruned() {
+    let mut scenario = Scenario::new();
+    // Writes the credit that release 0.3.0 wrote without this option.
+    scenario.config.external_senders = vec![SENDER];
+    scenario.config.rescan = Some(RescanRequest::Complete);
+    assert_eq!(scenario.run_with_lists(&[&[0, 2], &[2], &[1, 2]]).unwrap(), ONE_CREDIT);
+    scenario.config.external_senders.clear();
+    edit_state(&scenario.database, |state| {
+        state["listed_sender_credit_keys"] = serde_json::json!([])
+    });
+    scenario.convert_to_version_3();
+    scenario.delete_row();
+    assert_error(scenario.run_with_lists(&[&[1, 2]]), "may have been in either table");
+    scenario.config.external_senders = vec![SENDER];
+    assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_CREDIT);
 }
