@@ -24,7 +24,7 @@ fn is_number(text: &str) -> bool {
     text.starts_with(char::is_numeric) && text.chars().all(char::is_alphanumeric)
 }
 
-fn create_ambiguity_error(line_number: u64) -> Error {
+pub(crate) fn create_ambiguity_error(line_number: u64) -> Error {
     anyhow!(
         "line {line_number}: a leading `#` may mark a comment or be part of a value; delete the row to skip its \
          address, or put its first value in double quotes to read it"

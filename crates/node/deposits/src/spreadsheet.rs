@@ -9,7 +9,7 @@ use csv::{ByteRecord, ReaderBuilder};
 use pawl_certificate::{Address, Amount};
 use pawl_text_file::open_text_file;
 
-use crate::first_column::FirstColumn;
+use crate::first_column::{FirstColumn, create_ambiguity_error};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
@@ -96,6 +96,11 @@ fn is_hash_value(field: &[u8]) -> bool {
 
 fn has_valid_address(record: &ByteRecord) -> bool {
     record.iter().any(|field| parse_address(trim_field(remove_comment(field))).is_ok())
+}
+
+/// Returns whether `record` has a first value such as `#1001`, and an address in any later column.
+fn is_hash_row(record: &ByteRecord) -> bool {
+    has_valid_address(record) && is_hash_value(&record[0]) && !resembles_address(&record[0])
 }
 
 /// Returns whether `record` is the row of totals below a table.
@@ -219,11 +224,7 @@ impl Layout {
             }
             if records.iter().any(|(_, record)| has_valid_address(record)) {
                 first_commented_row.get_or_insert(layout);
-                let hash_record = records.iter().find(|(_, record)| {
-                    has_valid_address(record)
-                        && is_hash_value(&record[0])
-                        && !resembles_address(&record[0])
-                });
+                let hash_record = records.iter().find(|(_, record)| is_hash_row(record));
                 first_hash_row =
                     first_hash_row.or(hash_record.map(|(delimiter, _)| (line_number, *delimiter)));
             }
@@ -307,6 +308,9 @@ impl Layout {
         let has_marker = !is_quoted && is_comment(&record[0]);
         let address = remove_comment(record.get(self.address_index).unwrap_or_default());
         if self.address_index == 0 || !resembles_address(address) {
+            if has_marker && self.address_index > 0 && is_hash_row(record) {
+                return Err(create_ambiguity_error(self.line_number));
+            }
             return Ok(!has_marker);
         }
         let text = String::from_utf8_lossy(&record[0]);

@@ -149,6 +149,18 @@ fn row_that_may_be_data_or_a_comment_is_an_error() {
 }
 
 #[test]
+fn numbered_row_with_its_address_in_another_column_is_an_error() {
+    let address = Address([1; 32]);
+    for (header, line_number) in [("", 1), ("name,address\n", 2)] {
+        let list = format!("{header}#1 Crypto, Ltd,{address}\nBob,{address}\n");
+        let error = read_addresses(&list).unwrap_err();
+        assert!(error.starts_with(&format!("line {line_number}: a leading `#`")), "{error}");
+        let quoted = list.replace("#1 Crypto, Ltd", "\"#1 Crypto, Ltd\"");
+        assert_eq!(read_addresses(&quoted), Ok(vec![address; 2]));
+    }
+}
+
+#[test]
 fn balance_that_is_commented_out_is_skipped() {
     let [first, second] = [1, 2].map(|byte| Address([byte; 32]));
     let text = format!("address,name,balance\n{first},a,1\n# {second},b,2\n#{second},\"c, d\",3\n");
@@ -231,4 +243,10 @@ fn output_that_is_appended_to_a_table_is_read() {
     let (address, output) = (Address([1; 32]), format!("{}:1\n", "07".repeat(32)));
     let expected = vec![address, read_addresses(&output).unwrap()[0]];
     assert_eq!(read_addresses(&format!("name,address\na,{address}\n{output}")), Ok(expected));
+}
+
+#[test]
+#[ignore = "the value `#tag` equals the value `tag` of a row that is commented out"]
+fn open_defect_row_with_an_unquoted_hashtag_is_read() {
+    assert_both_addresses("name,address\nAlice,$1\n#tag,$2\n");
 }
