@@ -235,3 +235,14 @@ fn repair_stops_at_a_late_credit_of_version_3_whose_sender_was_pruned() {
     scenario.config.external_senders = vec![SENDER];
     assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_CREDIT);
 }
+
+#[test]
+#[ignore = "schema version 3 did not store whether a rescan extended the range"]
+fn open_defect_credit_of_version_3_is_repaired_while_both_tables_lack_rows() {
+    let mut scenario = Scenario::with_second_transfer(3);
+    scenario.config.rescan = Some(RescanRequest::Complete);
+    scenario.run_with_lists(&[&[1, 2, 3]]).unwrap();
+    scenario.convert_to_version_3();
+    scenario.delete_row();
+    assert_eq!(scenario.run_with_lists(&[&[0, 1, 2, 3]]).unwrap(), [1, 1]);
+}
