@@ -11,7 +11,7 @@ mod requests;
 mod rpc_client;
 
 pub use driver::{Driver, NodeEndpoint, SetupError};
-pub use mempool_reader::MempoolReader;
+pub use mempool_reader::{MempoolReader, read_ancestors};
 pub use node_check::identify_network;
 pub use peer_connection::{Announcement, PeerConnection};
 pub use requests::{

@@ -3,7 +3,7 @@
 //! The node announces none of those that it accepted before pawl became its peer, and an invalidation can evict them.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::{Mutex, MutexGuard},
     time::Duration,
 };
@@ -41,6 +41,29 @@ pub(crate) async fn count_transactions(client: &RpcClient) -> Result<usize, Call
         size: usize,
     }
     Ok(client.call::<MempoolInfo>("getmempoolinfo", ()).await?.size)
+}
+
+/// Returns the mempool's ancestors of the transaction `hash`, parents before their children.
+/// The node refuses the call if its mempool lacks `hash`.
+pub async fn read_ancestors(
+    client: &RpcClient,
+    hash: Hash,
+) -> Result<Vec<RawTransaction>, CallError> {
+    #[derive(serde::Deserialize)]
+    struct MempoolEntry {
+        ancestorcount: u64,
+    }
+    let entries: HashMap<NodeHash, MempoolEntry> =
+        client.call("getmempoolancestors", (NodeHash(hash), true)).await?;
+    let mut hashes = Vec::from_iter(entries.keys().map(|it| it.0));
+    hashes.sort_by_key(|it| entries[&NodeHash(*it)].ancestorcount);
+    let mut ancestors = Vec::new();
+    for chunk in hashes.chunks(HASHES_PER_CALL) {
+        let found =
+            get_raw_items(client, "getrawtransaction", chunk.to_vec(), RawTransaction).await?;
+        ancestors.extend(found.into_iter().flatten());
+    }
+    Ok(ancestors)
 }
 
 /// Clears each of `hashes` for which the node does not return the bytes in `transactions`.

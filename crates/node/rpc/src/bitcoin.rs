@@ -8,7 +8,7 @@ use pawl_bitcoin::{
     RequiredOutputs, RetentionResult, StakeOutput, create_receipts, read_body,
 };
 use pawl_bitcoin_driver::{
-    CallError, MISSING_INPUTS, NodeHash, RpcClient, find_reject_reason, get_tip,
+    CallError, MISSING_INPUTS, NodeHash, RpcClient, find_reject_reason, get_tip, read_ancestors,
 };
 use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, DepositProof, Hash, RawHeader};
 use pawl_finality::receipt_tables::load_position;
@@ -394,14 +394,22 @@ impl MempoolNode {
         Ok(([first_tip, get_tip(&self.client).await?] == [pivot_tip; 2]).then_some(false))
     }
 
-    /// Returns the hash of the accepted transaction `digits`, and the node's copy of it. The copy can
-    /// differ, because the node accepts any witness for a hash that is in its mempool.
-    async fn submit_transaction(&self, digits: &str) -> Result<(Hash, Option<String>), CallError> {
+    /// Returns the hash of the accepted transaction `digits`, the node's copy of it, and its unmined
+    /// ancestors. The copy can differ, because the node accepts any witness for a hash that is in its mempool.
+    async fn submit_transaction(
+        &self,
+        digits: &str,
+    ) -> Result<(Hash, Option<String>, Vec<RawTransaction>), CallError> {
         let hash: NodeHash = self.client.call("sendrawtransaction", [digits]).await?;
-        match self.client.call("getrawtransaction", (hash, 0)).await {
-            // The transaction has left the mempool between the two calls.
-            Err(CallError::Refused { .. }) => Ok((hash.0, None)),
-            result => Ok((hash.0, Some(result?))),
+        let read_copies = async {
+            // The eviction of an ancestor also evicts the transaction, so the copy is read last.
+            let ancestors = read_ancestors(&self.client, hash.0).await?;
+            Ok((hash.0, Some(self.client.call("getrawtransaction", (hash, 0)).await?), ancestors))
+        };
+        match read_copies.await {
+            // The transaction has left the mempool between the calls.
+            Err(CallError::Refused { .. }) => Ok((hash.0, None, Vec::new())),
+            result => result,
         }
     }
 
@@ -591,12 +599,13 @@ async fn attempt_submission(
         |gadget: &BitcoinGadget, _: &Status| Ok(gadget.get_backend().get_retention_sequence());
     let request_sequence = handle.inspect_engine(LookupKind::Point, get_sequence).await?;
     match node.run_calls(node.submit_transaction(digits)).await {
-        Ok((transaction_hash, node_digits)) => {
+        Ok((transaction_hash, node_digits, ancestors)) => {
             let bytes = const_hex::decode(node_digits.as_deref().unwrap_or(digits))
                 .map_err(|error| RpcError::for_parameter("transaction", error.to_string()))?;
             let transaction = ClientTransaction {
                 transaction: RawTransaction(bytes.into()),
                 is_in_mempool: node_digits.is_some(),
+                ancestors,
                 request_sequence,
             };
             Ok(node.retain_transaction(handle, transaction).await?.then_some(transaction_hash))

@@ -112,7 +112,7 @@ impl BitcoinBackend {
                 candidates: Candidates::default(),
                 downloader: Downloader::default(),
                 relay: BlockRelay::default(),
-                displaced: DisplacedTransactions::default(),
+                displaced: DisplacedTransactions::open(&*store)?,
                 inbox: VecDeque::new(),
                 is_signer,
                 is_slice_due: false,
@@ -244,6 +244,7 @@ impl BitcoinBackend {
             NodeRole::Enforcing => {
                 self.enforcer.reset_session(&mut self.mirror);
                 self.miner_admission.reset_session();
+                self.displaced.reset_session();
             }
             NodeRole::Border => self.border = Feeder::new(role),
             NodeRole::FinalOnly => self.final_only = Feeder::new(role),

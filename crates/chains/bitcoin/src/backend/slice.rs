@@ -133,7 +133,7 @@ impl BitcoinBackend {
         let mirror = &self.mirror;
         let has_anchor = self.enforcer.has_active_block(mirror, mirror.final_chain.anchor.height);
         let oldest_height = mirror.final_chain.get_oldest_header_height();
-        self.displaced.request_block(mirror, &mut self.history)?;
+        self.displaced.request_block(context, mirror, &mut self.history)?;
         self.kernel_backfill.request_blocks(context.now, mirror, &mut self.history)?;
         let read = self.history.run_step(create_step!(self, context), has_anchor)?;
         self.is_slice_due |=

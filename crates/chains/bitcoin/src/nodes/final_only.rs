@@ -38,12 +38,13 @@ impl HiddenBlocks {
 
     pub fn add_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
         if !mem::replace(&mut self.has_initial_branches, true) {
-            for Branch { root, tip } in branches {
-                // A branch that conflicts with a final block never returns.
+            for Branch { root, .. } in branches {
+                // A branch that conflicts with a final block never returns. If a hidden `root`
+                // becomes final, it becomes `marked_block`, and its descendants count too.
                 if root.height > mirror.tree.get_checkpoint().height
                     || mirror.contains_block(*root)?
                 {
-                    self.max_height = self.max_height.max(tip.height);
+                    self.max_height = self.max_height.max(root.height);
                 }
             }
         }

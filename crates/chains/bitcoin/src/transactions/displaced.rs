@@ -1,13 +1,13 @@
 //! Recovers the transactions of blocks that can no longer become final (rule B16).
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem};
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_finality::receipt_tables::load_position;
-use pawl_store::StoreResult;
+use pawl_store::{Batch, Store, StoreResult, Table};
 
 use crate::{
-    BlockTransaction, NodeRole, RawBlock, RawTransaction,
+    BlockTransaction, Context, NodeRole, RawBlock, RawTransaction,
     mirror::Mirror,
     nodes::{HistoryReader, Recipient},
 };
@@ -15,6 +15,7 @@ use crate::{
 const RECIPIENT: Recipient = Recipient::Node(NodeRole::Enforcing);
 /// Above this size, the transactions of the newest blocks of invalidated branches are dropped.
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
+const PENDING_BRANCHES_KEY: &[u8] = b"bitcoin/displaced-branches";
 
 #[derive(Default)]
 pub(crate) struct DisplacedTransactions {
@@ -23,6 +24,11 @@ pub(crate) struct DisplacedTransactions {
     /// The transactions of each block that was read, newest first.
     buffered: VecDeque<Vec<RawTransaction>>,
     buffered_bytes: usize,
+    /// The tip and the fork's height of each invalidated branch, until its transactions are retained.
+    pending_branches: Vec<(BlockId, u64)>,
+    has_unwritten_changes: bool,
+    /// Whether `pending_branches` must be read again from their tips.
+    is_restart_due: bool,
 }
 
 fn count_bytes(transactions: &[RawTransaction]) -> usize {
@@ -49,22 +55,56 @@ fn list_unmined(
 }
 
 impl DisplacedTransactions {
+    pub fn open(store: &dyn Store) -> StoreResult<Self> {
+        let pending_branches =
+            store.load(Table::Metadata, PENDING_BRANCHES_KEY)?.unwrap_or_default();
+        Ok(Self { pending_branches, ..Self::default() })
+    }
+
+    /// A read without a session returns no block, and so has ended its branch.
+    pub fn reset_session(&mut self) {
+        self.is_restart_due = true;
+    }
+
+    fn write_changes(&mut self, store: &dyn Store) -> StoreResult<()> {
+        if !mem::take(&mut self.has_unwritten_changes) {
+            return Ok(());
+        }
+        let mut batch = Batch::default();
+        batch.put(Table::Metadata, PENDING_BRANCHES_KEY, &self.pending_branches);
+        store.write(batch)
+    }
+
     /// Has the blocks above `fork_height` that lead to `tip` read from the node, unless the mirror has
     /// them. They were mined on that node while the mirror could not follow it.
     pub fn add_branch(&mut self, tip: BlockId, fork_height: u64) {
         self.branches.push_back((tip, fork_height));
+        if !self.pending_branches.contains(&(tip, fork_height)) {
+            self.pending_branches.push((tip, fork_height));
+            self.has_unwritten_changes = true;
+        }
     }
 
     /// Returns whether an invalidated branch may have transactions that have yet to be retained.
     pub fn is_reading(&self) -> bool {
-        !self.branches.is_empty() || !self.buffered.is_empty()
+        !self.pending_branches.is_empty()
     }
 
     pub fn request_block(
         &mut self,
+        context: &mut Context,
         mirror: &Mirror,
         history: &mut HistoryReader,
     ) -> StoreResult<()> {
+        if self.has_unwritten_changes {
+            self.write_changes(&*mirror.store)?;
+            // The invalidation does not wait for this sync, so that a slow disk cannot delay it.
+            context.persistence.request_sync();
+        }
+        if !history.has_read(RECIPIENT) && mem::take(&mut self.is_restart_due) {
+            self.branches = self.pending_branches.clone().into();
+            (self.buffered, self.buffered_bytes) = Default::default();
+        }
         while let Some(&(block, fork_height)) = self.branches.front()
             && !history.has_read(RECIPIENT)
         {
@@ -101,14 +141,17 @@ impl DisplacedTransactions {
         mirror: &mut Mirror,
         retain_transactions: impl FnOnce(Vec<RawTransaction>) -> StoreResult<()>,
     ) -> StoreResult<bool> {
-        if !self.branches.is_empty() {
+        if self.is_restart_due || !self.branches.is_empty() {
             return Ok(false);
         }
         if let Some(BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {
             retain_transactions(list_unmined(mirror, &mirror.load_transactions(&hash)?)?)?;
             return mirror.delete_dead_block().map(|_| true);
         }
-        let Some(transactions) = self.buffered.pop_back() else { return Ok(false) };
+        let Some(transactions) = self.buffered.pop_back() else {
+            self.has_unwritten_changes |= !mem::take(&mut self.pending_branches).is_empty();
+            return self.write_changes(&*mirror.store).map(|()| false);
+        };
         self.buffered_bytes -= count_bytes(&transactions);
         retain_transactions(transactions).map(|()| true)
     }

@@ -31,6 +31,8 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Among this many of the oldest entries of [`Origin::OtherNode`], an accepted one is evicted first. pawl
 /// may have the only copy of a refused one, and reads the border node's whole mempool at each connection.
 const MAX_EVICTION_CANDIDATES: usize = 1024;
+/// Bounds the total size of those entries, so that old refused ones cannot displace recent accepted ones.
+const MAX_EVICTION_CANDIDATE_BYTES: usize = CAPACITY_BYTES / 8;
 /// Bounds the store reads of one slice.
 const MAX_CHECKS_PER_STEP: usize = 128;
 /// Bounds the store reads for one status query.
@@ -77,6 +79,8 @@ pub struct ClientTransaction {
     /// The node's copy if `is_in_mempool`, and otherwise the client's.
     pub transaction: RawTransaction,
     pub is_in_mempool: bool,
+    /// Its ancestors in the mempool, parents before their children.
+    pub ancestors: Vec<RawTransaction>,
     /// [`crate::BitcoinBackend::get_retention_sequence`] before the node was called.
     pub request_sequence: u64,
 }
@@ -294,7 +298,12 @@ impl RetainedTransactions {
             };
             let candidate_count =
                 if origin == Origin::OtherNode { MAX_EVICTION_CANDIDATES } else { 0 };
+            let mut candidate_bytes = 0;
             let Some(&sequence) = (usage.sequences.iter().take(candidate_count))
+                .take_while(|it| {
+                    candidate_bytes += self.entries[*it].byte_count;
+                    candidate_bytes <= MAX_EVICTION_CANDIDATE_BYTES
+                })
                 .find(|it| self.entries[*it].answer == Answer::Accepted)
                 .or_else(|| usage.sequences.iter().find(is_evictable))
             else {
@@ -389,7 +398,7 @@ impl RetainedTransactions {
     pub(super) fn add_client_transaction(
         &mut self,
         context: &Context,
-        ClientTransaction { transaction, is_in_mempool, request_sequence }: ClientTransaction,
+        ClientTransaction { transaction, is_in_mempool, ancestors, request_sequence }: ClientTransaction,
     ) -> RetentionResult {
         if !is_in_mempool {
             let is_replaced = self.list_conflicts(&transaction).iter().any(|sequence| {
@@ -398,15 +407,19 @@ impl RetainedTransactions {
             });
             return if is_replaced { RetentionResult::Replaced } else { RetentionResult::Stale };
         }
-        let Some(conflict_count) = self.remove_conflicts(&transaction, request_sequence) else {
-            return RetentionResult::Stale;
-        };
-        let queued = Queued::new(transaction);
-        if !self.add_transaction(context, Origin::Client, &queued) {
-            return RetentionResult::CapacityExhausted;
+        let mut has_removed_conflict = false;
+        for queued in ancestors.into_iter().chain([transaction]).map(Queued::new) {
+            let Some(conflict_count) = self.remove_conflicts(&queued.transaction, request_sequence)
+            else {
+                return RetentionResult::Stale;
+            };
+            has_removed_conflict |= conflict_count > 0;
+            if !self.add_transaction(context, Origin::Client, &queued) {
+                return RetentionResult::CapacityExhausted;
+            }
+            self.mark_accepted(&queued.digest);
         }
-        self.mark_accepted(&queued.digest);
-        RetentionResult::Stored { has_removed_conflict: conflict_count > 0 }
+        RetentionResult::Stored { has_removed_conflict }
     }
 
     fn mark_accepted(&mut self, digest: &Hash) -> Option<&mut Entry> {
@@ -670,8 +683,8 @@ mod tests {
         assert!(retained.entries.keys().eq(&[0, 3]));
     }
 
-    #[test]
-    fn accepted_backlog_of_the_border_node_evicts_no_older_refused_transaction() {
+    /// Adds 200 border transactions of twice the capacity, of which the first `refused_count` are refused.
+    fn create_border_backlog(refused_count: u8) -> RetainedTransactions {
         let store = Arc::new(MemoryStore::default());
         let mut retained = RetainedTransactions::open(store, Duration::ZERO).unwrap();
         let transaction = RawTransaction(vec![0; CAPACITY_BYTES / 100].into());
@@ -680,11 +693,24 @@ mod tests {
             let (digest, sequence) = (Hash([index; 32]), retained.get_next_sequence());
             assert!(retained.reserve_capacity(row.origin, ENTRY_BYTES + row.transaction.0.len()));
             retained.insert_entry(Duration::ZERO, sequence, digest, &row);
-            match index {
-                0 => retained.record_refusal(Duration::ZERO, &digest),
-                _ => _ = retained.mark_accepted(&digest),
+            match index < refused_count {
+                true => retained.record_refusal(Duration::ZERO, &digest),
+                false => _ = retained.mark_accepted(&digest),
             }
         }
+        retained
+    }
+
+    #[test]
+    fn refused_backlog_of_the_border_node_evicts_no_recent_accepted_transaction() {
+        let retained = create_border_backlog(120);
+        let is_evicted = |index: &u8| !retained.contains_digest(&Hash([*index; 32]));
+        assert_eq!((120..200).filter(is_evicted).count(), 0);
+    }
+
+    #[test]
+    fn accepted_backlog_of_the_border_node_evicts_no_older_refused_transaction() {
+        let retained = create_border_backlog(1);
         let is_retained = [0, 1, 199].map(|index| retained.contains_digest(&Hash([index; 32])));
         assert_eq!(is_retained, [true, false, true]);
     }

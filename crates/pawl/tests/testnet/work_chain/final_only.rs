@@ -102,6 +102,26 @@ fn final_only_node_is_ready_below_a_fork_that_conflicts_with_a_final_block() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_ready_once_a_final_block_conflicts_with_its_extra_headers() {
+    let cluster = Cluster::create_files();
+    let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
+    let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
+    let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    for _ in 0..5 {
+        let header = call_node(pool, "getblockheader", json!([mine_blocks(pool, 1), false]));
+        call_node(final_only, "submitheader", json!([header]));
+    }
+    let _signer = cluster.start_pawl(0);
+    assert_not_ready(&cluster);
+    let final_hash = mine_blocks(node, 1);
+    wait_until("the final-only node is ready", || {
+        call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
+    });
+    assert_eq!(get_tip_hash(final_only), final_hash);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
 fn final_only_node_is_not_ready_until_it_has_the_blocks_that_were_final_at_its_start() {
     let cluster = Cluster::create_files();
     let (node, final_only) = (cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node);

@@ -5,7 +5,10 @@ use std::sync::{Arc, Mutex};
 
 use pawl_api::{ErrorCode, TransactionStatus, methods::GetTransaction};
 use pawl_client::ClientError;
-use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
+use pawl_testnet::{
+    process::{Process, stop_processes},
+    work_chain::WorkNode,
+};
 use serde_json::{Value, json};
 
 use super::{cluster::*, enforcement::copy_blocks, fixture::*, retention::*};
@@ -178,12 +181,14 @@ fn acknowledged_payment_is_not_unknown_while_the_node_lacks_its_parent_block() {
     assert_eq!(wait_for_status(&cluster, &hash), Some(TransactionStatus::Pending));
 }
 
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn payment_of_an_invalidated_branch_is_not_unknown_before_its_block_is_read() {
+/// Blocks pawl's read of an invalidated branch, and passes the node's and the signer's process to
+/// `interrupt_read`. Then asserts that the branch's last payment is pending.
+fn run_blocked_branch_read(
+    interrupt_read: impl FnOnce(&Cluster, Process, Process) -> [Process; 2],
+) {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
-    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
     create_funded_wallet(node);
     let final_hash = mine_blocks(node, 1);
     cluster.wait_for_final_tip(0, node);
@@ -195,9 +200,81 @@ fn payment_of_an_invalidated_branch_is_not_unknown_before_its_block_is_read() {
     let tip_header = call_node(node, "getblockheader", json!([get_tip_hash(node)]));
     let patterns = vec!["\"getblock\"".into(), tip_header["previousblockhash"].to_string()];
     let gate = install_call_gate(&cluster, node, patterns);
-    let (guard, _signer) = (gate.lock(), cluster.start_pawl(0));
+    let (guard, signer) = (gate.lock(), cluster.start_pawl(0));
     wait_until("the branch is displaced", || get_tip_hash(node) == final_hash);
     assert_undecided(&cluster, &hashes[29]);
+    let _processes = interrupt_read(&cluster, process, signer);
     drop(guard);
     assert_eq!(wait_for_status(&cluster, &hashes[29]), Some(TransactionStatus::Pending));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_of_an_invalidated_branch_is_not_unknown_before_its_block_is_read() {
+    run_blocked_branch_read(|_, process, signer| [process, signer]);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn read_of_an_invalidated_branch_resumes_after_a_restart_of_pawl() {
+    run_blocked_branch_read(|cluster, process, signer| {
+        stop_processes(vec![signer]);
+        [process, cluster.start_pawl(0)]
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn read_of_an_invalidated_branch_resumes_after_a_restart_of_the_node() {
+    run_blocked_branch_read(|cluster, process, signer| {
+        stop_processes(vec![process]);
+        wait_for_line(&cluster.get_log_path(0), "work-chain node disconnected");
+        [cluster.start_node(cluster.get_enforcing_node(0)), signer]
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledged_payment_with_unannounced_ancestors_survives_a_crash_of_the_node() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let process = cluster.start_node(node);
+    create_funded_wallet(node);
+    let inputs = call_node(node, "listunspent", json!([]));
+    let unsigned =
+        call_node(node, "createrawtransaction", json!([inputs, { "data": "00".repeat(32) }]));
+    let unrelated =
+        call_node(node, "signrawtransactionwithwallet", json!([unsigned]))["hex"].take();
+    let unrelated_hash = call_node(node, "decoderawtransaction", json!([unrelated]))["txid"].take();
+    // While its read of `unrelated` waits, pawl reads no other announced transaction.
+    let gate = install_call_gate(&cluster, node, vec![unrelated_hash.to_string()]);
+    let _signer = cluster.start_pawl(0);
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let guard = gate.lock();
+    call_node(node, "sendrawtransaction", json!([unrelated, 0]));
+    let hashes = [(); 3].map(|()| send_balance(node, "bech32"));
+    call_node(node, "unloadwallet", json!(["test", false]));
+    let child = call_node(node, "getrawtransaction", json!([hashes[2]]));
+    send_through_pawl(&cluster, child.as_str().unwrap());
+
+    drop((process, guard));
+    let _process = cluster.start_node(node);
+    assert_eq!(wait_for_status(&cluster, &hashes[2]), Some(TransactionStatus::Pending));
+    mine_until_final(&cluster, &hashes);
+}
+
+#[test]
+#[ignore = "a lookup checks the inputs of at most MAX_CHECKED_TRANSACTIONS ancestors"]
+fn open_defect_payment_with_a_double_spent_139th_ancestor_is_not_found() {
+    run_reorg(
+        "bech32",
+        |node, pool| {
+            call_node(pool, "sendrawtransaction", json!([create_payment(node)]));
+            mine_blocks(pool, 8);
+            Vec::from_iter((0..5).flat_map(|_| mine_chained_payments(node))).swap_remove(139)
+        },
+        |cluster, hash| assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Mined)),
+        |cluster, hash| assert_eq!(wait_for_status(cluster, hash), None),
+    );
 }
