@@ -6,6 +6,6 @@
 
 **Fix.** Each session first lists the node's inactive branches that start at its tip and do not conflict with a final block. The node is ready once its tip has reached their height. A height in pawl's store would miss an upgrade and a new data directory.
 
-**Cost.** One `getchaintips` call per connection. Headers that a former peer left above the tip also delay readiness.
+**Cost.** One `getchaintips` call per connection. Headers that a former peer left above the tip also delayed readiness, until [a later fix](stale-fork-delayed-final-only-readiness.md).
 
 **Tests.** `final_only_node_is_not_ready_with_blocks_that_an_earlier_process_has_hidden`. `final_only_node_is_ready_below_a_fork_that_conflicts_with_a_final_block` covers the exception.

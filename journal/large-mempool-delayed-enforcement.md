@@ -6,6 +6,6 @@
 
 **Fix.** That read takes at most 8,192 transactions, and none from a mempool above 65,536. Later reads skip what it has left. The poll's interval grows with the mempool, and it defers the hashes beyond 16,384. Above 8,192 transactions, the poll replaces the verbose listing after an invalidation.
 
-**Cost.** The invalidation after a start now took 5 s, against 2 s for 0.3.0 in the same run, and finality 0.6 s for both. pawl used 41 MiB in place of 19. Beside such a mempool, an invalidation can evict a payment that pawl has not read, as in 0.3.0. Acknowledged payments are not affected. A lost announcement waits for a rarer poll: 104 s at 200,000 transactions.
+**Cost.** The invalidation after a start now took 5 s, against 2 s for 0.3.0 in the same run, and finality 0.6 s for both. pawl used 41 MiB in place of 19. Beside such a mempool, an invalidation can evict a payment that pawl has not read, as in 0.3.0. That also broke an acknowledged payment with such a parent, until [its ancestors were retained](unread-parent-hid-an-acknowledged-payment.md). A lost announcement waits for a rarer poll: 104 s at 200,000 transactions.
 
 **Tests.** `read_of_a_large_mempool_is_bounded_and_the_next_has_only_new_transactions`, `invalidation_waits_for_no_read_of_a_mempool_above_65536_transactions` and `polls_of_a_large_mempool_are_rarer_and_announce_each_hash_once`.
