@@ -33,3 +33,6 @@ Archiving only up to the handoff would let the node continue. It was not built, 
 
 **Tests.** `history_gaps.rs`, which also restarts after each batch of the installation, and `node_with_a_gap_serves_both_sides_and_refuses_what_touches_the_gap`.
 `open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history` shows that the node waits without a decision.
+
+**The refusal's status.** A third tester (a model) saw a refusing node say for half of the time that it would continue. The node closes the links that lack the certificate, which erased their answers. It now remembers them, as `checkpoint_of_another_history_is_not_archived` shows.
+That tester also showed that another stalled node's copy of the certificate does not help. That is intended, since only the snapshot's source can link both histories; the status now says so.

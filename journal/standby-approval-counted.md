@@ -14,4 +14,4 @@ The link whose heartbeats say that it votes decides. Without one, a member count
 ## Cost
 
 A first version always required all nodes. A second tester (a model) showed a change that took effect while the status counted 150 seats.
-The count can still be wrong for a member that runs 0.3.0, which sends no heartbeats, and whose nodes differ. It decides nothing.
+The count can still be wrong for a member that runs 0.3.0, which sends no heartbeats, and whose nodes differ. Nodes of one key exchange no heartbeats either, which `open_defect_standby_does_not_count_the_approval_of_another_standby` shows. The count decides nothing.

@@ -17,5 +17,6 @@ The first test failed once on a loaded machine. It paused pawl as soon as the no
 
 A node counts a peer from the TCP connection, and only then assigns the id that the batch needs. Two fixes were rejected by reading. A batch that names the source address in advance fails behind address translation.
 One that names the following ids needs a third RPC thread, and misses the first connection.
+An independent tester (a model) measured that a node drops a peer without `verack` after 60 s. Sending the batch before the `verack` would so shorten the fault, but not remove it. That is not built.
 
 So the test is now two. The first waits for the batch, and `open_defect_miners_get_no_template_if_pawl_is_paused_while_it_connects` withholds it.

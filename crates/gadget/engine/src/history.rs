@@ -68,9 +68,9 @@ impl<M: BorshSerialize + Clone> History<M> {
         if acceptance.is_some_and(|it| it.is_applicable(&context.checkpoints)) {
             if self.get_sync().is_some_and(SnapshotSync::is_history_unconfirmed) {
                 return Some(format!(
-                    "its peers have pruned checkpoint {}; it refuses the gap, because no peer has \
-                     certificate {height} to confirm its history; connect it to a node that has, or keep \
-                     this data_directory and start on a new one",
+                    "its peers have pruned checkpoint {}; it refuses the gap, because no peer with a snapshot \
+                     has certificate {height} to confirm its history; connect it to a node that has both, or \
+                     keep this data_directory and start on a new one",
                     height + 1
                 ));
             }

@@ -207,3 +207,30 @@ fn approval_of_a_standby_counts_only_if_its_active_node_approves() {
         }
     }
 }
+
+#[test]
+#[ignore = "nodes of one key exchange no heartbeats, so a standby does not know which one votes"]
+fn open_defect_standby_does_not_count_the_approval_of_another_standby() {
+    let nodes = [0, 4, 5];
+    for (seed, other_node) in (0..12).zip(nodes.into_iter().cycle()) {
+        let mut config = Config::with_equal_signers(4, Duration::from_secs(1));
+        (config.seed, config.nodes[0].stake, config.parameters.term_length) = (seed, 300, 1000);
+        let role = Role::Standby { original: 0 };
+        let standby = NodeConfig { role, has_key: true, ..NodeConfig::create_observer() };
+        config.nodes.extend(vec![standby; 2]);
+        let parameters = Parameters { revision: 1, evidence_terms: 7, ..config.parameters };
+        let standbys = Vec::from_iter(nodes.into_iter().filter(|node| *node != other_node));
+        config
+            .changes
+            .push((Announcement { version: PROTOCOL_VERSION, parameters }, standbys.clone()));
+        let mut simulation = Simulation::new(config);
+        for is_cut in [true, false] {
+            standbys.iter().for_each(|node| simulation.set_guard_link_cut(*node, is_cut));
+            simulation.run_for(Duration::from_secs(20));
+        }
+        for node in standbys {
+            let status = simulation.get_engine(node).unwrap().create_status().unwrap();
+            assert_eq!(status.changes[0].approving_seats, Some(0), "seed {seed}, node {node}");
+        }
+    }
+}

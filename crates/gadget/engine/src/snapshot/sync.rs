@@ -98,6 +98,8 @@ pub(crate) struct SnapshotSync<M> {
     confirming_links: BTreeSet<ConnectionId>,
     /// The links that lack a certificate of a comparison, and so cannot confirm the stored history.
     inconclusive_links: BTreeSet<ConnectionId>,
+    /// Whether a link was ever inconclusive. The node closes such links to find others.
+    has_inconclusive_answer: bool,
     /// Whether the stored history stays final after the installation. A manifest is then requested only
     /// from a peer that has confirmed it. Rule N9.
     pub keeps_history: bool,
@@ -151,6 +153,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             comparison_heights: BTreeMap::new(),
             confirming_links: BTreeSet::new(),
             inconclusive_links: BTreeSet::new(),
+            has_inconclusive_answer: false,
             keeps_history: false,
             foreign_checkpoint: None,
             verifying_link: None,
@@ -219,7 +222,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     pub fn is_history_unconfirmed(&self) -> bool {
         self.keeps_history
             && self.download.is_none()
-            && !self.inconclusive_links.is_empty()
+            && self.has_inconclusive_answer
             && self.comparison_heights.keys().eq(&self.inconclusive_links)
     }
 
@@ -358,6 +361,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 let next_height = if handoff_height < height { handoff_height } else { 0 };
                 self.comparison_heights.insert(connection, next_height);
                 self.inconclusive_links.insert(connection);
+                self.has_inconclusive_answer = true;
             }
             (_, SnapshotResponse::Unavailable) => {
                 self.fetches.record_failure(context.now, connection)

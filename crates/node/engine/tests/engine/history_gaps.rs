@@ -224,6 +224,12 @@ fn checkpoint_of_another_history_is_not_archived() {
     network.run_for(10.0);
     let status = network.get_status(index);
     assert!(status.reason.contains("it refuses the gap"), "{}", status.reason);
+    // The node replaces its peers meanwhile.
+    for _ in 0..150 {
+        network.run_for(0.5);
+        let reason = network.get_status(index).reason;
+        assert!(!reason.contains("continues from a snapshot"), "{reason}");
+    }
     let heights = get_retained_heights(&mut network, 1);
     assert_eq!(get_retained_heights(&mut network, index), heights);
     assert_eq!(read_history(&network, index, &heights), read_history(&network, 1, &heights));
