@@ -7,7 +7,7 @@
 | Listing a wallet credited its old sweeps from pruned addresses. | Senders were looked up in the current list. | A sender also counts if it was watched at the transfer. | `listing_a_wallet_credits_no_sweep_from_a_pruned_address` |
 | A database of 0.1.0 got deposits from before its start, and in a recovery those of every address. | Its unknown start is stored as 1. | The rescan starts no earlier than the first row of the address log. | `added_address_gets_no_deposit_from_before_the_unknown_start_of_version_1` |
 | After an addition, a database that 0.2.0 had moved refused to start. | The halted chains were rescanned from an unknown start. | That needs `--rescan`. | `history_with_an_unknown_start_is_rescanned_only_on_request_and_if_complete` |
-| An address that was added while `--rescan` waited got no rescan. | That rescan ends below the cursor. | It covers an addition only if it ends at the cursor. | `requested_rescan_that_ends_below_the_cursor_does_not_cover_an_addition` |
+| An address that was added while `--rescan` waited got no rescan. | That rescan ends below the cursor. | It covers an addition only if it ends at the cursor. That rule was [later removed](address-added-with-a-waiting-rescan.md). | `requested_rescan_does_not_cover_an_addition` |
 
 The third test also covers another tester's find: `--rescan` took a history of 0.2.0 for complete, and omitted the first chain. It now needs `first-genesis.json` or `--history-start`.
 

@@ -9,13 +9,8 @@ use crate::state::{Rescan, State};
 
 /// Records that addresses are added from the row `first_change_id` of the log on.
 pub(crate) fn record_additions(state: &mut State, first_change_id: i64) {
-    // The checkpoints after this cursor are still to be read for every address.
-    let reaches_cursor = |it: &Rescan| it.end.checkpoint_height == state.cursor.checkpoint_height;
-    let cursor = state
-        .get_requested_rescan()
-        .filter(reaches_cursor)
-        .map_or(state.cursor, |rescan| rescan.cursor);
-    if cursor.checkpoint_height >= state.get_first_certain_height() {
+    // A requested rescan is no substitute, because it may wait indefinitely for a pruned checkpoint.
+    if state.cursor.checkpoint_height >= state.get_first_certain_height() {
         state.first_unscanned_change_id.get_or_insert(first_change_id);
     }
 }
@@ -95,15 +90,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn requested_rescan_that_ends_below_the_cursor_does_not_cover_an_addition() {
+    fn requested_rescan_does_not_cover_an_addition() {
         let chain = pawl_fixtures::TestChain::create_sample(0);
         let cursor = StreamCursor::from_committee(&chain.committees[0]);
         let mut state = State::new(StreamCursor { checkpoint_height: 5, ..cursor }, 1);
-        for (end_height, expected) in [(5, None), (4, Some(7))] {
+        for end_height in [5, 4] {
             let end = StreamCursor { checkpoint_height: end_height, ..cursor };
             state.rescan = Some(Rescan { cursor, end, first_change_id: None });
             record_additions(&mut state, 7);
-            assert_eq!(state.first_unscanned_change_id, expected);
+            assert_eq!(state.first_unscanned_change_id.take(), Some(7));
         }
     }
 }

@@ -22,7 +22,7 @@ use crate::{
     state::{ChangeIds, State},
     store::Store,
     sweep_check::LateRows,
-    watch_list::{LogPosition, WatchList},
+    watch_list::{LogPosition, WatchList, has_sender},
 };
 
 /// Bounds the growth of `State::listed_sender_credit_keys` by added senders. Each transaction writes the state.
@@ -97,9 +97,8 @@ impl Scan<'_> {
                 self.repairs_all_addresses(row, state) || self.is_restored(row, list, state)
             });
         // A sweep from a pruned recipient may have been credited before the loss of the row was detected.
-        let pruned_rows = restored_rows.iter().copied().filter(|row| {
-            !self.repairs_all_addresses(row, state) && list.was_removed(&row.receipt.recipient)
-        });
+        let pruned_rows =
+            restored_rows.iter().copied().filter(|row| list.was_removed(&row.receipt.recipient));
         late_rows.add_rows(pruned_rows.chain(other_rows).collect());
         Ok(NewRows { restored_count: restored_rows.len() as u64, credits })
     }
@@ -124,16 +123,23 @@ impl Scan<'_> {
     /// Returns whether a rescan before schema version 4 may have classified `transfer`.
     fn has_legacy_rescan(&self, transfer: &Deposit, state: &State) -> bool {
         // Heights start again on each chain.
-        let height = if self.halted_change_ids.is_some() { 1 } else { transfer.checkpoint_height };
-        height <= state.last_legacy_rescan_height
+        let height = if self.halted_change_ids.is_some() { 0 } else { transfer.checkpoint_height };
+        Some(height) <= state.last_legacy_rescan_height
     }
 
     /// Returns whether the log determines the table of the missing row of `transfer`.
     fn is_log_reliable(&self, transfer: &Deposit, list: &WatchList, state: &State) -> bool {
         // Every scan covered a recipient that was never removed, so its row existed.
         let was_credit = state.missing_rows.has_all_internal_transfers
+            && !state.was_legacy_rescan_pending
             && !list.was_removed(&transfer.receipt.recipient);
-        !state.has_unlogged_scans && (!self.has_legacy_rescan(transfer, state) || was_credit)
+        // The log assigns such a transfer to the internal table, but a rescan after the pruning credited it.
+        let position = self.get_position(transfer, state);
+        let is_pruned_later =
+            |it: &Address| list.was_removed(it) && list.was_watched_at(it, position);
+        !state.has_unlogged_scans
+            && (!self.has_legacy_rescan(transfer, state)
+                || (was_credit && !has_sender(transfer, is_pruned_later)))
     }
 
     /// A pending removal applies at once to a rescan.
@@ -208,10 +214,9 @@ impl Scan<'_> {
             if self.kind == ScanKind::Repair
                 && self.has_legacy_rescan(transfer, state)
                 && !state.missing_rows.has_all_credits
-                && !self.is_restored(transfer, list, state)
                 && senders.iter().all(|address| list.was_removed(address))
             {
-                self.require_repair_decision(transfer, store)?;
+                self.require_repair_decision(transfer, store, state)?;
             }
             return Ok(true);
         }
@@ -258,7 +263,7 @@ impl Scan<'_> {
                 && !store.has_transfer(transfer)?
             {
                 if self.kind == ScanKind::Repair && !state.missing_rows.has_all_internal_transfers {
-                    return self.require_repair_decision(transfer, store).map(|()| true);
+                    return self.require_repair_decision(transfer, store, state).map(|()| true);
                 }
                 state.listed_sender_credit_keys.insert(get_transfer_key(transfer));
             }
@@ -274,7 +279,7 @@ impl Scan<'_> {
             && !state.missing_rows.has_all_credits
             && !senders.iter().any(|address| list.was_watched_at(address, coverage))
         {
-            self.require_repair_decision(transfer, store)?;
+            self.require_repair_decision(transfer, store, state)?;
         }
         let needs_decision = match self.kind {
             ScanKind::First => true,
@@ -299,15 +304,34 @@ impl Scan<'_> {
             || store.has_transfer(transfer)?)
     }
 
-    fn require_repair_decision(&self, transfer: &Deposit, store: &mut Store) -> Result<()> {
+    fn require_repair_decision(
+        &self,
+        transfer: &Deposit,
+        store: &mut Store,
+        state: &State,
+    ) -> Result<()> {
         let (Receipt { transaction_hash, sender, .. }, height) =
             (&transfer.receipt, transfer.checkpoint_height);
+        if store.has_transfer(transfer)? {
+            return Ok(());
+        }
+        // A greater height is the operator's decision for a new transfer, not for a missing row.
+        let max_height = state.missing_rows.detection_height.max(height);
+        // Halted chains are repaired before any new transfer is read, and no row is missing above `detection_height`.
+        let is_unbounded =
+            self.halted_change_ids.is_some() || height > state.missing_rows.detection_height;
+        let accepted_height = self.config.accepted_internal_transfer_height;
         ensure!(
-            self.is_decided(transfer, store)?,
+            accepted_height.is_some_and(|it| it >= height && (it <= max_height || is_unbounded)),
             "transaction {transaction_hash} in checkpoint {height} has no row, and may have been in either table, because \
              its sender {sender} was not always watched. Restore a complete backup, or record it as internal with \
-             --accept-internal-transfers {height}, or a later height, and compare the new rows of pawl_internal_transfers \
-             with your books"
+             --accept-internal-transfers {height}, or a later height up to {max_height}, and compare the new rows of \
+             pawl_internal_transfers with your books"
+        );
+        tracing::warn!(
+            %transaction_hash,
+            height,
+            "--accept-internal-transfers records a missing row as internal that may have been a credit"
         );
         Ok(())
     }

@@ -111,6 +111,7 @@ fn move_cursor(new_cursor: StreamCursor, store: &mut Store, state: &mut State) -
     (state.all_addresses_end_height, state.previous_chain_last_change_id) =
         (0, state.address_log.last_id);
     state.address_list_ranges.clear();
+    state.last_legacy_rescan_height = state.last_legacy_rescan_height.and(Some(0));
     if let Some(additions) = &mut state.backdated_additions {
         additions.last_height = None;
     }

@@ -98,9 +98,13 @@ fn has_valid_address(record: &ByteRecord) -> bool {
     record.iter().any(|field| parse_address(trim_field(remove_comment(field))).is_ok())
 }
 
+fn has_address_in_later_column(record: &ByteRecord) -> bool {
+    has_valid_address(record) && !resembles_address(&record[0])
+}
+
 /// Returns whether `record` has a first value such as `#1001`, and an address in any later column.
 fn is_hash_row(record: &ByteRecord) -> bool {
-    has_valid_address(record) && is_hash_value(&record[0]) && !resembles_address(&record[0])
+    has_address_in_later_column(record) && is_hash_value(&record[0])
 }
 
 /// Returns whether `record` is the row of totals below a table.
@@ -308,7 +312,7 @@ impl Layout {
         let has_marker = !is_quoted && is_comment(&record[0]);
         let address = remove_comment(record.get(self.address_index).unwrap_or_default());
         if self.address_index == 0 || !resembles_address(address) {
-            if has_marker && self.address_index > 0 && is_hash_row(record) {
+            if has_marker && self.address_index > 0 && has_address_in_later_column(record) {
                 return Err(create_ambiguity_error(self.line_number));
             }
             return Ok(!has_marker);

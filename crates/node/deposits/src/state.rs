@@ -97,10 +97,13 @@ pub(crate) struct State {
     /// rows, or a rescan has extended the range of the database.
     #[serde(default)]
     pub has_unlogged_scans: bool,
-    /// The cursor's height at the migration to schema version 4 if a rescan preceded it, and otherwise 0.
-    /// Earlier versions did not store `has_unlogged_scans`.
+    /// The cursor's height at the migration to schema version 4 if a rescan preceded it, or 0 once that chain
+    /// has halted. Earlier versions did not store `has_unlogged_scans`.
     #[serde(default)]
-    pub last_legacy_rescan_height: u64,
+    pub last_legacy_rescan_height: Option<u64>,
+    /// Whether a rescan was pending at that migration, so that an earlier transfer may never have had a row.
+    #[serde(default)]
+    pub was_legacy_rescan_pending: bool,
     /// The transaction hash and output index of credits that the address log does not identify as credits:
     /// the sender is in `--external-senders`, or was added after the rescan that wrote the row.
     #[serde(default)]
@@ -141,7 +144,8 @@ impl State {
             backdated_additions: None,
             is_history_start_known: true,
             has_unlogged_scans: false,
-            last_legacy_rescan_height: 0,
+            last_legacy_rescan_height: None,
+            was_legacy_rescan_pending: false,
             listed_sender_credit_keys: BTreeSet::new(),
         }
     }
@@ -149,9 +153,9 @@ impl State {
     /// Converts the value of schema version 2 or 3, in which any rescan may have extended the range.
     pub fn migrate_rescans(mut self: Box<Self>) -> Box<Self> {
         if self.rescan_request_count > 0 {
-            self.last_legacy_rescan_height = self.cursor.checkpoint_height.max(1);
+            self.last_legacy_rescan_height = Some(self.cursor.checkpoint_height);
         }
-        self.has_unlogged_scans = self.rescan.is_some();
+        self.was_legacy_rescan_pending = self.rescan.is_some();
         self
     }
 
@@ -250,6 +254,9 @@ pub(crate) struct MissingRows {
     /// Whether no missing row is from `pawl_internal_transfers`.
     #[serde(default)]
     pub has_all_internal_transfers: bool,
+    /// The cursor's height when rows were last found to be missing.
+    #[serde(default)]
+    pub detection_height: u64,
 }
 
 impl MissingRows {

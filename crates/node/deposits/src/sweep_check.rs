@@ -44,8 +44,9 @@ impl LateRows {
         let Some((deposit_hash, sweep_hash)) = first_hashes else { return Ok(()) };
         bail!(
             "transaction {deposit_hash} pays {}, whose later transaction {sweep_hash} was credited while it was not \
-             watched, so the same coins would be credited twice. Reverse the credits with each of the following senders \
-             in your books, then add --reversed-senders {}",
+             watched, so the same coins may be credited twice. If one of the following senders is not yours, its \
+             credits are deposits: keep them, prune it, and pass it to --external-senders. Reverse the credits with each \
+             other sender in your books, then add --reversed-senders {}",
             senders[0],
             senders.join(" ")
         )

@@ -246,6 +246,17 @@ fn output_that_is_appended_to_a_table_is_read() {
 }
 
 #[test]
+fn marked_row_with_a_shifted_address_is_an_error_below_a_header() {
+    let address = format!("0x{}", "1a".repeat(32));
+    for first_value in ["# 1001", "#Crypto"] {
+        let list =
+            format!("id,name,address\n{first_value},Crypto, Ltd,{address}\na,Bob,{address}\n");
+        let error = format!("{:#}", read_address_list(write_list(&list).path()).unwrap_err());
+        assert!(error.starts_with("line 2: a leading `#`"), "{error}");
+    }
+}
+
+#[test]
 #[ignore = "the value `#tag` equals the value `tag` of a row that is commented out"]
 fn open_defect_row_with_an_unquoted_hashtag_is_read() {
     assert_both_addresses("name,address\nAlice,$1\n#tag,$2\n");

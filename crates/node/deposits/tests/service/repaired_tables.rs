@@ -4,7 +4,11 @@ use pawl_certificate::{Address, Receipt};
 use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, recovery::edit_state, run_with};
+use crate::{
+    Setup, assert_error,
+    recovery::{RecoverySetup, edit_state, recover_chain},
+    run_with,
+};
 
 const SENDER: Address = Address([0; 32]);
 const TABLES: [&str; 2] = ["pawl_credits", "pawl_internal_transfers"];
@@ -172,9 +176,7 @@ fn sweep_from_a_pruned_address_is_an_error_while_its_deposit_is_missing() {
     assert_eq!(database.read_credits(), []);
 }
 
-#[test]
-fn repair_stops_at_a_deposit_whose_sweep_was_credited_before_the_loss_was_detected() {
-    let scenario = create_pruned_sweep_scenario();
+fn credit_sweep_of_missing_row(scenario: &Scenario) {
     // Hides the loss until the sweep is stored, as the interval between two counts does.
     edit_state(&scenario.database, |state| {
         state["credits"]["row_count"] = 0.into();
@@ -182,6 +184,30 @@ fn repair_stops_at_a_deposit_whose_sweep_was_credited_before_the_loss_was_detect
     });
     assert_eq!(scenario.setup.run_until(&scenario.database, 2).unwrap().len(), 1);
     edit_state(&scenario.database, |state| state["credits"]["row_count"] = 2.into());
+}
+
+#[test]
+fn repair_stops_at_a_deposit_whose_sweep_was_credited_before_the_loss_was_detected() {
+    let scenario = create_pruned_sweep_scenario();
+    credit_sweep_of_missing_row(&scenario);
+    assert_error(scenario.run_with_lists(&[&[2]]), "--reversed-senders");
+}
+
+#[test]
+fn error_for_a_credited_sweep_names_the_option_for_an_external_sender() {
+    let mut scenario = create_pruned_sweep_scenario();
+    credit_sweep_of_missing_row(&scenario);
+    assert_error(scenario.run_with_lists(&[&[2]]), "--external-senders");
+    scenario.config.external_senders = vec![Address([1; 32])];
+    assert_eq!(scenario.run_with_lists(&[&[2]]).unwrap(), [2, 0]);
+}
+
+#[test]
+fn repair_stops_at_a_deposit_of_the_all_addresses_range_whose_sweep_was_credited() {
+    let scenario = create_pruned_sweep_scenario();
+    edit_state(&scenario.database, |state| state["all_addresses_end_height"] = 2.into());
+    scenario.database.execute_sql("UPDATE pawl_address_changes SET first_height = 2");
+    credit_sweep_of_missing_row(&scenario);
     assert_error(scenario.run_with_lists(&[&[2]]), "--reversed-senders");
 }
 
@@ -221,10 +247,15 @@ fn credit_of_version_3_stays_a_credit_if_no_internal_transfer_is_missing() {
 #[test]
 fn repair_stops_at_a_late_credit_of_version_3_whose_sender_was_pruned() {
     let mut scenario = Scenario::new();
+    scenario.config.rescan = Some(RescanRequest::Complete);
+    assert_version_3_credit_needs_decision(scenario, &[&[0, 2], &[2], &[1, 2]]);
+}
+
+/// The last of `lists` has addresses 1 and 2, and its rescan credits the transfer from the pruned `SENDER`.
+fn assert_version_3_credit_needs_decision(mut scenario: Scenario, lists: &[&[u8]]) {
     // Writes the credit that release 0.3.0 wrote without this option.
     scenario.config.external_senders = vec![SENDER];
-    scenario.config.rescan = Some(RescanRequest::Complete);
-    assert_eq!(scenario.run_with_lists(&[&[0, 2], &[2], &[1, 2]]).unwrap(), ONE_CREDIT);
+    assert_eq!(scenario.run_with_lists(lists).unwrap(), ONE_CREDIT);
     scenario.config.external_senders.clear();
     edit_state(&scenario.database, |state| {
         state["listed_sender_credit_keys"] = serde_json::json!([])
@@ -234,6 +265,77 @@ fn repair_stops_at_a_late_credit_of_version_3_whose_sender_was_pruned() {
     assert_error(scenario.run_with_lists(&[&[1, 2]]), "may have been in either table");
     scenario.config.external_senders = vec![SENDER];
     assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_CREDIT);
+}
+
+#[test]
+fn repair_stops_at_a_credit_below_the_start_height_of_version_3_whose_sender_was_pruned() {
+    let mut scenario = Scenario::new();
+    scenario.config.start_height = Some(2);
+    scenario.run_with_lists(&[&[0, 1], &[1]]).unwrap();
+    scenario.config.rescan = Some(RescanRequest::FromHeight(1));
+    assert_version_3_credit_needs_decision(scenario, &[&[1, 2]]);
+}
+
+#[test]
+fn rescan_that_was_pending_at_the_migration_does_not_affect_later_credits() {
+    let mut scenario = Scenario::with_second_transfer(3);
+    scenario.config.until_height = Some(1);
+    scenario.run_with_lists(&[&[2]]).unwrap();
+    edit_state(&scenario.database, |state| {
+        state["rescan"] =
+            serde_json::json!({"cursor": scenario.config.initial_cursor, "end": state});
+        state["rescan_request_count"] = 1.into();
+    });
+    scenario.convert_to_version_3();
+    scenario.config.until_height = Some(2);
+    assert_eq!(scenario.run_with_lists(&[&[2]]).unwrap(), ONE_CREDIT);
+    scenario.delete_row();
+    assert_eq!(scenario.run_with_lists(&[&[2, 3]]).unwrap(), ONE_CREDIT);
+}
+
+#[test]
+fn rescan_of_version_3_does_not_affect_credits_of_a_recovered_chain() {
+    let mut scenario = Scenario::new();
+    let recovery = RecoverySetup::with_history(TestChain::create_sample(3), |previous, lines| {
+        let mut chain = recover_chain(previous, 3, true, lines);
+        let create_transfer = |byte| Receipt {
+            sender: Address([byte; 32]),
+            recipient: Address([200; 32]),
+            ..create_receipt(byte.into())
+        };
+        chain.append_checkpoint([201, 202].map(create_transfer).to_vec());
+        chain
+    });
+    recovery.previous.watch_recipients(&[200, 201]);
+    recovery.previous.run_rescan(&scenario.database, 3).unwrap();
+    scenario.convert_to_version_3();
+    scenario.config = recovery.create_config(&scenario.database, None);
+    scenario.setup = recovery.next;
+    assert_eq!(scenario.run_with_lists(&[&[200, 201]]).unwrap(), [1, 1]);
+    scenario.delete_row();
+    assert_eq!(scenario.run_with_lists(&[&[200, 201, 202]]).unwrap(), [1, 1]);
+}
+
+/// The missing row of checkpoint 1 and the new transfer of checkpoint 2 each need a decision.
+#[test]
+fn decision_for_a_new_transfer_does_not_cover_a_missing_row() {
+    let mut scenario = Scenario::with_second_transfer(3);
+    scenario.config.until_height = Some(1);
+    assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_CREDIT);
+    edit_state(&scenario.database, |state| state["has_unlogged_scans"] = true.into());
+    scenario.delete_row();
+    scenario.config.until_height = Some(2);
+    scenario.config.accepted_internal_transfer_height = Some(2);
+    // A restart with the same options stops again.
+    for _ in 0..2 {
+        assert_error(scenario.run_with_lists(&[&[0, 1, 2, 3]]), "may have been in either table");
+    }
+    scenario.config.until_height = Some(1);
+    scenario.config.accepted_internal_transfer_height = Some(1);
+    scenario.run_with_lists(&[&[0, 1, 2, 3]]).unwrap();
+    scenario.config.until_height = Some(2);
+    scenario.config.accepted_internal_transfer_height = Some(2);
+    assert_eq!(scenario.run_with_lists(&[&[0, 1, 2, 3]]).unwrap(), [0, 2]);
 }
 
 #[test]
