@@ -8,4 +8,4 @@
 
 **Cost.** One metadata row, whose absence means no branch. Its sync starts with the invalidation, which does not wait for it, so a crash during that sync can still lose it. After an invalidation, unknown hashes get 1001 until the node has pawl's tip.
 
-**Tests.** `read_of_an_invalidated_branch_resumes_after_a_restart_of_pawl` and `read_of_an_invalidated_branch_resumes_after_a_restart_of_the_node`.
+**Tests.** `read_of_an_invalidated_branch_resumes_after_a_restart_of_pawl` and `read_of_an_invalidated_branch_resumes_after_a_restart_of_the_node`. `open_defect_invalidated_branch_is_read_after_a_crash_before_its_sync` models the crash with an earlier copy of the store.

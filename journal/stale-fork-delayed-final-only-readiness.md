@@ -6,6 +6,6 @@
 
 **Fix.** It waits only for the height of the branch's first block. If that block is hidden and becomes final, the node rejects its submission, and the existing rule waits for its descendants.
 
-**Cost.** None.
+**Cost.** This made the node [ready too early](final-only-node-was-ready-below-stored-bodies.md), and was corrected.
 
 **Test.** `final_only_node_is_ready_once_a_final_block_conflicts_with_its_extra_headers`.

@@ -4,9 +4,9 @@
 
 **Cause.** The acknowledgement stored only the transaction. Its ancestors depended on the reads of the mempool, which are bounded and asynchronous. A lookup takes a missing parent for a conflict.
 
-**Fix.** The call reads the transaction's ancestors from the mempool, and stores them as a client's before it answers.
+**Fix.** The call reads the transaction's ancestors from the mempool, and stores them before it answers. Counting them as a client's [paid a cancelled payment](acknowledged-child-restored-a-cancelled-parent.md), and was undone.
 
-**Cost.** One `getmempoolancestors` call per submission, and one read per ancestor. Ancestors count against the clients' 32 MiB.
+**Cost.** One `getmempoolancestors` call per submission, and one read per ancestor.
 
 **Still open.** A skipped transaction without an acknowledged descendant is lost in a crash or an invalidation. Its descendants get 1004 until it is sent again. A background read of all skipped transactions was not built: pawl submits each retained one again after new blocks, and a large mempool would evict older entries.
 

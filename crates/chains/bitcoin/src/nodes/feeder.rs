@@ -150,6 +150,7 @@ impl Feeder {
         step: &mut Step,
         history: &mut HistoryReader,
     ) -> StoreResult<Option<NodeRequest>> {
+        self.hidden_blocks.remove_conflicting_branches(step.mirror)?;
         let location = self.locator.find_location(step.mirror)?;
         let (now, checkpoint) = (step.context.now, step.mirror.tree.get_checkpoint());
         let mut request = None;

@@ -16,6 +16,9 @@ use crate::{Branch, NodeRequest, mirror::Mirror};
 pub(super) struct HiddenBlocks {
     /// Whether the blocks that an earlier session has hidden are listed. They descend from the node's tip.
     has_initial_branches: bool,
+    /// Those branches, until a final block conflicts with the root. The submission of a block whose
+    /// body was missing also activates each descendant whose body the node has.
+    initial_branches: Vec<Branch>,
     /// The greatest height at which the node is known to have had an uncertified block.
     max_height: u64,
     /// A final block that the node has marked invalid, and whether its descendants have been listed.
@@ -25,7 +28,21 @@ pub(super) struct HiddenBlocks {
 impl HiddenBlocks {
     /// Returns whether a node whose `tip` is final can no longer show a block that is not.
     pub fn is_resolved(&self, tip: BlockId) -> bool {
-        self.has_initial_branches && tip.height >= self.max_height && self.marked_block.is_none()
+        self.has_initial_branches
+            && tip.height >= self.max_height
+            && self.marked_block.is_none()
+            && self.initial_branches.iter().all(|it| tip.height >= it.tip.height)
+    }
+
+    /// A branch that conflicts with a final block never returns.
+    pub fn remove_conflicting_branches(&mut self, mirror: &Mirror) -> StoreResult<()> {
+        for index in (0..self.initial_branches.len()).rev() {
+            let root = self.initial_branches[index].root;
+            if root.height <= mirror.tree.get_checkpoint().height && !mirror.contains_block(root)? {
+                self.initial_branches.swap_remove(index);
+            }
+        }
+        Ok(())
     }
 
     pub fn has_marked_block(&self) -> bool {
@@ -38,15 +55,10 @@ impl HiddenBlocks {
 
     pub fn add_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
         if !mem::replace(&mut self.has_initial_branches, true) {
-            for Branch { root, .. } in branches {
-                // A branch that conflicts with a final block never returns. If a hidden `root`
-                // becomes final, it becomes `marked_block`, and its descendants count too.
-                if root.height > mirror.tree.get_checkpoint().height
-                    || mirror.contains_block(*root)?
-                {
-                    self.max_height = self.max_height.max(root.height);
-                }
-            }
+            self.initial_branches = branches.to_vec();
+            self.remove_conflicting_branches(mirror)?;
+            let heights = self.initial_branches.iter().map(|it| it.root.height);
+            self.max_height = heights.fold(self.max_height, u64::max);
         }
         let Some((block, _)) = self.marked_block else { return Ok(()) };
         let heights = branches.iter().filter(|it| it.root == block).map(|it| it.tip.height);

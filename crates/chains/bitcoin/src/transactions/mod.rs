@@ -170,7 +170,10 @@ impl TransactionRelay {
     ) -> StoreResult<()> {
         for transaction in transactions.into_iter().map(Queued::new) {
             self.retained.add_transaction(context, Origin::DeadBlock, &transaction);
-            self.inbound.entry(OWN_NODE).or_default().extend([transaction]);
+            // Otherwise the scan submits it, after the client's older entry.
+            if !self.retained.has_unrestored_conflict(&transaction) {
+                self.inbound.entry(OWN_NODE).or_default().extend([transaction]);
+            }
         }
         self.retained.write_changes()
     }

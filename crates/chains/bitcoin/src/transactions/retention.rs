@@ -408,13 +408,16 @@ impl RetainedTransactions {
             return if is_replaced { RetentionResult::Replaced } else { RetentionResult::Stale };
         }
         let mut has_removed_conflict = false;
-        for queued in ancestors.into_iter().chain([transaction]).map(Queued::new) {
+        let ancestors = ancestors.into_iter().map(|it| (Queued::new(it), Origin::Mempool));
+        for (queued, origin) in ancestors.chain([(Queued::new(transaction), Origin::Client)]) {
             let Some(conflict_count) = self.remove_conflicts(&queued.transaction, request_sequence)
             else {
                 return RetentionResult::Stale;
             };
             has_removed_conflict |= conflict_count > 0;
-            if !self.add_transaction(context, Origin::Client, &queued) {
+            // This node has not acknowledged an ancestor, so its replacement can be sent elsewhere.
+            let keeps_origin = origin != Origin::Client && self.contains_digest(&queued.digest);
+            if !keeps_origin && !self.add_transaction(context, origin, &queued) {
                 return RetentionResult::CapacityExhausted;
             }
             self.mark_accepted(&queued.digest);
@@ -681,6 +684,20 @@ mod tests {
         retained.record_refusal(Duration::ZERO, &Hash([1; 32]));
         assert!(retained.reserve_capacity(Origin::Client, BYTE_COUNT));
         assert!(retained.entries.keys().eq(&[0, 3]));
+    }
+
+    #[test]
+    #[ignore = "reserve_capacity does not consider the descendants of an entry"]
+    fn open_defect_full_origin_evicts_no_parent_of_an_acknowledged_payment() {
+        let parent = create_transaction(0, 2, None);
+        let (mut child, _) = parent.decode_parts().unwrap();
+        child.input[0].previous_output.txid = child.compute_txid();
+        let mut retained = create_retained(parent.clone());
+        let transaction = RawTransaction(serialize(&child).into());
+        let row = Row { origin: Origin::Client, expiry_time_s: 1, transaction };
+        retained.insert_entry(Duration::ZERO, 1, row.transaction.compute_digest(), &row);
+        retained.reserve_capacity(Origin::Mempool, CAPACITY_BYTES);
+        assert!(retained.contains_digest(&parent.compute_digest()));
     }
 
     /// Adds 200 border transactions of twice the capacity, of which the first `refused_count` are refused.

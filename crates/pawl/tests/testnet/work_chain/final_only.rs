@@ -6,7 +6,10 @@ use pawl_api::{FinalityState, work_chain::GetWorkChain};
 use pawl_testnet::{files::copy_directory, process::stop_processes};
 use serde_json::json;
 
-use super::{cluster::*, enforcement::copy_blocks, fixture::*, side_blocks::install_call_gate};
+use super::{
+    cluster::*, enforcement::copy_blocks, fixture::*, retention::assert_within_timeout,
+    side_blocks::install_call_gate,
+};
 use crate::support::*;
 
 #[track_caller]
@@ -137,4 +140,52 @@ fn final_only_node_is_not_ready_until_it_has_the_blocks_that_were_final_at_its_s
         call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
     });
     assert_eq!(get_tip_hash(final_only), final_hash);
+}
+
+/// Gives the final-only node the pool's five headers and its last three bodies, and finalizes the first
+/// block. Then runs `check_readiness`.
+fn finalize_root_of_partial_download(check_readiness: impl FnOnce(&Cluster)) {
+    let cluster = Cluster::create_files();
+    let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
+    let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
+    let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    let hashes = [(); 5].map(|()| mine_blocks(pool, 1));
+    let get_block = |index: usize| call_node(pool, "getblock", json!([hashes[index], 0]));
+    for hash in &hashes {
+        let header = call_node(pool, "getblockheader", json!([hash, false]));
+        call_node(final_only, "submitheader", json!([header]));
+    }
+    for index in 2..5 {
+        call_node(final_only, "submitblock", json!([get_block(index)]));
+    }
+    let _signer = cluster.start_pawl(0);
+    assert_not_ready(&cluster);
+    call_node(node, "submitblock", json!([get_block(0)]));
+    wait_until("the final-only node has the first block", || get_tip_hash(final_only) == hashes[0]);
+    check_readiness(&cluster);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_not_ready_below_the_bodies_of_an_interrupted_download() {
+    finalize_root_of_partial_download(|cluster| {
+        let (work_chain, pool) = (&cluster.work_chain, &cluster.work_chain.stock_pool_node);
+        assert_not_ready(cluster);
+        copy_blocks(pool, cluster.get_enforcing_node(0), work_chain.anchor_height + 2);
+        wait_until("the final-only node is ready", || {
+            call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
+        });
+        assert_eq!(get_tip_hash(&work_chain.final_only_node), get_tip_hash(pool));
+    });
+}
+
+#[test]
+#[ignore = "only the root of an initial branch is checked for a conflict with a final block"]
+fn open_defect_final_only_node_is_ready_once_its_second_extra_header_conflicts() {
+    finalize_root_of_partial_download(|cluster| {
+        mine_blocks(cluster.get_enforcing_node(0), 1);
+        assert_within_timeout("the final-only node is ready", || {
+            call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
+        });
+    });
 }

@@ -607,8 +607,8 @@ fn send_follower_balance(cluster: &Cluster, address_type: &str) -> Value {
 }
 
 /// The follower's wallet pays its only coin, of `address_type`. The payment expires from the mempools
-/// of both enforcing nodes, and the wallet abandons it.
-fn abandon_relayed_payment(cluster: &Cluster, address_type: &str) {
+/// of both enforcing nodes, and the wallet abandons it. `on_relay` runs while both mempools have it.
+fn abandon_relayed_payment(cluster: &Cluster, address_type: &str, on_relay: fn(&Cluster)) {
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     create_funded_wallet(payer);
     send_balance(payer, address_type);
@@ -624,6 +624,7 @@ fn abandon_relayed_payment(cluster: &Cluster, address_type: &str) {
     set_time(1);
     let hash = send_follower_balance(cluster, address_type);
     wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
+    on_relay(cluster);
     set_time(0);
     for node in nodes {
         call_node(node, "sendrawtransaction", json!([unrelated_payment]));
@@ -635,11 +636,25 @@ fn abandon_relayed_payment(cluster: &Cluster, address_type: &str) {
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn replacement_during_a_restart_of_the_miners_pawl_is_mined() {
+    assert_replacement_is_mined_after_restart(|_| {});
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn replacement_of_a_relayed_parent_of_an_acknowledged_child_is_mined() {
+    assert_replacement_is_mined_after_restart(|cluster| {
+        let payer = cluster.get_enforcing_node(1);
+        let child = call_node(payer, "getrawtransaction", json!([send_balance(payer, "bech32")]));
+        send_through_pawl(cluster, child.as_str().unwrap());
+    });
+}
+
+fn assert_replacement_is_mined_after_restart(on_relay: fn(&Cluster)) {
     let cluster = Cluster::create_files();
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let _processes = nodes.map(|it| cluster.start_node(it));
     let (signer, _follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
-    abandon_relayed_payment(&cluster, "bech32");
+    abandon_relayed_payment(&cluster, "bech32", on_relay);
     stop_processes(vec![signer]);
 
     let hash = send_follower_balance(&cluster, "bech32");
@@ -661,7 +676,7 @@ fn relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
     let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
     let (_signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
-    abandon_relayed_payment(&cluster, "mweb");
+    abandon_relayed_payment(&cluster, "mweb", |_| {});
     let hash = send_follower_balance(&cluster, "mweb");
     assert_within_timeout("the replacement is relayed", || is_in_mempool(miner, &hash));
     stop_processes(vec![follower]);

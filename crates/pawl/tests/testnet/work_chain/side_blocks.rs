@@ -1,11 +1,15 @@
 //! A payment that pawl may still submit gets no error 1004 while the enforcing node's active chain lacks it
 //! or its parent.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    fs,
+    sync::{Arc, Mutex},
+};
 
 use pawl_api::{ErrorCode, TransactionStatus, methods::GetTransaction};
 use pawl_client::ClientError;
 use pawl_testnet::{
+    files::copy_directory,
     process::{Process, stop_processes},
     work_chain::WorkNode,
 };
@@ -181,6 +185,20 @@ fn acknowledged_payment_is_not_unknown_while_the_node_lacks_its_parent_block() {
     assert_eq!(wait_for_status(&cluster, &hash), Some(TransactionStatus::Pending));
 }
 
+/// Stops `signer`, and gives its node a heavier fork. Returns the hashes of the final tip and of the
+/// fork's payments.
+fn mine_fork_with_payments(cluster: &Cluster, signer: Process) -> (Value, Vec<Value>) {
+    let node = cluster.get_enforcing_node(0);
+    create_funded_wallet(node);
+    let final_hash = mine_blocks(node, 1);
+    cluster.wait_for_final_tip(0, node);
+    stop_processes(vec![signer]);
+    call_node(node, "invalidateblock", json!([final_hash]));
+    let hashes = mine_chained_payments(node);
+    call_node(node, "reconsiderblock", json!([final_hash]));
+    (final_hash, hashes)
+}
+
 /// Blocks pawl's read of an invalidated branch, and passes the node's and the signer's process to
 /// `interrupt_read`. Then asserts that the branch's last payment is pending.
 fn run_blocked_branch_read(
@@ -189,13 +207,7 @@ fn run_blocked_branch_read(
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
-    create_funded_wallet(node);
-    let final_hash = mine_blocks(node, 1);
-    cluster.wait_for_final_tip(0, node);
-    stop_processes(vec![signer]);
-    call_node(node, "invalidateblock", json!([final_hash]));
-    let hashes = mine_chained_payments(node);
-    call_node(node, "reconsiderblock", json!([final_hash]));
+    let (final_hash, hashes) = mine_fork_with_payments(&cluster, signer);
 
     let tip_header = call_node(node, "getblockheader", json!([get_tip_hash(node)]));
     let patterns = vec!["\"getblock\"".into(), tip_header["previousblockhash"].to_string()];
@@ -277,4 +289,60 @@ fn open_defect_payment_with_a_double_spent_139th_ancestor_is_not_found() {
         |cluster, hash| assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Mined)),
         |cluster, hash| assert_eq!(wait_for_status(cluster, hash), None),
     );
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn resumed_read_of_an_invalidated_branch_does_not_displace_an_acknowledged_replacement() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    // The coinbase address makes this block differ from the fork's first one.
+    let final_hash =
+        call_node(node, "generatetoaddress", json!([1, create_address(node, "bech32")]))[0].take();
+    let [payment, replacement] = [(); 2].map(|()| create_payment(node));
+    call_node(node, "unloadwallet", json!(["test", false]));
+    cluster.wait_for_final_tip(0, node);
+    stop_processes(vec![signer]);
+    call_node(node, "invalidateblock", json!([final_hash]));
+    let patterns = vec!["\"getblock\"".into(), mine_blocks(node, 1).to_string()];
+    // Its lock time keeps `payment` out of the mempool when this branch is invalidated.
+    let payment_hash = call_node(node, "sendrawtransaction", json!([payment]));
+    mine_blocks(node, 1);
+    call_node(node, "reconsiderblock", json!([final_hash]));
+
+    let gate = install_call_gate(&cluster, node, patterns);
+    let (guard, signer) = (gate.lock(), cluster.start_pawl(0));
+    wait_until("the branch is displaced", || get_tip_hash(node) == final_hash);
+    assert_undecided(&cluster, &payment_hash);
+    let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
+    // Flushes the node's blocks, but not its mempool.
+    call_node(node, "gettxoutsetinfo", json!([]));
+    drop((signer, process, guard));
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    let get_mempool = || call_node(node, "getrawmempool", json!([]));
+    wait_until("a payment is submitted", || get_mempool() != json!([]));
+    assert_eq!(get_mempool(), json!([hash]));
+}
+
+#[test]
+#[ignore = "an invalidation does not wait for the sync of the branch's tip"]
+fn open_defect_invalidated_branch_is_read_after_a_crash_before_its_sync() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    let (final_hash, hashes) = mine_fork_with_payments(&cluster, signer);
+    let [data_directory, backup_directory] = ["data", "backup"]
+        .map(|name| cluster.launcher.network_directory.join("nodes/node-0").join(name));
+    copy_directory(&data_directory, &backup_directory).unwrap();
+    let signer = cluster.start_pawl(0);
+    wait_until("the branch is displaced", || get_tip_hash(node) == final_hash);
+    drop(signer);
+
+    // Discards the writes of that process, as a power loss before their sync does.
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::rename(&backup_directory, &data_directory).unwrap();
+    let _signer = cluster.start_pawl(0);
+    assert_eq!(wait_for_status(&cluster, &hashes[29]), Some(TransactionStatus::Pending));
 }
