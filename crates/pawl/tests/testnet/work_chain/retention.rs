@@ -825,12 +825,16 @@ fn miners_get_no_template_while_pawl_is_paused() {
     let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
     mine_blocks(node, 1);
     wait_until("the node gives a template", || cluster.get_template(node).is_some());
-    // The next test pauses pawl before that.
-    wait_until("the node has started its countdown", || {
-        call_node(node, "getrpcinfo", json!([])).to_string().contains("waitforblockheight")
+    // The timeout includes the wait for the countdown. The next test pauses pawl before that has started.
+    let mut is_paused = false;
+    assert_within_timeout("the node gives no template", || {
+        let active_calls = call_node(node, "getrpcinfo", json!([])).to_string();
+        if !is_paused && active_calls.contains("waitforblockheight") {
+            signer.pause().unwrap();
+            is_paused = true;
+        }
+        is_paused && cluster.get_template(node).is_none()
     });
-    signer.pause().unwrap();
-    assert_within_timeout("the node gives no template", || cluster.get_template(node).is_none());
 }
 
 #[test]
