@@ -144,7 +144,7 @@ def main() -> None:
         directory = Path(directory_name)
         binary, map_file = arguments.prebuilt or (Path("target/release/pawl"), directory / "map")
         if not arguments.prebuilt:
-            build = f"cargo rustc --release --bin pawl -- -C link-arg=-Wl,-Map={map_file}"
+            build = f"cargo rustc --release -p pawl --bin pawl -- -C link-arg=-Wl,-Map={map_file}"
             subprocess.run(build.split(), check=True)
         tracer_source = Path(__file__).with_name("count_calls.c")
         subprocess.run(
