@@ -11,3 +11,5 @@
 **Cost.** A comment of that form must be deleted.
 
 **Test.** `numbered_row_with_its_address_in_another_column_is_an_error`.
+
+**Open.** A first value like `#3f2b…`, which resembles an address, still makes such a row a comment: `open_defect_row_with_a_marked_hexadecimal_id_and_a_shifted_address_is_an_error`. An independent tester (a model) found it, and no fix was tried.

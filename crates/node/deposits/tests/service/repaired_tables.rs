@@ -348,3 +348,15 @@ fn open_defect_credit_of_version_3_is_repaired_while_both_tables_lack_rows() {
     scenario.delete_row();
     assert_eq!(scenario.run_with_lists(&[&[0, 1, 2, 3]]).unwrap(), [1, 1]);
 }
+
+#[test]
+#[ignore = "one option decides both new transfers and missing rows"]
+fn open_defect_earlier_decision_does_not_cover_a_row_that_is_lost_later() {
+    let mut scenario = Scenario::new();
+    scenario.config.accepted_internal_transfer_height = Some(1);
+    assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
+    edit_state(&scenario.database, |state| state["has_unlogged_scans"] = true.into());
+    scenario.delete_row();
+    scenario.config.accepted_internal_transfer_height = Some(1);
+    assert_error(scenario.run_with_lists(&[&[0, 1]]), "may have been in either table");
+}
