@@ -11,6 +11,7 @@ mod mweb;
 mod node_checks;
 mod operator;
 mod recovery;
+mod relayed_parents;
 mod retention;
 mod scenarios;
 mod side_blocks;
