@@ -101,6 +101,13 @@ Seeds 9,000,000 to 9,099,999 ran on the product code of 25f6ee1, in a release bu
 
 On the product code of 4055ec9f, 2,300 seeds from 11,002,600 and from 12,000,000 on, and 240 with `--bitcoin`, had no failure. Neither had 2,600 and 520 on five builds of the 90 minutes before it.
 
+On the product code of 12c1ae6, 80,000 seeds from 105,000,000 and 8,000 with `--bitcoin` from 106,000,000 had two failures:
+
+| Seed | Check | Cause | State |
+|---|---|---|---|
+| 105064748 | `SeatQuota` | The stake table's total was 0, for which the checker demanded a quota. Why no stake was left was not traced. | The checker now demands unchanged members, as rule C5 does. The seed passes. |
+| 106006949, `--bitcoin` | `Liveness` | A displaced deposit was in no mempool. The cause was not traced. | It passes on 81553a6, which [keeps invalidated branches](restart-forgot-an-invalidated-branch.md), but also on two builds before 12c1ae6. So the fault may remain. |
+
 ## Tests that depended on a random stream
 
 | Test | Failure | What was done |

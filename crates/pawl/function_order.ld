@@ -5,6 +5,9 @@ SECTIONS {
   .text*
 )
 *-server.o(
+  .text.PAIRING_Aggregate_PK_in_G1*
+  .text.PAIRING_Commit*
+  .text.PAIRING_FinalVerify*
   .text.POINTonE1_dadd_affine*
   .text.POINTonE1_from_Jacobian*
   .text.POINTonE1s_accumulate*
@@ -26,46 +29,60 @@ SECTIONS {
   .text.POINTonE2_to_affine*
   .text.POINTonE2s_accumulate*
   .text.POINTonE2s_mult_w5.constprop.0*
-  .text.blst_fp12_frobenius_map*
-  .text.blst_fp12_inverse*
-  .text.blst_fp12_is_equal*
-  .text.blst_fp12_one*
-  .text.blst_fp_from_uint64*
+  .text.add_fp6*
+  .text.add_n_dbl_n*
   .text.blst_hash_to_g2*
   .text.blst_p1_affine_is_equal*
   .text.blst_p1_to_affine*
   .text.blst_p1s_add*
   .text.blst_p2_affine_compress*
   .text.blst_p2_affine_in_g2*
-  .text.blst_p2_affine_is_equal*
   .text.blst_p2_affine_is_inf*
   .text.blst_p2_deserialize*
   .text.blst_p2_to_affine*
   .text.blst_p2_uncompress*
   .text.blst_p2s_add*
+  .text.blst_pairing_chk_n_aggr_pk_in_g1*
+  .text.blst_pairing_commit*
+  .text.blst_pairing_finalverify*
+  .text.blst_pairing_init*
+  .text.blst_pairing_raw_aggregate*
+  .text.blst_pairing_sizeof*
   .text.blst_sign_pk2_in_g1*
-  .text.blst_uint64_from_fp*
+  .text.cyclotomic_sqr_fp12*
   .text.expand_message_xmd*
+  .text.final_exp*
   .text.flt_reciprocal_fp*
   .text.frobenius_map_fp12*
   .text.frobenius_map_fp6*
   .text.hash_to_field*
   .text.inverse_fp12*
+  .text.line_add*
+  .text.line_by_Px2*
+  .text.line_dbl*
   .text.map_to_g2*
   .text.map_to_isogenous_E2*
+  .text.miller_loop_n*
+  .text.mul_by_xy00z0_fp12*
+  .text.mul_by_xy0_fp6x2*
+  .text.mul_fp12*
   .text.mul_fp6x2*
   .text.neg_fp6*
   .text.psi*
+  .text.raise_to_z_div_by_2*
   .text.recip_sqrt_fp*
   .text.recip_sqrt_fp_3mod4*
   .text.reciprocal_fp*
   .text.reciprocal_fp2*
   .text.sha256_final*
   .text.sha256_update*
+  .text.sqr_fp12*
+  .text.sqr_fp4*
   .text.sqr_fp6*
   .text.sqrt_align_fp2*
   .text.sqrt_fp*
   .text.sqrt_fp2*
+  .text.start_dbl_n*
 )
 *-sqlite3.o(
   .text.allocateCursor*
@@ -144,7 +161,15 @@ SECTIONS {
   .text.walWriteToLog*
 )
 *.alloc.*(
-  .text*
+  .text._RNvMNt*5alloc6stringNtB2_6String15from_utf8_lossy*
+  .text._RNvMs_NtNt*5alloc3ffi5c_strNtB4_7CString19__from_vec_unchecked*
+  .text._RNvNvNt*5alloc3fmt6format12format_inner*
+  .text._RNvXsO_Nt*5alloc6stringINtNtB7_5boxed3BoxeEINtNt*4core7convert4FromNtB5_6StringE4from*
+  .text._RNvXsZ_Nt*5alloc6stringNtB5_6StringNtNt*4core3fmt5Write9write_str*
+  .text.unlikely._R*
+)
+*.blst.*(
+  .text._ZN4blst7Pairing*
 )
 *.bytes.*(
   .text._ZN5bytes5bytes*
@@ -164,8 +189,13 @@ SECTIONS {
   .text._RNvNtNt*4core3str8converts9from_utf8*
   .text._RNvNtNt*4core5slice6memchr7memrchr*
   .text._RNvNvMsa_Nt*4core3fmtNtB7_9Formatter12pad_integral12write_prefix*
+  .text._RNvXNtNtNt*4core3fmt3num3imphNtB6_7Display3fmt*
+  .text._RNvXs1i_Nt*4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
   .text._RNvXs2_NtNt*4core3str5lossyNtB5_10Utf8ChunksNtNtNtNtB9_4iter6traits8iterator8Iterator4next*
+  .text._RNvXs3_NtNtNt*4core3fmt3num3imptNtB9_7Display3fmt*
   .text._RNvXs6_NtNt*4core3fmt3numjNtB7_8LowerHex3fmt*
+  .text._RNvXs6_NtNt*4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt*
+  .text._RNvXs6_NtNt*4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs7_Nt*4core3fmtNtB5_9ArgumentsNtB5_5Debug3fmt*
   .text._RNvXsd_NtNtNt*4core3fmt3num3impyNtB9_7Display3fmt*
 )
@@ -239,10 +269,13 @@ SECTIONS {
   .text*
 )
 *.pawl_agreement.*(
+  .text._R*
   .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$*
   .text._ZN14pawl_agreement*
   .text._ZN4core3ptr102drop_in_place$LT$$LP$pawl_certificate..checkpoint..Checkpoint$C$pawl_agreement..shares..Shares$RP$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
+  .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$pawl_certificate..bytes..Hash$GT$$GT$*
   .text._ZN4core3ptr104drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_agreement..shares..Shares$GT$$GT$$GT$*
   .text._ZN4core3ptr108drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..header..BlockId$C$u32$GT$$GT$*
   .text._ZN4core3ptr203drop_in_place$LT$$LT$alloc..collections..vec_deque..drain..Drain$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$..drop..DropGuard$LT$pawl_agreement..message..VoterMessage$C$alloc..alloc..Global$GT$$GT$*
@@ -274,8 +307,10 @@ SECTIONS {
   .text._ZN71_$LT$pawl_signer..record..GuardRecord$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN71_$LT$pawl_signer..request..GuardState$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN72_$LT$pawl_agreement..message..Proposal$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN74_$LT$pawl_agreement..requests..Purpose$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN81_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..cmp..PartialEq$GT$*
+  .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text.unlikely._ZN*
 )
 *.pawl_bitcoin.*(
@@ -288,14 +323,18 @@ SECTIONS {
   .text._ZN16pawl_certificate10checkpoint10Checkpoint*
   .text._ZN16pawl_certificate10signer_set*
   .text._ZN16pawl_certificate11certificate*
-  .text._ZN16pawl_certificate3bls*
+  .text._ZN16pawl_certificate3bls3Bls10parse_keys*
+  .text._ZN16pawl_certificate3bls3Bls15verify_in_suite*
+  .text._ZN16pawl_certificate3bls3Bls8sum_keys*
   .text._ZN16pawl_certificate5bytes10hash_value17h*
+  .text._ZN16pawl_certificate5stake10StakeTable*
   .text._ZN16pawl_certificate6header*
   .text._ZN16pawl_certificate6merkle*
   .text._ZN16pawl_certificate7history24compute_accumulator_leaf*
   .text._ZN16pawl_certificate7receipt21compute_receipts_root*
   .text._ZN16pawl_certificate7receipt7Receipt*
   .text._ZN16pawl_certificate9committee9Committee*
+  .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN4core4hash*
   .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -308,7 +347,8 @@ SECTIONS {
 *.pawl_chain.*(
   .text._R*
   .text._ZN100_$LT$pawl_chain..ledger..final_state..FinalState$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
-  .text._ZN101_$LT$pawl_chain..mempool..client_queue..WaitingTransaction$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN102_$LT$core..iter..adapters..zip..Zip$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN104_$LT$pawl_chain..inclusion..InclusionView$u20$as$u20$pawl_finality..inclusion..chain..InclusionChain$GT$*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
@@ -317,12 +357,29 @@ SECTIONS {
   .text._ZN10pawl_chain11small_order*
   .text._ZN10pawl_chain11transaction*
   .text._ZN10pawl_chain15transaction_map*
-  .text._ZN10pawl_chain3dag*
+  .text._ZN10pawl_chain3dag10pivot_time*
+  .text._ZN10pawl_chain3dag11fork_choice*
+  .text._ZN10pawl_chain3dag12check_header*
+  .text._ZN10pawl_chain3dag12side_weights*
+  .text._ZN10pawl_chain3dag13recent_bodies*
+  .text._ZN10pawl_chain3dag16checkpoint_limit*
+  .text._ZN10pawl_chain3dag3Dag*
+  .text._ZN10pawl_chain3dag5cache*
+  .text._ZN10pawl_chain3dag6bodies*
+  .text._ZN10pawl_chain3dag6tables*
+  .text._ZN10pawl_chain3dag6window38_$LT$impl$u20$pawl_chain..dag..Dag$GT$*
+  .text._ZN10pawl_chain3dag7discard*
+  .text._ZN10pawl_chain3dag8ancestry*
+  .text._ZN10pawl_chain3dag8arrivals*
+  .text._ZN10pawl_chain3dag8template*
+  .text._ZN10pawl_chain3dag9retention*
   .text._ZN10pawl_chain5block*
   .text._ZN10pawl_chain6ledger11epoch_quota*
+  .text._ZN10pawl_chain6ledger11final_state*
   .text._ZN10pawl_chain6ledger12final_reader11FinalReader11get_account*
   .text._ZN10pawl_chain6ledger13load_block_id*
   .text._ZN10pawl_chain6ledger6Ledger12is_effective*
+  .text._ZN10pawl_chain6ledger6Ledger13update_latest*
   .text._ZN10pawl_chain6ledger6Ledger17poll_shard_loader*
   .text._ZN10pawl_chain6ledger6Ledger7execute*
   .text._ZN10pawl_chain6ledger6Ledger8finalize*
@@ -337,8 +394,21 @@ SECTIONS {
   .text._ZN10pawl_chain6ledger6latest12stored_layer11StoredLayer12load_version*
   .text._ZN10pawl_chain6ledger6latest13stake_overlay*
   .text._ZN10pawl_chain6ledger9execution*
-  .text._ZN10pawl_chain7mempool*
+  .text._ZN10pawl_chain7mempool10submission*
+  .text._ZN10pawl_chain7mempool11pending_set*
+  .text._ZN10pawl_chain7mempool11rebroadcast*
+  .text._ZN10pawl_chain7mempool12client_queue*
+  .text._ZN10pawl_chain7mempool12sender_queue*
+  .text._ZN10pawl_chain7mempool14overflow_table*
+  .text._ZN10pawl_chain7mempool4pool*
+  .text._ZN10pawl_chain7mempool5query46_$LT$impl$u20$pawl_chain..mempool..Mempool$GT$16find_transaction*
+  .text._ZN10pawl_chain7mempool5query46_$LT$impl$u20$pawl_chain..mempool..Mempool$GT$18prefetch_short_ids*
+  .text._ZN10pawl_chain7mempool7Mempool*
+  .text._ZN10pawl_chain7mempool8sharding*
+  .text._ZN10pawl_chain7mempool9admission*
+  .text._ZN10pawl_chain7mempool9selection*
   .text._ZN10pawl_chain8verifier*
+  .text._ZN10pawl_chain9fork_join*
   .text._ZN10pawl_chain9inclusion*
   .text._ZN10pawl_store5Batch*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$*
@@ -346,15 +416,17 @@ SECTIONS {
   .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN13pawl_finality*
   .text._ZN323_$LT$curve25519_dalek..backend..vector..scalar_mul..straus..spec_avx512ifma_avx512vl..Straus$u20$as$u20$$LT$curve25519_dalek..backend..vector..scalar_mul..straus..spec_avx512ifma_avx512vl..Straus$u20$as$u20$curve25519_dalek..traits..VartimeMultiscalarMul$GT$..optional_multiscalar_mul..__Impl_optional_multiscalar_mul__$GT$*
+  .text._ZN4core3ops*
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$pawl_chain..dag..record..Link$GT$$GT$*
   .text._ZN4core3ptr105drop_in_place$LT$smallvec..Drain$LT$$u5b$pawl_chain..mempool..sender_queue..Entry$u3b$$u20$1$u5d$$GT$$GT$*
   .text._ZN4core3ptr111drop_in_place$LT$alloc..collections..binary_heap..RebuildOnDrop$LT$pawl_chain..mempool..selection..Head$GT$$GT$*
   .text._ZN4core3ptr120drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$$LP$pawl_certificate..bytes..Hash$C$usize$RP$$GT$$GT$*
-  .text._ZN4core3ptr220drop_in_place$LT$core..iter..adapters..flatten..Flatten$LT$core..iter..adapters..rev..Rev$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$pawl_chain..mempool..client_queue..WaitingTransaction$GT$$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr221drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$allocator_api2..stable..alloc..global..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$ed25519_zebra..batch..Verifier$GT$*
+  .text._ZN4core3ptr52drop_in_place$LT$pawl_chain..transaction..Action$GT$*
   .text._ZN4core3ptr57drop_in_place$LT$pawl_chain..inclusion..InclusionView$GT$*
-  .text._ZN4core3ptr80drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$usize$GT$$GT$*
+  .text._ZN4core3ptr61drop_in_place$LT$pawl_chain..ledger..latest..BlockEffects$GT$*
+  .text._ZN4core3ptr78drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$u64$GT$$GT$*
   .text._ZN4core3ptr86drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$u64$C$u64$RP$$GT$$GT$*
   .text._ZN4core4hash*
   .text._ZN4core4iter*
@@ -367,9 +439,9 @@ SECTIONS {
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc4sync*
   .text._ZN62_$LT$$LP$T0$C$T1$RP$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN63_$LT$$LP$T0$C$T1$RP$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN83_$LT$pawl_chain..ledger..Ledger$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
+  .text._ZN88_$LT$pawl_chain..transaction..TransactionBody$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN8smallvec*
   .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$*
   .text._ZN9hashbrown*
@@ -378,45 +450,66 @@ SECTIONS {
   .text.unlikely._ZN4core*
   .text.unlikely._ZN5alloc*
   .text.unlikely._ZN8smallvec*
-  .text.unlikely._ZN9hashbrown*
+  .text.unlikely._ZN9hashbrown3map*
+  .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.pawl_dag_sync.*(
   .text._R*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN109_$LT$alloc..vec..extract_if..ExtractIf$LT$T$C$F$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN10pawl_chain*
   .text._ZN10pawl_peers*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$*
-  .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN11pawl_gadget11fetch_table23FetchTable$LT$T$C$M$GT$10take_fetch*
-  .text._ZN11pawl_gadget11fetch_table23FetchTable$LT$T$C$M$GT$12insert_fetch*
-  .text._ZN11pawl_gadget11fetch_table23FetchTable$LT$T$C$M$GT$12is_available*
-  .text._ZN13pawl_dag_sync*
+  .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN11pawl_gadget*
+  .text._ZN13pawl_dag_sync10block_sync10downloader*
+  .text._ZN13pawl_dag_sync10block_sync12shared_table*
+  .text._ZN13pawl_dag_sync10block_sync6offers*
+  .text._ZN13pawl_dag_sync10block_sync7wakeups*
+  .text._ZN13pawl_dag_sync10block_sync8prefetch*
+  .text._ZN13pawl_dag_sync10block_sync9BlockSync12get_deadline*
+  .text._ZN13pawl_dag_sync10block_sync9BlockSync15schedule_offers*
+  .text._ZN13pawl_dag_sync10block_sync9BlockSync16get_overdue_time*
+  .text._ZN13pawl_dag_sync10work_chain*
+  .text._ZN13pawl_dag_sync17transaction_relay*
+  .text._ZN13pawl_dag_sync19transaction_fetcher*
+  .text._ZN13pawl_dag_sync20transaction_pipeline*
+  .text._ZN13pawl_dag_sync5inbox*
+  .text._ZN13pawl_dag_sync5miner*
+  .text._ZN13pawl_dag_sync6mirror*
+  .text._ZN13pawl_dag_sync7backend*
+  .text._ZN13pawl_dag_sync7message*
   .text._ZN13pawl_finality*
+  .text._ZN142_$LT$alloc..vec..Vec$LT$T$C$A1$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$T$C$alloc..vec..into_iter..IntoIter$LT$T$C$A2$GT$$GT$$GT$*
   .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN4core3ops*
   .text._ZN4core3ptr108drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_dag_sync..block_sync..offers..Offer$GT$$GT$*
-  .text._ZN4core3ptr132drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_chain..block..Block$RP$$GT$$GT$*
-  .text._ZN4core3ptr187drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$core..option..Option$LT$$LP$core..num..nonzero..NonZero$LT$u32$GT$$C$pawl_chain..transaction_map..Entry$LT$$LP$$RP$$GT$$RP$$GT$$GT$$GT$*
-  .text._ZN4core3ptr52drop_in_place$LT$pawl_dag_sync..inbox..PeerQueue$GT$*
+  .text._ZN4core3ptr156drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_certificate..bytes..Hash$C$alloc..sync..Arc$LT$pawl_chain..block..Block$GT$$RP$$GT$$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
+  .text._ZN4core3ptr57drop_in_place$LT$pawl_chain..verifier..UnverifiedBody$GT$*
+  .text._ZN4core3ptr64drop_in_place$LT$pawl_dag_sync..block_sync..wakeups..Wakeups$GT$*
+  .text._ZN4core3ptr669drop_in_place$LT$core..iter..adapters..filter..Filter$LT$core..iter..adapters..flatten..Flatten$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..flatten..FlatMap$LT$core..slice..iter..Chunks$LT$u64$GT$$C$alloc..vec..Vec$LT$core..option..Option$LT$$RF$pawl_chain..transaction..Transaction$GT$$GT$$C$pawl_chain..mempool..query..$LT$impl$u20$pawl_chain..mempool..Mempool$GT$..iter_by_short_ids..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_chain..mempool..query..$LT$impl$u20$pawl_chain..mempool..Mempool$GT$..iter_by_short_ids..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$pawl_dag_sync..transaction_relay..collect_relayable_transactions..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
-  .text._ZN4core3ptr96drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..transaction..Transaction$GT$$GT$*
   .text._ZN4core4hash*
   .text._ZN4core4iter*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
-  .text._ZN5alloc11collections5btree3map*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
+  .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
+  .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$*
+  .text._ZN5alloc11collections5btree3set*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc11collections9vec_deque*
   .text._ZN5alloc4sync*
   .text._ZN5borsh*
+  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN71_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN77_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN89_$LT$pawl_dag_sync..backend..DagBackend$u20$as$u20$pawl_gadget..backend..ChainBackend$GT$*
   .text._ZN9hashbrown*
-  .text.unlikely._ZN*
+  .text.unlikely._ZN5alloc*
+  .text.unlikely._ZN9hashbrown*
 )
 *.pawl_disk.*(
   .text._R*
@@ -478,9 +571,11 @@ SECTIONS {
   .text._ZN4core3ptr66drop_in_place$LT$pawl_gadget..certificate_sync..import..Import$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_finality..certificate_chain..CertificateBatch$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
-  .text._ZN4core3ptr93drop_in_place$LT$pawl_gadget..interface..Output$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
+  .text._ZN4core4iter*
   .text._ZN4rand*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$3get*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert*
+  .text._ZN5alloc11collections5btree3map5entry22Entry$LT$K$C$V$C$A$GT$10or_default17h*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc11collections5btree6search*
   .text._ZN5alloc11collections9vec_deque*
@@ -508,6 +603,7 @@ SECTIONS {
   .text._ZN13pawl_finality17certificate_chain16CertificateChain13get_committee*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain15get_certificate*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain16select_committee*
+  .text._ZN13pawl_finality17certificate_chain16CertificateChain18insert_certificate*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain18store_certificates*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain19prepare_certificate*
   .text._ZN13pawl_finality8election8Election11get_handoff*
@@ -541,14 +637,23 @@ SECTIONS {
   .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN8indexmap*
   .text._ZN90_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN9hashbrown*
   .text.unlikely._ZN5alloc*
+  .text.unlikely._ZN9hashbrown*
 )
 *.pawl_gadget.*(
   .text._ZN11pawl_gadget10state_root16StateRootTracker*
   .text._ZN11pawl_gadget10vote_quota*
+  .text._ZN11pawl_gadget11guard_queue*
   .text._ZN11pawl_gadget11persistence*
+  .text._ZN11pawl_gadget12sync_monitor*
+  .text._ZN11pawl_gadget14outage_monitor*
+  .text._ZN11pawl_gadget14voting_members*
   .text._ZN11pawl_gadget16certificate_sync*
-  .text._ZN11pawl_gadget16checkpoint_chain*
+  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain12get_revision*
+  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain15get_halt_reason*
+  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain20update_expected_root*
+  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain9is_member*
   .text._ZN11pawl_gadget3job*
   .text._ZN11pawl_gadget6status*
   .text._ZN11pawl_gadget7signing*
@@ -562,13 +667,13 @@ SECTIONS {
   .text._ZN12pawl_network7network*
   .text._ZN12tokio_rustls*
   .text._ZN4core3ptr41drop_in_place$LT$rustls..error..Error$GT$*
+  .text._ZN4core4hash*
   .text._ZN5alloc*
   .text._ZN6rustls*
   .text._ZN74_$LT$pawl_network..ready_queue..LinkWaker$u20$as$u20$alloc..task..Wake$GT$*
   .text._ZN80_$LT$tokio_rustls..common..SyncReadAdapter$LT$T$GT$$u20$as$u20$std..io..Read$GT$*
   .text._ZN82_$LT$tokio_rustls..common..SyncWriteAdapter$LT$T$GT$$u20$as$u20$std..io..Write$GT$*
   .text._ZN99_$LT$rustls..conn..ConnectionCommon$LT$T$GT$$u20$as$u20$rustls..conn..connection..PlaintextSink$GT$*
-  .text._ZN9hashbrown*
   .text.unlikely._ZN*
 )
 *.pawl_node.*(
@@ -672,8 +777,7 @@ SECTIONS {
   .text._ZN5hyper5proto2h14conn5State*
   .text._ZN5hyper5proto2h16encode*
   .text._ZN5hyper5proto2h18dispatch*
-  .text._ZN5tokio3net*
-  .text._ZN5tokio4sync4mpsc*
+  .text._ZN5tokio4sync4mpsc4list*
   .text._ZN5tokio4sync5watch*
   .text._ZN5tokio4task*
   .text._ZN5tokio4util*
@@ -697,6 +801,7 @@ SECTIONS {
   .text._ZN76_$LT$tracing_subscriber..fmt..format..Writer$u20$as$u20$core..fmt..Write$GT$*
   .text._ZN77_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN78_$LT$pawl_certificate..bytes..Amount$u20$as$u20$serde_core..ser..Serialize$GT$*
   .text._ZN78_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN78_$LT$pawl_signer..key..BlsSecretKey$u20$as$u20$pawl_signer..key..SecretKey$GT$*
   .text._ZN79_$LT$pawl_certificate..header..Header$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -723,7 +828,6 @@ SECTIONS {
   .text._ZN8pawl_rpc9transport6caller6Caller17serialize_message28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport7message16parse_parameters17h*
   .text._ZN8pawl_rpc9transport8dispatch*
-  .text._ZN8pawl_rpc9transport8listener*
   .text._ZN8pawl_rpc9transport8registry8Registry10add_method28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport8registry8Registry10add_method28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport9scheduler*
@@ -754,7 +858,8 @@ SECTIONS {
 )
 *.pawl_peers.*(
   .text._ZN10pawl_peers5lease*
-  .text._ZN10pawl_peers5quota*
+  .text._ZN10pawl_peers5quota6Quotas11charge_link*
+  .text._ZN10pawl_peers5quota6Quotas12charge_total*
   .text._ZN10pawl_peers5scope*
   .text._ZN10pawl_peers6dialer*
   .text._ZN10pawl_peers7manager11LinkManager13is_connecting*
@@ -765,8 +870,8 @@ SECTIONS {
   .text._ZN10pawl_peers9handshake10Handshakes12list_expired*
   .text._ZN10pawl_peers9handshake10Handshakes15take_due_hellos*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN4core5slice4sort6shared*
-  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
+  .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6remove*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text.unlikely._ZN*
@@ -820,7 +925,6 @@ SECTIONS {
   .text._ZN5borsh*
   .text._ZN5tokio4sync*
   .text._ZN5tokio7runtime4task3raw4poll17h*
-  .text._ZN5tokio7runtime4task3raw7dealloc*
   .text._ZN5tokio7runtime4task3raw8schedule*
   .text._ZN5tokio7runtime4task4list*
   .text._ZN5tokio7runtime4task7harness20Harness$LT$T$C$S$GT$8complete17h*
@@ -840,7 +944,10 @@ SECTIONS {
   .text._ZN8pawl_rpc11view_source*
   .text._ZN8pawl_rpc4feed16read_checkpoints*
   .text._ZN8pawl_rpc4view*
-  .text._ZN8pawl_rpc7history*
+  .text._ZN8pawl_rpc7history15get_certificate*
+  .text._ZN8pawl_rpc7history16load_certificate*
+  .text._ZN8pawl_rpc7history17load_receipt_page*
+  .text._ZN8pawl_rpc7history20require_final_height*
   .text._ZN8pawl_rpc7methods*
   .text._ZN8pawl_rpc8refusals*
   .text._ZN8pawl_rpc9freshness*
@@ -867,6 +974,7 @@ SECTIONS {
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.pawl_signer.*(
+  .text._ZN11pawl_signer4vote14VerifiedQuorum*
   .text._ZN11pawl_signer4vote6Quorum*
   .text._ZN11pawl_signer4vote9Statement*
   .text._ZN11pawl_signer5guard*
@@ -1005,7 +1113,6 @@ SECTIONS {
   .text.unlikely._RNvMs4_Nt*5alloc7raw_vecNtB5_11RawVecInner11finish_grow*3std*
 )
 *.tokio.*(
-  .text._R*
   .text._ZN4core3ptr129drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$alloc..sync..Arc$LT$tokio..runtime..io..scheduled_io..ScheduledIo$GT$$GT$$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$core..option..Option$LT$tokio..runtime..Timer$GT$$GT$*
   .text._ZN5alloc*
@@ -1079,7 +1186,37 @@ SECTIONS {
   .text*
 )
 *-server.o(
-  .text*
+  .text.POINTonE1_Deserialize_Z*
+  .text.POINTonE1_Uncompress_Z*
+  .text.POINTonE1_add*
+  .text.POINTonE1_dadd*
+  .text.POINTonE1_double*
+  .text.POINTonE1_gather_booth_w5*
+  .text.POINTonE1_in_G1*
+  .text.POINTonE1_is_equal*
+  .text.POINTonE1_mult_glv*
+  .text.POINTonE1_mult_w5*
+  .text.POINTonE1_precompute_w5*
+  .text.POINTonE1_sign*
+  .text.POINTonE1_times_minus_z*
+  .text.POINTonE1s_mult_w5.constprop.0*
+  .text.POINTonE2_mult_w5*
+  .text.blst_bendian_from_scalar*
+  .text.blst_final_exp*
+  .text.blst_fp12_is_equal*
+  .text.blst_fp12_mul*
+  .text.blst_fp12_one*
+  .text.blst_miller_loop_n*
+  .text.blst_p1_affine_compress*
+  .text.blst_p1_affine_in_g1*
+  .text.blst_p1_affine_is_inf*
+  .text.blst_p1_deserialize*
+  .text.blst_p2_affine_is_equal*
+  .text.blst_pairing_chk_n_mul_n_aggr_pk_in_g1*
+  .text.blst_scalar_from_bendian*
+  .text.blst_sk_check*
+  .text.blst_sk_to_pk2_in_g1*
+  .text.startup.__blst_cpuid*
 )
 *-sqlite3.o(
   .text.allocateBtreePage*
@@ -1419,6 +1556,10 @@ SECTIONS {
 *.aes.*(
   .text*
 )
+*.alloc.*(
+  .text._RNvXs4_Nt*5alloc6stringNtB5_6StringNtNt*4core5clone5Clone5clone*
+  .text._RNvXs_NvMs_NtNt*5alloc3ffi5c_strNtB9_7CString3newRShNtB4_11SpecNewImpl13spec_new_impl*
+)
 *.blst.*(
   .text*
 )
@@ -1460,16 +1601,13 @@ SECTIONS {
   .text._RNvMsa_Nt*4core3fmtNtB5_9Formatter21write_formatted_parts*
   .text._RNvMsu_NtNt*4core3str7patternNtB5_11StrSearcher3new*
   .text._RNvNtNt*4core3num7flt2dec17digits_to_dec_str*
+  .text._RNvNtNt*4core3str5count14do_count_chars*
   .text._RNvNtNtNt*4core3num7dec2flt5parse12parse_number*
   .text._RNvNtNtNtNt*4core3num7flt2dec8strategy5grisu19format_shortest_opt*
-  .text._RNvXNtNtNt*4core3fmt3num3imphNtB6_7Display3fmt*
-  .text._RNvXs1i_Nt*4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
   .text._RNvXs2_NtNt*4core3num7dec2fltdNtNtNtB9_3str6traits7FromStr8from_str*
-  .text._RNvXs3_NtNtNt*4core3fmt3num3imptNtB9_7Display3fmt*
+  .text._RNvXs3_Nt*4core4bstrNtB5_7ByteStrNtNtB7_3fmt7Display3fmt*
   .text._RNvXs4_NtNt*4core3net11socket_addrNtB5_10SocketAddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs6_NtNt*4core3fmt5floatdNtB7_5Debug3fmt*
-  .text._RNvXs6_NtNt*4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt*
-  .text._RNvXs6_NtNt*4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs8_NtNtNt*4core3fmt3num3impmNtB9_7Display3fmt*
   .text._RNvXs9_NtNtNt*4core3fmt3num3implNtB9_7Display3fmt*
   .text._RNvXsh_Nt*4core3fmteNtB5_5Debug3fmt*
@@ -1478,7 +1616,6 @@ SECTIONS {
   .text._R*
   .text._ZN109_$LT$curve25519_dalek..edwards..EdwardsBasepointTable$u20$as$u20$curve25519_dalek..traits..BasepointTable$GT$*
   .text._ZN16curve25519_dalek6window*
-  .text._ZN274_$LT$curve25519_dalek..backend..vector..ifma..edwards..CachedPoint$u20$as$u20$$LT$curve25519_dalek..backend..vector..ifma..edwards..CachedPoint$u20$as$u20$core..convert..From$LT$curve25519_dalek..backend..vector..ifma..edwards..ExtendedPoint$GT$$GT$..from..__Impl_from__$GT$*
   .text.unlikely._ZN*
 )
 *.getrandom.*(
@@ -1572,6 +1709,7 @@ SECTIONS {
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN14pawl_adversary*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$pawl_dag_sync..message..Response$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_adversary..miner..censor..Censor$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..miner..payload..Payload$GT$*
@@ -1598,29 +1736,30 @@ SECTIONS {
   .text.unlikely._ZN*
 )
 *.pawl_agreement.*(
-  .text._R*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
-  .text._ZN4core3ops*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$pawl_certificate..bytes..Signature$GT$$GT$*
   .text._ZN4core3ptr126drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$core..time..Duration$GT$$GT$*
   .text._ZN4core3ptr144drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$pawl_agreement..startup..AnswerSummary$GT$$GT$*
-  .text._ZN4core3ptr189drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$$LP$pawl_agreement..hints..Hint$C$pawl_certificate..bytes..PublicKey$RP$$C$alloc..collections..btree..set_val..SetValZST$GT$$GT$*
   .text._ZN4core3ptr56drop_in_place$LT$pawl_agreement..verification..Check$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_agreement..instance..claims..Claim$GT$*
-  .text._ZN4core3ptr67drop_in_place$LT$pawl_agreement..instance..restore..Restoration$GT$*
   .text._ZN4core3ptr77drop_in_place$LT$alloc..vec..Vec$LT$pawl_agreement..message..SignVote$GT$$GT$*
   .text._ZN4core5slice4sort6shared*
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
   .text._ZN5alloc11collections9vec_deque*
-  .text._ZN74_$LT$pawl_agreement..requests..Purpose$u20$as$u20$core..cmp..PartialEq$GT$*
+  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN77_$LT$pawl_agreement..interface..Misbehavior$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN80_$LT$pawl_agreement..instance..claims..Claim$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN81_$LT$pawl_agreement..instance..caster..VoteId$u20$as$u20$core..cmp..PartialEq$GT$*
 )
+*.pawl_bitcoin_driver.*(
+  .text.unlikely._ZN5alloc*
+)
 *.pawl_certificate.*(
   .text._ZN16pawl_certificate10parameters10Parameters*
   .text._ZN16pawl_certificate15parameter_check*
+  .text._ZN16pawl_certificate3bls*
   .text._ZN16pawl_certificate5stake*
   .text._ZN3std*
   .text._ZN4core3ops*
@@ -1634,22 +1773,30 @@ SECTIONS {
 )
 *.pawl_chain.*(
   .text._ZN100_$LT$pawl_chain..mempool..selection..SenderState$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
-  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN10pawl_chain3dag8past_set*
   .text._ZN10pawl_chain6ledger12final_reader11FinalReader11list_stakes*
   .text._ZN10pawl_chain6ledger6Ledger*
+  .text._ZN10pawl_chain6ledger6branch*
   .text._ZN10pawl_chain6ledger6latest*
   .text._ZN10pawl_chain6ledger9candidate*
   .text._ZN10pawl_chain7genesis*
+  .text._ZN10pawl_chain7mempool15recipient_index*
+  .text._ZN10pawl_chain7mempool5query*
+  .text._ZN10pawl_chain7mempool9exclusion*
   .text._ZN10pawl_store*
   .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate*
-  .text._ZN335_$LT$curve25519_dalek..backend..vector..scalar_mul..pippenger..spec_avx512ifma_avx512vl..Pippenger$u20$as$u20$$LT$curve25519_dalek..backend..vector..scalar_mul..pippenger..spec_avx512ifma_avx512vl..Pippenger$u20$as$u20$curve25519_dalek..traits..VartimeMultiscalarMul$GT$..optional_multiscalar_mul..__Impl_optional_multiscalar_mul__$GT$*
   .text._ZN3std*
   .text._ZN40_$LT$dyn$u20$pawl_store..StoreReader$GT$*
-  .text._ZN4core3ops*
+  .text._ZN4core3ptr100drop_in_place$LT$$u5b$alloc..vec..Vec$LT$pawl_chain..mempool..client_queue..StoredEntry$GT$$u5d$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
+  .text._ZN4core3ptr142drop_in_place$LT$alloc..vec..Vec$LT$alloc..vec..Vec$LT$$LP$pawl_chain..transaction..TransactionBody$C$$u5b$u8$u3b$$u20$64$u5d$$RP$$GT$$GT$$GT$*
+  .text._ZN4core3ptr314drop_in_place$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..flatten..Flatten$LT$core..iter..adapters..rev..Rev$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$pawl_chain..mempool..client_queue..StoredEntry$GT$$GT$$GT$$GT$$C$pawl_chain..mempool..client_queue..StoredEntry..into_waiting$GT$$GT$*
+  .text._ZN4core3ptr395drop_in_place$LT$core..iter..adapters..take..Take$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..take..Take$LT$alloc..vec..into_iter..IntoIter$LT$$LP$u64$C$$LP$pawl_chain..transaction..Transaction$C$bool$RP$$RP$$GT$$GT$$C$pawl_chain..mempool..exclusion..LeastItems$LT$u64$C$$LP$pawl_chain..transaction..Transaction$C$bool$RP$$GT$..into_sorted..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
+  .text._ZN4core3ptr60drop_in_place$LT$pawl_chain..ledger..execution..Executor$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_chain..ledger..candidate..Candidate$GT$*
   .text._ZN4core3ptr64drop_in_place$LT$pawl_certificate..stake..DoubleSignEvidence$GT$*
+  .text._ZN4core3ptr64drop_in_place$LT$pawl_chain..mempool..selection..SenderState$GT$*
   .text._ZN4core5slice4sort6shared*
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
@@ -1658,6 +1805,7 @@ SECTIONS {
   .text._ZN52_$LT$bool$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN5alloc11collections5btree3map*
   .text._ZN5borsh*
+  .text._ZN63_$LT$$LP$T0$C$T1$RP$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN74_$LT$pawl_finality..stake..Stake$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN75_$LT$pawl_finality..stake..Stake$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -1673,6 +1821,7 @@ SECTIONS {
   .text._ZN85_$LT$pawl_certificate..defense..DefenseParameters$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN95_$LT$pawl_chain..ledger..branch..PivotState$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
   .text._ZN96_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
 )
 *.pawl_client.*(
@@ -1680,24 +1829,26 @@ SECTIONS {
   .text._ZN11pawl_client10secret_url*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN73_$LT$pawl_client..secret_url..SecretUrl$u20$as$u20$core..fmt..Display$GT$*
-  .text.unlikely._ZN5alloc*
 )
 *.pawl_dag_sync.*(
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN115_$LT$alloc..sync..Arc$LT$$u5b$T$u5d$$C$A$GT$$u20$as$u20$core..convert..From$LT$alloc..vec..Vec$LT$T$C$A$GT$$GT$$GT$*
-  .text._ZN11pawl_gadget*
-  .text._ZN4core3ptr102drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_certificate..certificate..Certificate$GT$$GT$*
-  .text._ZN4core3ptr140drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_certificate..header..Header$RP$$GT$$GT$*
+  .text._ZN106_$LT$core..iter..adapters..chain..Chain$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN115_$LT$core..iter..adapters..take_while..TakeWhile$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN13pawl_dag_sync*
+  .text._ZN3std*
+  .text._ZN4core3ptr187drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$core..option..Option$LT$$LP$core..num..nonzero..NonZero$LT$u32$GT$$C$pawl_chain..transaction_map..Entry$LT$$LP$$RP$$GT$$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_dag_sync..message..Request$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_dag_sync..message..Response$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_dag_sync..block_sync..download..Stage$GT$*
   .text._ZN4core3ptr90drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..verifier..BodyPart$GT$$GT$*
   .text._ZN4core3ptr94drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..vec..Vec$LT$u64$GT$$GT$$GT$*
-  .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN4core3ptr96drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..transaction..Transaction$GT$$GT$*
+  .text._ZN5alloc11collections5btree3map*
   .text._ZN5alloc3vec*
   .text._ZN79_$LT$pawl_dag_sync..message..Response$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN81_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text.unlikely._ZN*
 )
 *.pawl_disk.*(
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
@@ -1776,6 +1927,8 @@ SECTIONS {
   .text._R*
   .text._ZN10pawl_chain*
   .text._ZN11pawl_engine*
+  .text._ZN40_$LT$dyn$u20$pawl_store..StoreReader$GT$*
+  .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_peers..interface..ConnectionId$GT$$GT$*
   .text._ZN4core3ptr123drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$$LP$u64$C$u32$RP$$GT$$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_agreement..message..Answer$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
@@ -1783,11 +1936,11 @@ SECTIONS {
   .text._ZN4core3ptr64drop_in_place$LT$pawl_certificate..stake..DoubleSignEvidence$GT$*
   .text._ZN4core3ptr83drop_in_place$LT$core..option..Option$LT$pawl_signer..record..PreparedValue$GT$$GT$*
   .text._ZN4core4hash*
-  .text._ZN4core5slice4sort6shared9smallsort*
+  .text._ZN4core5slice4sort6shared*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
-  .text._ZN5alloc11collections5btree3map5entry*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
   .text._ZN5borsh*
+  .text._ZN76_$LT$pawl_peers..peers..Peers$LT$M$GT$$u20$as$u20$core..default..Default$GT$*
   .text._ZN81_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN88_$LT$pawl_peers..address_record..AddressRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -1818,8 +1971,6 @@ SECTIONS {
   .text._ZN83_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN92_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN9hashbrown*
-  .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.pawl_gadget.*(
   .text._R*
@@ -1827,14 +1978,18 @@ SECTIONS {
   .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN11pawl_gadget10state_root*
   .text._ZN11pawl_gadget14store_identity*
+  .text._ZN11pawl_gadget16checkpoint_chain*
   .text._ZN11pawl_gadget8snapshot7archive*
+  .text._ZN11pawl_gadget8snapshot8restorer*
   .text._ZN11pawl_gadget9finalizer*
+  .text._ZN11pawl_gadget9tip_queue*
   .text._ZN4core3ptr173drop_in_place$LT$alloc..vec..Vec$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..vec..Vec$LT$u8$GT$$C$core..option..Option$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr85drop_in_place$LT$core..option..Option$LT$pawl_gadget..state_root..Computation$GT$$GT$*
   .text._ZN4core4hash*
   .text._ZN4core5slice4sort6stable14driftsort_main*
   .text._ZN4core5slice4sort6stable5drift*
   .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc11collections9vec_deque*
   .text._ZN5alloc4sync*
   .text._ZN5borsh*
@@ -1876,6 +2031,7 @@ SECTIONS {
   .text._ZN5tokio*
   .text._ZN88_$LT$pawl_network..tls..RawKeyVerifier$u20$as$u20$rustls..verify..ClientCertVerifier$GT$*
   .text._ZN88_$LT$pawl_network..tls..RawKeyVerifier$u20$as$u20$rustls..verify..ServerCertVerifier$GT$*
+  .text._ZN9hashbrown*
 )
 *.pawl_node.*(
   .text._R*
@@ -1915,9 +2071,7 @@ SECTIONS {
   .text._ZN3std3sys*
   .text._ZN3std4sync*
   .text._ZN4core3ops*
-  .text._ZN4core3ptr101drop_in_place$LT$core..result..Result$LT$alloc..vec..Vec$LT$u8$GT$$C$serde_json..error..Error$GT$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_network..network..NetworkEvent$GT$$GT$*
-  .text._ZN4core3ptr108drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$tokio..runtime..task..abort..AbortHandle$GT$$GT$*
   .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$*
   .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..server..server_conn..ServerConnectionData$GT$$GT$*
   .text._ZN4core3ptr111drop_in_place$LT$alloc..boxed..Box$LT$tokio_rustls..TlsStream$LT$tokio..net..tcp..stream..TcpStream$GT$$GT$$GT$*
@@ -1936,7 +2090,6 @@ SECTIONS {
   .text._ZN4core3ptr156drop_in_place$LT$core..option..Option$LT$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr156drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$pawl_network..handshake..Handshake$GT$$GT$$GT$*
   .text._ZN4core3ptr157drop_in_place$LT$alloc..vec..Vec$LT$core..option..Option$LT$$LP$serde_core..private..content..Content$C$serde_core..private..content..Content$RP$$GT$$GT$$GT$*
-  .text._ZN4core3ptr164drop_in_place$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$C$tokio..runtime..task..error..JoinError$GT$$GT$*
   .text._ZN4core3ptr170drop_in_place$LT$pawl_node..startup..OpenedNode..start_rpc_server$LT$pawl_engine..engine..Engine$C$pawl_rpc..server..RpcServer..start$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr179drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$alloc..vec..Vec$LT$core..net..socket_addr..SocketAddr$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr184drop_in_place$LT$hyper..proto..h1..conn..Conn$LT$hyper_util..rt..tokio..TokioIo$LT$tokio..net..tcp..stream..TcpStream$GT$$C$bytes..bytes..Bytes$C$hyper..proto..h1..role..Server$GT$$GT$*
@@ -1951,8 +2104,6 @@ SECTIONS {
   .text._ZN4core3ptr321drop_in_place$LT$hyper..server..conn..http1..UpgradeableConnection$LT$hyper_util..rt..tokio..TokioIo$LT$tokio..net..tcp..stream..TcpStream$GT$$C$hyper..service..util..ServiceFn$LT$pawl_rpc..transport..http..serve_http..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$hyper..body..incoming..Incoming$GT$$GT$$GT$*
   .text._ZN4core3ptr328drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_api..feed..CheckpointPage$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr372drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr373drop_in_place$LT$pawl_rpc..transport..caller..Caller..run_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr375drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr378drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr399drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled$LT$pawl_rpc..transport..listener..spawn_thread$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr39drop_in_place$LT$rustls..quic..Quic$GT$*
@@ -1962,7 +2113,6 @@ SECTIONS {
   .text._ZN4core3ptr47drop_in_place$LT$pawl_certificate..bls..Bls$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_signer..guard..Signer$GT$*
   .text._ZN4core3ptr494drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
-  .text._ZN4core3ptr497drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_chain..genesis..Genesis$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_node..config..RpcConfig$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_node..job_pool..JobPool$GT$*
@@ -1984,8 +2134,6 @@ SECTIONS {
   .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..runtime..Runtime$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_disk..chain_store..DiskStore$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$rustls..common_state..CommonState$GT$*
-  .text._ZN4core3ptr551drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$$LP$alloc..vec..Vec$LT$pawl_rpc..transport..dispatch..ParsedCall$GT$$C$bool$RP$$C$pawl_rpc..transport..message..ProtocolError$GT$$C$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
-  .text._ZN4core3ptr55drop_in_place$LT$pawl_signer..request..SignResponse$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$tokio..net..tcp..stream..TcpStream$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$tokio..runtime..scheduler..Context$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_gadget..message..CertificatePage$GT$*
@@ -2022,6 +2170,7 @@ SECTIONS {
   .text._ZN59_$LT$$RF$mut$u20$A$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
   .text._ZN5serde*
+  .text._ZN5tokio3net*
   .text._ZN5tokio7runtime4task3raw8shutdown17h*
   .text._ZN5tokio7runtime4task4list*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
@@ -2047,6 +2196,7 @@ SECTIONS {
   .text._ZN8hashlink*
   .text._ZN8pawl_rpc7methods*
   .text._ZN8pawl_rpc9transport6caller6Caller9spawn_job28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN8pawl_rpc9transport8listener*
   .text._ZN90_$LT$alloc..boxed..Box$LT$F$C$A$GT$$u20$as$u20$core..ops..function..FnOnce$LT$Args$GT$$GT$*
   .text._ZN90_$LT$pawl_agreement..attestation..PivotTimeQuery$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN90_$LT$pawl_certificate..stake..DoubleSignEvidence$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -2083,6 +2233,8 @@ SECTIONS {
   .text._ZN4core3ops*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN5alloc11collections5btree3map*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
   .text._ZN5alloc11collections5btree6search*
   .text._ZN5alloc11collections9vec_deque*
@@ -2095,7 +2247,6 @@ SECTIONS {
   .text._ZN4core3ptr100drop_in_place$LT$std..sync..poison..mutex..Mutex$LT$pawl_rpc..transport..budget..BudgetState$GT$$GT$*
   .text._ZN4core3ptr107drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$GT$*
   .text._ZN4core3ptr110drop_in_place$LT$tokio..runtime..builder..Builder..thread_name$LT$$RF$str$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr114drop_in_place$LT$pawl_rpc..view_source..create_views..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr129drop_in_place$LT$pawl_rpc..submission..merge_calls$LT$pawl_rpc..transport..scheduler..Permit$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr130drop_in_place$LT$tokio..sync..mpsc..chan..Chan$LT$pawl_rpc..submission..Submission$C$tokio..sync..mpsc..bounded..Semaphore$GT$$GT$*
   .text._ZN4core3ptr1336drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$C$$LP$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$C$pawl_rpc..engine_handle..run_read$LT$$LP$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$C$pawl_rpc..engine_handle..EngineHandle..run_charged_read$LT$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..inspect_engine$LT$pawl_engine..engine..Engine$C$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..run_lookup$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
@@ -2108,7 +2259,6 @@ SECTIONS {
   .text._ZN4core3ptr245drop_in_place$LT$tokio..runtime..task..core..Cell$LT$pawl_rpc..submission..merge_calls$LT$pawl_rpc..transport..scheduler..Permit$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr279drop_in_place$LT$tokio..sync..mpsc..chan..Chan$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$C$tokio..sync..mpsc..bounded..Semaphore$GT$$GT$*
   .text._ZN4core3ptr338drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$tokio..sync..oneshot..Sender$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$C$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$pawl_rpc..view_source..ViewSource..get_new_view..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr348drop_in_place$LT$pawl_rpc..engine_handle..run_read$LT$$LP$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$RP$$C$pawl_rpc..view_source..create_views..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr390drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr422drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..inspect_engine$LT$pawl_engine..engine..Engine$C$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..run_lookup$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr467drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..lookups..get_transaction$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
@@ -2135,6 +2285,7 @@ SECTIONS {
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$*
   .text._ZN5tokio7runtime4task3raw15try_read_output17h*
   .text._ZN5tokio7runtime4task3raw21drop_join_handle_slow17h*
+  .text._ZN5tokio7runtime4task3raw7dealloc*
   .text._ZN5tokio7runtime4task3raw8shutdown17h*
   .text._ZN5tokio7runtime4task4core17Core$LT$T$C$S$GT$9set_stage17h*
   .text._ZN5tokio7runtime7builder*
@@ -2143,8 +2294,10 @@ SECTIONS {
   .text._ZN8pawl_rpc13engine_handle*
   .text._ZN8pawl_rpc17recovered_history13find_position*
   .text._ZN8pawl_rpc17recovered_history15get_transaction*
+  .text._ZN8pawl_rpc17recovered_history15has_first_chain*
   .text._ZN8pawl_rpc17recovered_history16require_position*
   .text._ZN8pawl_rpc17recovered_history18load_recovery_info*
+  .text._ZN8pawl_rpc7history*
   .text._ZN8pawl_rpc7lookups22load_transaction_state*
   .text._ZN8pawl_rpc9transport16connection_table*
   .text._ZN8pawl_rpc9transport8listener*
@@ -2154,7 +2307,6 @@ SECTIONS {
   .text._ZN95_$LT$serde..private..ser..FlatMapSerializer$LT$M$GT$$u20$as$u20$serde_core..ser..Serializer$GT$*
 )
 *.pawl_signer.*(
-  .text._ZN11pawl_signer4vote14VerifiedQuorum*
   .text._ZN11pawl_signer6record*
   .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate*
@@ -2176,7 +2328,7 @@ SECTIONS {
   .text._RNvMNt*4core4timeNtB2_8Duration13from_secs_f64*
   .text._RNvMs5_NtNt*3std2io5errorNtB5_5Error4kind*
   .text._ZN100_$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$*
-  .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next*
+  .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN105_$LT$serde..private..ser..FlatMapSerializeStruct$LT$M$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_str*
@@ -2229,7 +2381,10 @@ SECTIONS {
   .text._ZN4core3ptr101drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$u64$C$pawl_chain..dag..record..Record$GT$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_agreement..outbox..Observation$GT$$GT$*
+  .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$pawl_certificate..bytes..Hash$GT$$GT$*
+  .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$pawl_certificate..bytes..Hash$GT$$GT$*
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_peers..interface..ConnectionId$GT$$GT$*
+  .text._ZN4core3ptr105drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..Hash$C$bool$GT$$GT$*
   .text._ZN4core3ptr107drop_in_place$LT$core..cell..once..OnceCell$LT$pawl_chain..mempool..recipient_index..RecipientIndex$GT$$GT$*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$u64$GT$$GT$*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$pawl_certificate..bytes..Signature$GT$$GT$*
@@ -2239,8 +2394,8 @@ SECTIONS {
   .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_testnet..node..participant..TimedChange$GT$$GT$*
   .text._ZN4core3ptr112drop_in_place$LT$pawl_chain..transaction_map..TransactionMap$LT$pawl_chain..dag..recent_bodies..Location$GT$$GT$*
   .text._ZN4core3ptr114drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_testnet..scenario..transactions..FaultTransaction$GT$$GT$*
-  .text._ZN4core3ptr118drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_dag_sync..block_sync..downloader..BodyVerdict$GT$$GT$*
   .text._ZN4core3ptr120drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_agreement..instance..restore..Restoration$GT$$GT$$GT$*
+  .text._ZN4core3ptr121drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_dag_sync..block_sync..verifications..BodyVerdict$GT$$GT$*
   .text._ZN4core3ptr122drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$u64$C$$u5b$u32$u3b$$u20$64$u5d$$GT$$GT$$GT$*
   .text._ZN4core3ptr124drop_in_place$LT$pawl_peers..peers..Peers$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$*
   .text._ZN4core3ptr126drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$core..time..Duration$GT$$GT$*
@@ -2273,6 +2428,7 @@ SECTIONS {
   .text._ZN4core3ptr46drop_in_place$LT$pawl_peers..quota..Quotas$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_chain..ledger..Ledger$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_peers..dialer..Dialer$GT$*
+  .text._ZN4core3ptr48drop_in_place$LT$pawl_dag_sync..inbox..Inbox$GT$*
   .text._ZN4core3ptr48drop_in_place$LT$pawl_engine..engine..Engine$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_chain..mempool..Mempool$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_agreement..outbox..Outbox$GT$*
@@ -2280,7 +2436,6 @@ SECTIONS {
   .text._ZN4core3ptr51drop_in_place$LT$pawl_signer..key..BlsSecretKey$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_peers..manager..LinkManager$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
-  .text._ZN4core3ptr54drop_in_place$LT$pawl_agreement..requests..Purpose$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_agreement..vote_log..VoteLog$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_finality..election..Election$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_gadget..finalizer..Finalizer$GT$*
@@ -2310,11 +2465,13 @@ SECTIONS {
   .text._ZN4core3ptr63drop_in_place$LT$pawl_chain..dag..side_weights..SideWeights$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_finality..inclusion..InclusionMonitor$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_gadget..voting_members..VotingMembers$GT$*
+  .text._ZN4core3ptr64drop_in_place$LT$pawl_dag_sync..block_sync..wakeups..Wakeups$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_agreement..instance..claims..ClaimQueue$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_agreement..instance..proposer..Proposer$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_chain..dag..recent_bodies..RecentBodies$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_chain..mempool..pending_set..PendingSet$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_finality..height_context..HeightContext$GT$*
+  .text._ZN4core3ptr68drop_in_place$LT$pawl_dag_sync..block_sync..prefetch..Prefetcher$GT$*
   .text._ZN4core3ptr69drop_in_place$LT$pawl_chain..ledger..latest..memory_layer..Record$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$pawl_agreement..attestation..AttestationCollector$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$pawl_dag_sync..block_sync..downloader..Downloader$GT$*
@@ -2324,8 +2481,11 @@ SECTIONS {
   .text._ZN4core3ptr72drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$u16$GT$$GT$*
   .text._ZN4core3ptr73drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$u64$C$u64$GT$$GT$*
   .text._ZN4core3ptr74drop_in_place$LT$pawl_chain..ledger..latest..memory_layer..MemoryLayer$GT$*
+  .text._ZN4core3ptr74drop_in_place$LT$pawl_dag_sync..block_sync..prefetch..PrefetchedBodies$GT$*
+  .text._ZN4core3ptr74drop_in_place$LT$pawl_dag_sync..block_sync..shared_table..SharedTables$GT$*
   .text._ZN4core3ptr75drop_in_place$LT$$u5b$pawl_testnet..node..participant..TimedChange$u5d$$GT$*
   .text._ZN4core3ptr76drop_in_place$LT$pawl_chain..ledger..latest..stake_overlay..StakeOverlay$GT$*
+  .text._ZN4core3ptr76drop_in_place$LT$pawl_dag_sync..block_sync..verifications..Verifications$GT$*
   .text._ZN4core3ptr77drop_in_place$LT$pawl_dag_sync..transaction_pipeline..TransactionPipeline$GT$*
   .text._ZN4core3ptr78drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$u64$GT$$GT$*
   .text._ZN4core3ptr78drop_in_place$LT$core..option..Option$LT$pawl_gadget..signing..Signing$GT$$GT$*
@@ -2350,6 +2510,7 @@ SECTIONS {
   .text._ZN5serde*
   .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN78_$LT$pawl_adversary..miner..config..Strategy$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN78_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN80_$LT$serde_json..de..MapAccess$LT$R$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN80_$LT$serde_json..de..SeqAccess$LT$R$GT$$u20$as$u20$serde_core..de..SeqAccess$GT$*
   .text._ZN84_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -2564,7 +2725,6 @@ SECTIONS {
   .text._RNvMsr_Nt*3std4pathNtB5_7PathBuf3pop*
   .text._RNvNt*3std2fs24buffer_capacity_required*
   .text._RNvNt*3std2rt19lang_start_internal*
-  .text._RNvNt*3std3env11current_exe*
   .text._RNvNt*3std3env7__var_os*
   .text._RNvNt*3std3env7args_os*
   .text._RNvNt*3std3env8home_dir*
@@ -2576,7 +2736,6 @@ SECTIONS {
   .text._RNvNtNt*3std3sys2fs8metadata*
   .text._RNvNtNt*3std3sys2fs8read_dir*
   .text._RNvNtNt*3std6thread9functions21available_parallelism*
-  .text._RNvNtNtNt*3std3sys2fs4unix8readlink*
   .text._RNvNtNtNt*3std3sys4path4unix8absolute*
   .text._RNvNtNtNt*3std3sys6random5linux19hashmap_random_keys*
   .text._RNvNtNtNt*3std3sys6random5linux9getrandom*
@@ -2584,6 +2743,7 @@ SECTIONS {
   .text._RNvNvNt*3std2fs4read5inner*
   .text._RNvNvNtNtNtNt*3std3sys4args4unix3imp15ARGV_INIT_ARRAY12init_wrapper*
   .text._RNvXs1Y_Nt*3std4pathNtB6_9ComponentNtNt*4core3cmp9PartialEq2eq*
+  .text._RNvXs1b_Nt*3std4pathNtB6_7DisplayNtNt*4core3fmt7Display3fmt*
   .text._RNvXs3_Nt*3std4timeNtB5_7InstantNtNtNt*4core3ops5arith3Sub3sub*
   .text._RNvXs7_Nt*3std2fsRNtB5_4FileNtNtB7_2io4Read14read_to_string*
   .text._RNvXs7_NtNt*3std2io5errorNtB5_5ErrorNtNt*4core3fmt7Display3fmt*
@@ -2605,6 +2765,7 @@ SECTIONS {
   .text*
 )
 *.tokio.*(
+  .text._R*
   .text._ZN20signal_hook_registry*
   .text._ZN3std*
   .text._ZN4core3ops*
@@ -2636,7 +2797,6 @@ SECTIONS {
   .text._ZN80_$LT$tokio..runtime..park..CachedParkThread$u20$as$u20$core..ops..drop..Drop$GT$*
   .text._ZN89_$LT$tokio..net..tcp..stream..TcpStream$u20$as$u20$tokio..io..async_write..AsyncWrite$GT$*
   .text._ZN91_$LT$tokio..runtime..context..current..SetCurrentGuard$u20$as$u20$core..ops..drop..Drop$GT$*
-  .text._ZN92_$LT$tokio..sync..mpsc..bounded..Semaphore$u20$as$u20$tokio..sync..mpsc..chan..Semaphore$GT$*
   .text._ZN94_$LT$tokio..runtime..scheduler..current_thread..CoreGuard$u20$as$u20$core..ops..drop..Drop$GT$*
 )
 *.tokio_util.*(
