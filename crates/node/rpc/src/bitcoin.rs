@@ -1,6 +1,13 @@
 //! The methods of a node that runs beside a Bitcoin-family chain.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use pawl_api::{limits::*, methods::*, work_chain::*, *};
 use pawl_bitcoin::{
@@ -76,6 +83,8 @@ struct MempoolNode {
     /// A check of outputs makes thousands of calls, so such checks use only one of `permits`.
     output_check_lock: Mutex<()>,
     retention_requests: mpsc::Sender<RetentionRequest>,
+    /// The node has saved its mempool after each replacement with a lower retention sequence number.
+    saved_sequence: AtomicU64,
     store: Arc<dyn Store>,
 }
 
@@ -95,6 +104,7 @@ impl RpcServer<BitcoinGadget> {
             permits: Semaphore::new(MAX_NODE_CALLS),
             output_check_lock: Mutex::new(()),
             retention_requests,
+            saved_sequence: AtomicU64::new(0),
             store: store.clone(),
         });
         let register_methods = move |builder: &mut RegistryBuilder| {
@@ -420,6 +430,7 @@ impl MempoolNode {
         handle: &EngineHandle,
         transaction: ClientTransaction,
     ) -> Result<bool, RpcError> {
+        let request_sequence = transaction.request_sequence;
         let retention =
             send_request(&self.retention_requests, |reply| (transaction, reply)).await?;
         if retention == RetentionResult::Stale {
@@ -443,14 +454,17 @@ impl MempoolNode {
             .map_err(|_| create_shutdown_error())?;
         handle.run_query(move || Ok(result?)).await?;
         // After a crash, the node loads the mempool that it last saved, which may hold the replaced one.
-        if retention == (RetentionResult::Stored { has_removed_conflict: true })
-            && let Err(error) =
-                self.run_calls(self.client.call::<IgnoredAny>("savemempool", ())).await
+        if let RetentionResult::Stored { replacement_sequence: Some(sequence) } = retention
+            && sequence >= self.saved_sequence.load(Ordering::Relaxed)
         {
-            tracing::warn!(
-                error = error.to_string(),
-                "the enforcing node did not save its mempool after a replacement"
-            );
+            let saved_sequence = request_sequence.max(sequence + 1);
+            match self.run_calls(self.client.call::<IgnoredAny>("savemempool", ())).await {
+                Ok(_) => _ = self.saved_sequence.fetch_max(saved_sequence, Ordering::Relaxed),
+                Err(error) => tracing::warn!(
+                    error = error.to_string(),
+                    "the enforcing node did not save its mempool after a replacement"
+                ),
+            }
         }
         Ok(true)
     }

@@ -24,9 +24,9 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
-use retention::Origin;
 pub(crate) use retention::RetainedTransactions;
 pub use retention::{ClientTransaction, RequiredOutputs, RetentionResult};
+use retention::{Origin, PredecessorSearch};
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
@@ -170,10 +170,7 @@ impl TransactionRelay {
     ) -> StoreResult<()> {
         for transaction in transactions.into_iter().map(Queued::new) {
             self.retained.add_transaction(context, Origin::DeadBlock, &transaction);
-            // Otherwise the scan submits it, after the client's older entry.
-            if !self.retained.has_unrestored_conflict(&transaction) {
-                self.inbound.entry(OWN_NODE).or_default().extend([transaction]);
-            }
+            self.inbound.entry(OWN_NODE).or_default().extend([transaction]);
         }
         self.retained.write_changes()
     }
@@ -317,7 +314,8 @@ impl TransactionRelay {
                 self.handle_response(context, mirror, role, request, response)?;
             }
             if sessions.is_idle(role, Lane::Transactions)
-                && let Some(request) = self.select_request(context, role, is_synchronized)
+                && let Some(request) =
+                    self.select_request(context, mirror, role, is_synchronized)?
             {
                 if role == NodeRole::Enforcing {
                     self.retained.record_request();
@@ -363,7 +361,8 @@ impl TransactionRelay {
                     self.retained.record_refusal(context.now, &transaction.compute_digest());
                 }
                 let sent = hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash?, it)));
-                self.relay_transactions(context, sent, false);
+                // A request can repeat a transaction as the predecessor of another.
+                self.relay_transactions(context, IndexMap::<_, _>::from_iter(sent), false);
             }
             (NodeRole::Border, _, NodeResponse::Template(Some(template))) => {
                 self.add_node_transactions(context, role, template.transactions);
@@ -386,18 +385,23 @@ impl TransactionRelay {
     fn select_request(
         &mut self,
         context: &mut Context,
+        mirror: &Mirror,
         role: NodeRole,
         is_synchronized: bool,
-    ) -> Option<NodeRequest> {
-        match role {
+    ) -> StoreResult<Option<NodeRequest>> {
+        Ok(match role {
             NodeRole::Enforcing if is_synchronized && self.template.start_poll(context) => {
                 Some(NodeRequest::GetTemplate)
             }
             NodeRole::Enforcing => {
                 self.is_read_next = !self.is_read_next;
                 let read = if self.is_read_next { self.request_announced(role) } else { None };
-                read.or_else(|| self.request_validation(context))
-                    .or_else(|| self.request_announced(role))
+                match read {
+                    Some(_) => read,
+                    None => self
+                        .request_validation(context, mirror)?
+                        .or_else(|| self.request_announced(role)),
+                }
             }
             NodeRole::Border
                 if is_synchronized
@@ -413,7 +417,7 @@ impl TransactionRelay {
             // Reading more would overflow the queue.
             _ if self.inbound.contains_key(&Source::Node(role)) => None,
             _ => self.request_announced(role),
-        }
+        })
     }
 
     fn request_announced(&mut self, role: NodeRole) -> Option<NodeRequest> {
@@ -433,42 +437,60 @@ impl TransactionRelay {
     }
 
     /// Sends one batch to the enforcing node. The sources take turns to fill it.
-    fn request_validation(&mut self, context: &mut Context) -> Option<NodeRequest> {
+    fn request_validation(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+    ) -> StoreResult<Option<NodeRequest>> {
         let may_wait = |(source, queue): (&Source, &TransactionQueue)| {
             matches!(source, Source::Peer(_)) && !queue.has_full_batch()
         };
         if self.validate_at.is_some() && self.inbound.iter().all(may_wait) {
-            return None;
+            return Ok(None);
         }
+        let is_pivot = |block| mirror.tree.is_pivot(block);
+        let mut search = PredecessorSearch::new(&is_pivot);
+        let estimate_cost =
+            |it: &Queued| VALIDATION_COST + VALIDATION_BYTE_COST * it.transaction.0.len() as u32;
         let mut batch = TransactionQueue::default();
         while !batch.has_full_batch()
             && let Some((source, mut queue)) = self.inbound.shift_remove_index(0)
         {
             let mut cost = Duration::ZERO;
-            for entry in queue.take_batch() {
-                if source != OWN_NODE
-                    && (self.accepted.contains(&entry.digest)
-                        || self.retained.has_unrestored_conflict(&entry))
-                {
+            let mut entries = queue.take_batch().into_iter();
+            while !batch.is_full()
+                && let Some(entry) = entries.next()
+            {
+                if source != OWN_NODE && self.accepted.contains(&entry.digest) {
                     continue;
+                }
+                let Some(predecessors) =
+                    self.retained.load_predecessors(&mut search, &entry, source == OWN_NODE)?
+                else {
+                    continue;
+                };
+                for predecessor in predecessors {
+                    self.holders.entry(predecessor.digest).or_default().insert(OWN_NODE);
+                    cost += estimate_cost(&predecessor);
+                    batch.extend([predecessor]);
                 }
                 let holders = self.holders.entry(entry.digest).or_default();
                 let is_new = holders.insert(source);
                 // The first holder pays, also for its own duplicates.
                 if holders.len() == 1 {
-                    cost +=
-                        VALIDATION_COST + VALIDATION_BYTE_COST * entry.transaction.0.len() as u32;
+                    cost += estimate_cost(&entry);
                     batch.extend(is_new.then_some(entry));
                 }
             }
+            queue.restore_entries(entries);
             self.inbound.extend((!queue.is_empty()).then_some((source, queue)));
             source.charge_quota(context, Quota::Transactions, cost);
         }
         if batch.is_empty() {
-            return None;
+            return Ok(None);
         }
         self.validate_at = self.inbound.is_empty().then(|| context.now + self.batch_delay);
-        Some(NodeRequest::SendTransactions(batch.into_transactions()))
+        Ok(Some(NodeRequest::SendTransactions(batch.into_transactions())))
     }
 }
 

@@ -1,5 +1,7 @@
 //! Keeps unmined transactions on disk, and selects those to submit again (rule B20).
 
+mod priority;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -11,6 +13,7 @@ use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
+pub(super) use priority::PredecessorSearch;
 use tracing::warn;
 
 use super::{
@@ -88,7 +91,8 @@ pub struct ClientTransaction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RetentionResult {
     Stored {
-        has_removed_conflict: bool,
+        /// The newest sequence number at which the transaction or an ancestor may have replaced another.
+        replacement_sequence: Option<u64>,
     },
     /// The transaction has left the mempool, and the node has accepted a conflicting one meanwhile.
     Replaced,
@@ -114,6 +118,13 @@ struct Entry {
     has_mweb_part: bool,
     spent_outputs: Vec<Hash>,
     mweb_outputs: Vec<Hash>,
+    /// The transactions whose outputs it spends outside MWEB.
+    parent_hashes: Vec<Hash>,
+    /// The sequence number of the newest acceptance that removed a conflict. A row does not record that,
+    /// so an entry from an earlier process has the number of its insertion.
+    replacement_sequence: Option<u64>,
+    /// [`NodeState::mempool_loss_count`] before the newest acceptance.
+    accepted_loss_count: u32,
     /// The sequence number of the insertion or of the newest acceptance.
     update_sequence: u64,
     origin: Origin,
@@ -154,6 +165,8 @@ pub(crate) struct RetainedTransactions {
     spenders: BTreeSet<(Hash, u64)>,
     /// Each [`Entry::hash`] with the entry's sequence number.
     hashes: BTreeSet<(Hash, u64)>,
+    /// Each of [`Entry::parent_hashes`] with the entry's sequence number.
+    children: BTreeSet<(Hash, u64)>,
     /// Each of [`Entry::mweb_outputs`] with the entry's sequence number.
     creators: BTreeSet<(Hash, u64)>,
     usage: BTreeMap<Origin, OriginUsage>,
@@ -168,6 +181,11 @@ pub(crate) struct RetainedTransactions {
     unwritten_changes: Batch,
 }
 
+fn list_parent_hashes(transaction: &RawTransaction) -> Vec<Hash> {
+    let inputs = transaction.decode_parts().into_iter().flat_map(|(body, _)| body.input);
+    Vec::from_iter(BTreeSet::from_iter(inputs.map(|it| convert_hash(it.previous_output.txid))))
+}
+
 impl Entry {
     /// Returns whether the transaction is submitted without a backoff after the mempool may have lost it.
     fn is_in_mempool(&self) -> bool {
@@ -177,6 +195,11 @@ impl Entry {
     /// Returns whether the mempool may have been lost since the newest attempt or acceptance.
     fn may_be_lost(&self, state: NodeState) -> bool {
         self.attempt_state.is_none_or(|it| it.mempool_loss_count != state.mempool_loss_count)
+    }
+
+    /// Returns whether the mempool may lack the transaction for a reason other than an eviction.
+    fn is_unrestored(&self, state: NodeState) -> bool {
+        self.answer != Answer::Accepted || self.accepted_loss_count != state.mempool_loss_count
     }
 
     /// An accepted transaction is also due after a new tip, because the node reports no eviction.
@@ -208,6 +231,7 @@ impl RetainedTransactions {
             sequences: BTreeMap::new(),
             spenders: BTreeSet::new(),
             hashes: BTreeSet::new(),
+            children: BTreeSet::new(),
             creators: BTreeSet::new(),
             usage: BTreeMap::new(),
             next_sequence: 0,
@@ -222,6 +246,9 @@ impl RetainedTransactions {
             let rows =
                 store.scan(TABLE, &retained.next_sequence.to_be_bytes(), MAX_CHECKS_PER_STEP)?;
             if rows.is_empty() {
+                for (sequence, entry) in &mut retained.entries {
+                    entry.replacement_sequence = Some(*sequence);
+                }
                 return Ok(retained);
             }
             for (key, value) in rows {
@@ -246,6 +273,9 @@ impl RetainedTransactions {
             update_sequence: sequence,
             spent_outputs: row.transaction.list_spent_outputs(),
             mweb_outputs: row.transaction.list_mweb_outputs(),
+            parent_hashes: list_parent_hashes(&row.transaction),
+            replacement_sequence: None,
+            accepted_loss_count: 0,
             origin,
             byte_count,
             expiry_time_s,
@@ -259,6 +289,7 @@ impl RetainedTransactions {
         };
         self.spenders.extend(entry.spent_outputs.iter().map(|output| (*output, sequence)));
         self.creators.extend(entry.mweb_outputs.iter().map(|output| (*output, sequence)));
+        self.children.extend(entry.parent_hashes.iter().map(|hash| (*hash, sequence)));
         self.hashes.extend(entry.hash.map(|hash| (hash, sequence)));
         self.entries.insert(sequence, entry);
         self.sequences.insert(digest, sequence);
@@ -276,6 +307,9 @@ impl RetainedTransactions {
         }
         for output in &entry.spent_outputs {
             self.spenders.remove(&(*output, sequence));
+        }
+        for hash in &entry.parent_hashes {
+            self.children.remove(&(*hash, sequence));
         }
         for output in &entry.mweb_outputs {
             self.creators.remove(&(*output, sequence));
@@ -338,9 +372,12 @@ impl RetainedTransactions {
         let row = Row { origin, expiry_time_s, transaction: queued.transaction.clone() };
         self.unwritten_changes.put(TABLE, &sequence.to_be_bytes(), &row);
         self.insert_entry(context.now, sequence, queued.digest, &row);
-        // A dead block shows that the transaction has left the mempool.
-        if let Some(entry) = old_entry.filter(|_| origin != Origin::DeadBlock) {
-            self.entries.insert(sequence, Entry { origin, expiry_time_s, ..entry });
+        if let (Some(old_entry), Some(entry)) = (old_entry, self.entries.get_mut(&sequence)) {
+            match origin {
+                // A dead block shows that the transaction has left the mempool.
+                Origin::DeadBlock => entry.replacement_sequence = old_entry.replacement_sequence,
+                _ => *entry = Entry { origin, expiry_time_s, ..old_entry },
+            }
         }
         true
     }
@@ -384,17 +421,6 @@ impl RetainedTransactions {
         is_newest.then(|| conflicts.into_iter().filter_map(|it| self.remove_entry(it)).count())
     }
 
-    /// Returns whether `queued` conflicts with a client's transaction that has yet to be submitted again.
-    pub(super) fn has_unrestored_conflict(&self, queued: &Queued) -> bool {
-        let spenders = self.list_spenders(&queued.transaction.list_spent_outputs());
-        spenders.iter().map(|it| &self.entries[it]).any(|entry| {
-            entry.origin == Origin::Client
-                && entry.digest != queued.digest
-                && entry.answer != Answer::Refused
-                && entry.may_be_lost(self.state)
-        })
-    }
-
     pub(super) fn add_client_transaction(
         &mut self,
         context: &Context,
@@ -407,27 +433,43 @@ impl RetainedTransactions {
             });
             return if is_replaced { RetentionResult::Replaced } else { RetentionResult::Stale };
         }
-        let mut has_removed_conflict = false;
+        let mut replacement_sequence = None;
         let ancestors = ancestors.into_iter().map(|it| (Queued::new(it), Origin::Mempool));
         for (queued, origin) in ancestors.chain([(Queued::new(transaction), Origin::Client)]) {
             let Some(conflict_count) = self.remove_conflicts(&queued.transaction, request_sequence)
             else {
                 return RetentionResult::Stale;
             };
-            has_removed_conflict |= conflict_count > 0;
             // This node has not acknowledged an ancestor, so its replacement can be sent elsewhere.
             let keeps_origin = origin != Origin::Client && self.contains_digest(&queued.digest);
             if !keeps_origin && !self.add_transaction(context, origin, &queued) {
                 return RetentionResult::CapacityExhausted;
             }
-            self.mark_accepted(&queued.digest);
+            let entry = self.mark_accepted(&queued.digest, conflict_count);
+            replacement_sequence =
+                replacement_sequence.max(entry.and_then(|it| it.replacement_sequence));
         }
-        RetentionResult::Stored { has_removed_conflict }
+        RetentionResult::Stored { replacement_sequence }
     }
 
-    fn mark_accepted(&mut self, digest: &Hash) -> Option<&mut Entry> {
-        let entry = self.entries.get_mut(self.sequences.get(digest)?)?;
+    /// `conflict_count` is the number of entries that the acceptance has removed.
+    fn mark_accepted(&mut self, digest: &Hash, conflict_count: usize) -> Option<&mut Entry> {
+        let sequence = *self.sequences.get(digest)?;
+        if self.entries[&sequence].is_unrestored(self.state) {
+            // The node may have refused these for a missing input.
+            for descendant in self.list_client_descendants(sequence) {
+                let entry = self.entries.get_mut(&descendant)?;
+                if descendant != sequence && entry.answer == Answer::Refused {
+                    (entry.retry_at, entry.attempt_state) = (Duration::ZERO, None);
+                }
+            }
+        }
+        let entry = self.entries.get_mut(&sequence)?;
         (entry.answer, entry.update_sequence) = (Answer::Accepted, self.next_sequence);
+        entry.accepted_loss_count = self.request_state.mempool_loss_count;
+        if conflict_count > 0 {
+            entry.replacement_sequence = Some(self.next_sequence);
+        }
         self.next_sequence += 1;
         Some(entry)
     }
@@ -445,13 +487,14 @@ impl RetainedTransactions {
         queued: &Queued,
         request_sequence: u64,
     ) -> bool {
-        if self.remove_conflicts(&queued.transaction, request_sequence).is_none() {
+        let Some(conflict_count) = self.remove_conflicts(&queued.transaction, request_sequence)
+        else {
             return false;
-        }
+        };
         if !self.contains_digest(&queued.digest) {
             self.add_transaction(context, origin, queued);
         }
-        self.mark_accepted(&queued.digest);
+        self.mark_accepted(&queued.digest, conflict_count);
         true
     }
 
@@ -521,17 +564,25 @@ impl RetainedTransactions {
             if block.is_some() {
                 continue;
             }
-            if context.get_unix_time().as_secs() >= entry.expiry_time_s
-                || entry.hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))?
+            if entry.hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))?
+                || self.is_expired(sequence, context.get_unix_time())
             {
                 self.remove_entry(sequence);
-            } else if entry.is_due(now, state) {
+            } else if let Some(entry) = self.entries.get_mut(&sequence)
+                && entry.is_due(now, state)
+            {
                 entry.record_attempt(now, state);
                 let digest = entry.digest;
                 due.extend([Queued { digest, transaction: self.load_transaction(sequence)? }]);
             }
         }
         Ok(due)
+    }
+
+    /// An ancestor of a client's transaction expires no earlier than that transaction.
+    fn is_expired(&self, sequence: u64, unix_time: Duration) -> bool {
+        let has_expired = |it: u64| unix_time.as_secs() >= self.entries[&it].expiry_time_s;
+        has_expired(sequence) && self.list_client_descendants(sequence).into_iter().all(has_expired)
     }
 
     fn load_transaction(&mut self, sequence: u64) -> StoreResult<RawTransaction> {
@@ -661,7 +712,7 @@ mod tests {
         let [payment, replacement] = [1, 2].map(|amount| create_transaction(0, amount, None));
         let mut retained = create_retained(replacement.clone());
         let request_sequence = retained.get_next_sequence();
-        retained.mark_accepted(&replacement.compute_digest());
+        retained.mark_accepted(&replacement.compute_digest(), 0);
         assert_eq!(retained.remove_conflicts(&payment, request_sequence), None);
         assert_eq!(retained.remove_conflicts(&payment, retained.get_next_sequence()), Some(1));
     }
@@ -712,7 +763,7 @@ mod tests {
             retained.insert_entry(Duration::ZERO, sequence, digest, &row);
             match index < refused_count {
                 true => retained.record_refusal(Duration::ZERO, &digest),
-                false => _ = retained.mark_accepted(&digest),
+                false => _ = retained.mark_accepted(&digest, 0),
             }
         }
         retained

@@ -1,11 +1,15 @@
 //! MWEB payments and blocks, which neither a template nor a block's hash fully covers.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    sync::mpsc,
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
 use serde_json::json;
 
-use super::{cluster::*, fixture::*, retention::*};
+use super::{cluster::*, enforcement::copy_blocks, fixture::*, retention::*};
 use crate::support::*;
 
 /// Gives `node` a wallet with one mined MWEB coin.
@@ -35,6 +39,55 @@ fn payment_whose_announcement_stays_queued_reaches_the_miner() {
     call_node(payer, "setmocktime", json!([UNIX_EPOCH.elapsed().unwrap().as_secs() - 60]));
     let hash = send_balance(payer, "mweb");
     wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn invalidated_fork_does_not_displace_an_acknowledged_peg_in_during_its_backoff() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let nodes @ [node, pool] = [cluster.get_enforcing_node(0), &cluster.work_chain.stock_pool_node];
+    let (node_address, (sender, receiver)) = (node.get_rpc_address().to_string(), mpsc::channel());
+    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
+        if request.contains("sendrawtransaction") {
+            _ = sender.send(());
+        }
+    });
+    configure_proxy(&cluster, &node_address, &proxy_address);
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    copy_blocks(node, pool, cluster.work_chain.anchor_height + 1);
+    let fork_height = call_node(node, "getblockcount", json!([])).as_u64().unwrap() + 2;
+    // Its lock time keeps `conflict` out of the mempool when the fork is invalidated.
+    let conflict = create_locked_payment(node, fork_height);
+    let peg_in = call_node(node, "getrawtransaction", json!([send_balance(node, "mweb")]));
+    let hash = send_through_pawl(&cluster, peg_in.as_str().unwrap());
+    call_node(node, "unloadwallet", json!(["test"]));
+
+    // The interval between attempts grows to 8 s. The second attempt is at the start of one.
+    thread::sleep(Duration::from_secs(33));
+    for height in [fork_height - 1, fork_height] {
+        receiver.try_iter().for_each(drop);
+        mine_blocks(pool, 1);
+        copy_blocks(pool, node, height);
+        wait_until("the peg-in is submitted again", || receiver.try_recv().is_ok());
+    }
+    cluster.wait_for_final_tip(0, node);
+    call_node(pool, "invalidateblock", json!([get_tip_hash(pool)]));
+    // The descriptor makes this block differ from the final one.
+    call_node(pool, "generatetodescriptor", json!([1, "raw(51)"]));
+    let conflict_hash = call_node(pool, "sendrawtransaction", json!([conflict]));
+    let final_hash = get_tip_hash(node);
+    mine_blocks(pool, 1);
+    copy_blocks(pool, node, fork_height);
+    wait_until("the fork is invalidated", || get_tip_hash(node) == final_hash);
+    wait_until("a payment is restored", || {
+        [&hash, &conflict_hash].iter().any(|it| is_in_mempool(node, it))
+    });
+    assert!(!is_in_mempool(node, &conflict_hash), "the fork's payment is in the mempool");
 }
 
 #[test]

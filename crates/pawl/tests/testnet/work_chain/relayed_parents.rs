@@ -66,8 +66,8 @@ fn replace_payment(cluster: &Cluster, payments: &Payments, on_relay: impl FnOnce
 }
 
 #[test]
-#[ignore = "a refusal for a missing parent ends the priority of a client's transaction"]
-fn open_defect_replacement_with_a_relayed_parent_survives_a_kill_of_both_processes() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn replacement_with_a_relayed_parent_survives_a_kill_of_both_processes() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let (node_address, (sender, receiver)) = (miner.get_rpc_address().to_string(), mpsc::channel());
@@ -98,8 +98,8 @@ fn open_defect_replacement_with_a_relayed_parent_survives_a_kill_of_both_process
 }
 
 #[test]
-#[ignore = "savemempool is skipped if pawl has read the replacement before a client sends it"]
-fn open_defect_acknowledged_replacement_from_the_nodes_wallet_survives_a_saved_mempool() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledged_replacement_from_the_nodes_wallet_survives_a_saved_mempool() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
@@ -116,8 +116,8 @@ fn open_defect_acknowledged_replacement_from_the_nodes_wallet_survives_a_saved_m
 }
 
 #[test]
-#[ignore = "a peer's transaction is not submitted again after an eviction"]
-fn open_defect_acknowledged_payment_survives_an_eviction_of_its_relayed_parent() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledged_payment_survives_an_eviction_of_its_relayed_parent() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let _processes = nodes.map(|it| cluster.start_node(it));

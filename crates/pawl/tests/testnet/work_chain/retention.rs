@@ -38,8 +38,11 @@ pub fn create_address(node: &WorkNode, address_type: &str) -> Value {
 
 /// Returns a signed payment whose lock time is the tip's height. `sendtoaddress` sets that in nine of ten.
 pub fn create_payment(node: &WorkNode) -> Value {
+    create_locked_payment(node, call_node(node, "getblockcount", json!([])).as_u64().unwrap())
+}
+
+pub fn create_locked_payment(node: &WorkNode, lock_time: u64) -> Value {
     let outputs = json!({ create_address(node, "bech32").as_str().unwrap(): 0.0001 });
-    let lock_time = call_node(node, "getblockcount", json!([]));
     let unfunded = call_node(node, "createrawtransaction", json!([[], outputs, lock_time]));
     let funded = call_node(node, "fundrawtransaction", json!([unfunded]));
     call_node(node, "signrawtransactionwithwallet", json!([funded["hex"]]))["hex"].take()

@@ -1,0 +1,397 @@
+//! Selects the retained transactions that precede a submission in the same request (rule B20).
+
+use std::collections::BTreeSet;
+
+use indexmap::IndexSet;
+use pawl_certificate::{BlockId, Hash};
+use pawl_store::StoreResult;
+
+use super::{Answer, MAX_CHECKED_TRANSACTIONS, Origin, Queued, RetainedTransactions};
+
+/// Bounds the predecessors of one submission. The default `-limitancestorsize` allows 404 kB.
+const MAX_PREDECESSOR_BYTES: usize = 1 << 20;
+
+/// Why an entry is submitted with its ancestors.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trigger {
+    /// A client's transaction is due.
+    Retry,
+    /// A conflicting transaction is about to be submitted.
+    Conflict,
+}
+
+/// The state of the selection for one request.
+pub(in crate::transactions) struct PredecessorSearch<'a> {
+    is_pivot: &'a dyn Fn(BlockId) -> bool,
+    /// The sequence numbers that the request already has after their ancestors.
+    visited: BTreeSet<(Trigger, u64)>,
+}
+
+impl<'a> PredecessorSearch<'a> {
+    pub fn new(is_pivot: &'a dyn Fn(BlockId) -> bool) -> Self {
+        Self { is_pivot, visited: BTreeSet::new() }
+    }
+}
+
+fn list_sequences(index: &BTreeSet<(Hash, u64)>, key: Hash) -> impl Iterator<Item = u64> {
+    index.range((key, 0)..=(key, u64::MAX)).map(|(_, sequence)| *sequence)
+}
+
+/// Returns whether the replacement of a transaction of `origin` can be sent to another node only.
+fn is_remote(origin: Origin) -> bool {
+    matches!(origin, Origin::Peer | Origin::OtherNode)
+}
+
+impl RetainedTransactions {
+    fn list_parents(&self, sequence: u64) -> impl Iterator<Item = u64> {
+        let entry = &self.entries[&sequence];
+        (entry.parent_hashes.iter().flat_map(|it| list_sequences(&self.hashes, *it)))
+            .chain(entry.spent_outputs.iter().flat_map(|it| list_sequences(&self.creators, *it)))
+    }
+
+    fn list_children(&self, sequence: u64) -> impl Iterator<Item = u64> {
+        let entry = &self.entries[&sequence];
+        (entry.hash.iter().flat_map(|it| list_sequences(&self.children, *it)))
+            .chain(entry.mweb_outputs.iter().flat_map(|it| list_sequences(&self.spenders, *it)))
+    }
+
+    /// Returns the clients' entries among `sequence` and its nearest descendants, of which it checks
+    /// [`MAX_CHECKED_TRANSACTIONS`].
+    pub(super) fn list_client_descendants(&self, sequence: u64) -> Vec<u64> {
+        let (mut sequences, mut index) = (IndexSet::<u64>::from([sequence]), 0);
+        while let Some(&parent) = sequences.get_index(index) {
+            for child in self.list_children(parent) {
+                if sequences.len() >= MAX_CHECKED_TRANSACTIONS {
+                    break;
+                }
+                sequences.insert(child);
+            }
+            index += 1;
+        }
+        sequences.into_iter().filter(|it| self.entries[it].origin == Origin::Client).collect()
+    }
+
+    /// An acceptance removes all conflicts, so the node has never accepted the newer of two entries.
+    fn has_older_conflict(&self, sequence: u64) -> bool {
+        let entry = &self.entries[&sequence];
+        let spenders = self.list_spenders(&entry.spent_outputs);
+        spenders.range(..sequence).any(|it| self.entries[it].hash != entry.hash)
+    }
+
+    /// Returns whether the entry `sequence` precedes `conflict`.
+    fn has_priority(&self, sequence: u64, conflict: &Queued, is_resubmission: bool) -> bool {
+        let entry = &self.entries[&sequence];
+        let may_be_newer = if is_remote(entry.origin) {
+            let conflict_sequence = self.sequences.get(&conflict.digest);
+            conflict_sequence.is_some_and(|it| self.entries[it].origin == Origin::DeadBlock)
+        } else {
+            // Otherwise only an eviction lets the node accept `conflict`, which is then the replacement.
+            is_resubmission
+                || entry.replacement_sequence.is_some()
+                || entry.is_unrestored(self.state)
+        };
+        may_be_newer
+            && !self.has_older_conflict(sequence)
+            && !self.list_client_descendants(sequence).is_empty()
+    }
+
+    /// Appends the unmined ancestors of `sequence` to `package`, parents first, and then `sequence`.
+    /// Omits those that `search` has visited, and those beyond `max_depth` generations.
+    fn collect_package(
+        &self,
+        search: &mut PredecessorSearch,
+        (trigger, sequence): (Trigger, u64),
+        max_depth: usize,
+        package: &mut Vec<u64>,
+    ) {
+        if max_depth == 0 || !search.visited.insert((trigger, sequence)) {
+            return;
+        }
+        for parent in self.list_parents(sequence) {
+            let entry = &self.entries[&parent];
+            // It may have been replaced while pawl was down.
+            let is_unverified = is_remote(entry.origin) && entry.answer == Answer::Unknown;
+            let is_omitted = (is_unverified && trigger == Trigger::Retry)
+                || entry.mining_block.is_some_and(search.is_pivot)
+                || self.has_older_conflict(parent);
+            if !is_omitted {
+                self.collect_package(search, (trigger, parent), max_depth - 1, package);
+            }
+        }
+        package.push(sequence);
+    }
+
+    /// Returns what the node must get before `queued`: each conflict that a client's transaction needs,
+    /// with its ancestors, and the ancestors of a client's `queued` that the mempool may lack.
+    /// `is_resubmission` is false if a peer or another node has just offered `queued`.
+    /// Returns `None` above [`MAX_PREDECESSOR_BYTES`]. `queued` must then not be submitted.
+    pub(in crate::transactions) fn load_predecessors(
+        &mut self,
+        search: &mut PredecessorSearch,
+        queued: &Queued,
+        is_resubmission: bool,
+    ) -> StoreResult<Option<Vec<Queued>>> {
+        let (mut package, max_depth) = (Vec::new(), MAX_CHECKED_TRANSACTIONS);
+        let (preceding, replaced): (Vec<u64>, Vec<u64>) =
+            (self.list_conflicts(&queued.transaction).into_iter())
+                .partition(|it| self.has_priority(*it, queued, is_resubmission));
+        // A conflict without priority must not precede `queued` as the ancestor of another conflict.
+        search.visited.extend(replaced.iter().map(|it| (Trigger::Conflict, *it)));
+        for conflict in preceding {
+            self.collect_package(search, (Trigger::Conflict, conflict), max_depth, &mut package);
+        }
+        if !replaced.is_empty() {
+            search.visited.clear();
+        }
+        if let Some(&sequence) = self.sequences.get(&queued.digest)
+            && self.entries[&sequence].origin == Origin::Client
+            && self.entries[&sequence].is_unrestored(self.state)
+        {
+            self.collect_package(search, (Trigger::Retry, sequence), max_depth, &mut package);
+            package.pop_if(|it| *it == sequence);
+        }
+        let byte_count: usize = package.iter().map(|it| self.entries[it].byte_count).sum();
+        if byte_count > MAX_PREDECESSOR_BYTES {
+            search.visited.clear();
+            return Ok(None);
+        }
+        let transactions = package.into_iter().map(|it| self.load_transaction(it).map(Queued::new));
+        transactions.collect::<StoreResult<_>>().map(Some)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use bitcoin::{
+        Amount, OutPoint, Transaction, TxIn, TxOut, absolute::LockTime, consensus::serialize,
+        transaction::Version,
+    };
+    use pawl_store::MemoryStore;
+
+    use super::{
+        super::{Row, TABLE, list_parent_hashes},
+        *,
+    };
+    use crate::RawTransaction;
+
+    const ORIGINS: [Origin; 5] =
+        [Origin::Peer, Origin::Mempool, Origin::OtherNode, Origin::DeadBlock, Origin::Client];
+
+    /// Spends the only output of `parent`, or else a fixed mined output.
+    fn create_payment(parent: Option<&Queued>, amount: u64) -> Queued {
+        let txid = parent.map(|it| it.transaction.decode_parts().unwrap().0.compute_txid());
+        let previous_output = OutPoint::new(txid.unwrap_or(OutPoint::null().txid), 0);
+        let body = Transaction {
+            version: Version::TWO,
+            lock_time: LockTime::ZERO,
+            input: vec![TxIn { previous_output, ..TxIn::default() }],
+            output: vec![TxOut { value: Amount::from_sat(amount), ..TxOut::NULL }],
+        };
+        Queued::new(RawTransaction(serialize(&body).into()))
+    }
+
+    /// The retained transactions beside a node without replace-by-fee.
+    struct Model {
+        retained: RetainedTransactions,
+        mempool: Vec<Queued>,
+    }
+
+    impl Model {
+        fn new() -> Self {
+            let store = Arc::new(MemoryStore::default());
+            let retained = RetainedTransactions::open(store, Duration::ZERO).unwrap();
+            Self { retained, mempool: Vec::new() }
+        }
+
+        /// An entry's `expiry_time_s` is its sequence number.
+        fn store_transaction(&mut self, origin: Origin, queued: &Queued) {
+            if !self.retained.contains_digest(&queued.digest) {
+                let (sequence, transaction) =
+                    (self.retained.next_sequence, queued.transaction.clone());
+                let row = Row { origin, expiry_time_s: sequence, transaction };
+                self.retained.unwritten_changes.put(TABLE, &sequence.to_be_bytes(), &row);
+                self.retained.insert_entry(Duration::ZERO, sequence, queued.digest, &row);
+            }
+        }
+
+        fn is_in_mempool(&self, digest: Hash) -> bool {
+            self.mempool.iter().any(|it| it.digest == digest)
+        }
+
+        fn accepts_transaction(&self, queued: &Queued) -> bool {
+            let parents = list_parent_hashes(&queued.transaction);
+            let mut spent = self.mempool.iter().flat_map(|it| it.transaction.list_spent_outputs());
+            parents.iter().all(|it| *it == Hash::default() || self.is_in_mempool(*it))
+                && !spent.any(|it| queued.transaction.list_spent_outputs().contains(&it))
+        }
+
+        /// Submits `queued` after its predecessors.
+        fn submit_transaction(&mut self, origin: Origin, queued: &Queued) {
+            if matches!(origin, Origin::OtherNode | Origin::DeadBlock) {
+                self.store_transaction(origin, queued);
+            }
+            self.retained.record_request();
+            let search = &mut PredecessorSearch::new(&|_| false);
+            let predecessors = self.retained.load_predecessors(search, queued, !is_remote(origin));
+            for sent in predecessors.unwrap().unwrap().iter().chain([queued]) {
+                if self.accepts_transaction(sent) {
+                    self.mempool.push(sent.clone());
+                }
+                if self.is_in_mempool(sent.digest) {
+                    let count =
+                        self.retained.remove_conflicts(&sent.transaction, u64::MAX).unwrap();
+                    self.store_transaction(origin, sent);
+                    self.retained.mark_accepted(&sent.digest, count);
+                } else {
+                    self.retained.record_refusal(Duration::ZERO, &sent.digest);
+                }
+            }
+        }
+
+        fn lose_mempool(&mut self) {
+            self.mempool.clear();
+            self.retained.record_mempool_loss();
+        }
+
+        fn restart_processes(&mut self) {
+            self.retained.write_changes().unwrap();
+            self.retained =
+                RetainedTransactions::open(self.retained.store.clone(), Duration::ZERO).unwrap();
+            self.lose_mempool();
+        }
+    }
+
+    /// Returns a model with an accepted parent of `origin` and its acknowledged child, and both of those.
+    fn create_acknowledged_child(origin: Origin) -> (Model, Queued, Queued) {
+        let (mut model, parent) = (Model::new(), create_payment(None, 1));
+        let child = create_payment(Some(&parent), 1);
+        model.submit_transaction(origin, &parent);
+        model.submit_transaction(Origin::Client, &child);
+        (model, parent, child)
+    }
+
+    #[test]
+    fn no_sequence_of_four_events_restores_a_cancelled_payment() {
+        const EVENT_COUNT: u32 = 9;
+        let parent = create_payment(None, 1);
+        let [original, replacement] = [1, 2].map(|it| create_payment(Some(&parent), it));
+        for origin in ORIGINS {
+            for case_index in 0..EVENT_COUNT.pow(4) {
+                let mut model = create_acknowledged_child(origin).0;
+                model.mempool.pop();
+                // A client's call reaches the node directly.
+                model.mempool.push(replacement.clone());
+                model.submit_transaction(Origin::Client, &replacement);
+                let events = [0, 1, 2, 3].map(|it| case_index / EVENT_COUNT.pow(it) % EVENT_COUNT);
+                for event in events {
+                    match event {
+                        0 => model.mempool.clear(),
+                        1 => model.mempool.truncate(1),
+                        2 => model.lose_mempool(),
+                        3 => model.restart_processes(),
+                        4 => model.submit_transaction(Origin::Client, &replacement),
+                        5 => model.submit_transaction(Origin::Peer, &parent),
+                        6 => model.submit_transaction(Origin::Peer, &original),
+                        7 => model.submit_transaction(Origin::OtherNode, &original),
+                        _ => model.submit_transaction(Origin::DeadBlock, &original),
+                    }
+                    assert!(!model.is_in_mempool(original.digest), "{origin:?}, {events:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn parent_precedes_its_conflict_unless_both_are_relayed() {
+        for parent_origin in ORIGINS {
+            for conflict_origin in [Origin::Peer, Origin::OtherNode, Origin::DeadBlock] {
+                for inject_fault in [Model::lose_mempool, Model::restart_processes] {
+                    let (mut model, parent, _) = create_acknowledged_child(parent_origin);
+                    inject_fault(&mut model);
+                    model.submit_transaction(conflict_origin, &create_payment(None, 2));
+                    assert_eq!(
+                        model.is_in_mempool(parent.digest),
+                        !(is_remote(parent_origin) && is_remote(conflict_origin)),
+                        "{parent_origin:?}, {conflict_origin:?}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn relayed_replacement_of_an_evicted_payment_is_accepted() {
+        let (mut model, ..) = create_acknowledged_child(Origin::Client);
+        let replacement = create_payment(None, 2);
+        model.mempool.clear();
+        model.submit_transaction(Origin::Peer, &replacement);
+        assert!(model.is_in_mempool(replacement.digest));
+    }
+
+    #[test]
+    fn refused_child_restores_its_parent_unless_a_restart_may_hide_a_replacement() {
+        for origin in ORIGINS {
+            let (mut model, parent, child) = create_acknowledged_child(origin);
+            model.mempool.clear();
+            (0..2).for_each(|_| model.submit_transaction(Origin::Client, &child));
+            assert!(model.is_in_mempool(child.digest), "{origin:?}");
+            model.restart_processes();
+            model.submit_transaction(Origin::Client, &child);
+            assert_eq!(model.is_in_mempool(parent.digest), !is_remote(origin), "{origin:?}");
+        }
+    }
+
+    #[test]
+    fn child_does_not_restore_a_replaced_parent_that_is_retained_again() {
+        let (mut model, parent, child) = create_acknowledged_child(Origin::Peer);
+        model.mempool.clear();
+        model.submit_transaction(Origin::Peer, &create_payment(None, 2));
+        model.submit_transaction(Origin::DeadBlock, &parent);
+        model.lose_mempool();
+        model.submit_transaction(Origin::Client, &child);
+        assert!(!model.is_in_mempool(parent.digest));
+    }
+
+    #[test]
+    fn relayed_replacement_of_a_parent_is_accepted_although_it_conflicts_with_the_child_too() {
+        let (mut model, parent, coin) = create_acknowledged_child(Origin::Client);
+        let add_input = |queued: Queued| {
+            let (mut body, _) = queued.transaction.decode_parts().unwrap();
+            let previous_output = OutPoint { vout: 1, ..OutPoint::null() };
+            body.input.push(TxIn { previous_output, ..TxIn::default() });
+            Queued::new(RawTransaction(serialize(&body).into()))
+        };
+        let original = create_payment(Some(&coin), 1);
+        let replacement = add_input(create_payment(Some(&coin), 2));
+        model.submit_transaction(Origin::Peer, &original);
+        model.submit_transaction(Origin::Client, &add_input(create_payment(Some(&original), 1)));
+        assert_eq!(model.mempool.len(), 4);
+        model.restart_processes();
+        model.mempool = vec![parent, coin];
+        model.submit_transaction(Origin::Peer, &replacement);
+        assert!(model.is_in_mempool(replacement.digest));
+    }
+
+    #[test]
+    fn refused_child_is_due_once_its_parent_is_accepted() {
+        let (mut model, parent, child) = create_acknowledged_child(Origin::Peer);
+        model.restart_processes();
+        let state = model.retained.state;
+        model.retained.find_entry(&child.digest).unwrap().record_attempt(Duration::ZERO, state);
+        model.submit_transaction(Origin::Client, &child);
+        model.submit_transaction(Origin::Peer, &parent);
+        assert!(model.retained.find_entry(&child.digest).unwrap().is_due(Duration::ZERO, state));
+    }
+
+    #[test]
+    fn parent_expires_with_its_acknowledged_child() {
+        for origin in ORIGINS {
+            let (Model { retained, .. }, _, child) = create_acknowledged_child(origin);
+            let expiry_time_s = retained.sequences[&child.digest];
+            assert!(!retained.is_expired(0, Duration::from_secs(expiry_time_s - 1)));
+            assert!(retained.is_expired(0, Duration::from_secs(expiry_time_s)));
+        }
+    }
+}
