@@ -87,7 +87,7 @@ fn create_config(
         min_confirmation_delay: None,
         rescan: None,
         accepted_missing_row_count: None,
-        accepted_internal_transfer_height: None,
+        accepted_internal_transfers: Vec::new(),
         external_senders: Vec::new(),
         reversed_senders: Vec::new(),
         recovery: None,

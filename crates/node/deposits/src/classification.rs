@@ -12,7 +12,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use pawl_api::Deposit;
 use pawl_certificate::{Address, Hash, Receipt};
 
@@ -27,6 +27,8 @@ use crate::{
 
 /// Bounds the growth of `State::listed_sender_credit_keys` by added senders. Each transaction writes the state.
 const MAX_CREDIT_KEY_COUNT: usize = 1000;
+/// Bounds the length of the error that lists the transfers which need a decision.
+const MAX_REPORTED_TRANSFER_COUNT: usize = 500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ScanKind {
@@ -56,6 +58,12 @@ pub(crate) struct NewRows {
 /// The first transaction that pays each address, among the transfers that await insertion.
 type PendingRecipients = HashMap<Address, Hash>;
 
+/// Returns the value of `--accept-internal-transfers` that names `transfer`.
+fn format_transfer_key(transfer: &Deposit) -> String {
+    let (transaction_hash, output_index) = get_transfer_key(transfer);
+    format!("{transaction_hash}:{output_index}")
+}
+
 impl Scan<'_> {
     /// Inserts the rows that `transfers`, which are in ledger order, lack. The caller must check
     /// `late_rows` before the commit.
@@ -72,20 +80,28 @@ impl Scan<'_> {
             return Ok(NewRows { restored_count: credits.len() as u64, credits });
         };
         let (mut credits, mut internal_transfers) = (Vec::new(), Vec::new());
-        let mut recipients = PendingRecipients::new();
+        let (mut recipients, mut ambiguous_transfers) = (PendingRecipients::new(), Vec::new());
         for transfer in transfers {
             let Receipt { recipient, transaction_hash, .. } = transfer.receipt;
             if self.repairs_all_addresses(&transfer, state) {
                 credits.push(transfer);
             } else if !self.covers_recipient(&transfer, list, state) {
                 continue;
-            } else if self.is_internal(&transfer, list, &recipients, store, state)? {
+            } else if self.is_internal(
+                &transfer,
+                list,
+                &recipients,
+                &mut ambiguous_transfers,
+                store,
+                state,
+            )? {
                 internal_transfers.push(transfer);
             } else {
                 credits.push(transfer);
             }
             recipients.entry(recipient).or_insert(transaction_hash);
         }
+        self.require_decisions(ambiguous_transfers, store)?;
         let credits = store.insert_transfers(CREDITS_TABLE, credits, state)?;
         let internal_transfers =
             store.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, state)?;
@@ -155,11 +171,13 @@ impl Scan<'_> {
                 && list.find_first_coverage(recipient, position, state).is_some())
     }
 
+    /// Appends `transfer` to `ambiguous_transfers` if a new row for it needs the operator's decision.
     fn is_internal(
         &self,
         transfer: &Deposit,
         list: &WatchList,
         recipients: &PendingRecipients,
+        ambiguous_transfers: &mut Vec<Deposit>,
         store: &mut Store,
         state: &mut State,
     ) -> Result<bool> {
@@ -216,7 +234,7 @@ impl Scan<'_> {
                 && !state.missing_rows.has_all_credits
                 && senders.iter().all(|address| list.was_removed(address))
             {
-                self.require_repair_decision(transfer, store, state)?;
+                ambiguous_transfers.push(transfer.clone());
             }
             return Ok(true);
         }
@@ -263,7 +281,8 @@ impl Scan<'_> {
                 && !store.has_transfer(transfer)?
             {
                 if self.kind == ScanKind::Repair && !state.missing_rows.has_all_internal_transfers {
-                    return self.require_repair_decision(transfer, store, state).map(|()| true);
+                    ambiguous_transfers.push(transfer.clone());
+                    return Ok(true);
                 }
                 state.listed_sender_credit_keys.insert(get_transfer_key(transfer));
             }
@@ -279,60 +298,58 @@ impl Scan<'_> {
             && !state.missing_rows.has_all_credits
             && !senders.iter().any(|address| list.was_watched_at(address, coverage))
         {
-            self.require_repair_decision(transfer, store, state)?;
+            ambiguous_transfers.push(transfer.clone());
         }
         let needs_decision = match self.kind {
             ScanKind::First => true,
             ScanKind::AutomaticRescan => time_ms <= list.get_restore_time_ms(),
             ScanKind::RequestedRescan | ScanKind::Repair => false,
         };
-        ensure!(
-            !needs_decision || has_paid_sender || self.is_decided(transfer, store)?,
-            "transaction {transaction_hash} in checkpoint {height} is from {sender}, which has no earlier deposit and is \
-             not known to have been watched then, so it may have been a credit before a restore or failover. To record \
-             such transfers as internal, add --accept-internal-transfers {height}, or a later height. To credit \
-             this one, remove its sender from the file, and run with --prune-addresses --until-height {}, \
-             then with only --until-height {height}",
-            height - 1
-        );
+        if needs_decision && !has_paid_sender {
+            ambiguous_transfers.push(transfer.clone());
+        }
         Ok(true)
     }
 
-    /// Returns whether `transfer` has a row, or `--accept-internal-transfers` covers it.
+    /// Returns whether `transfer` has a row, or `--accept-internal-transfers` names it.
     fn is_decided(&self, transfer: &Deposit, store: &mut Store) -> Result<bool> {
-        Ok(Some(transfer.checkpoint_height) <= self.config.accepted_internal_transfer_height
+        Ok(self.config.accepted_internal_transfers.contains(&get_transfer_key(transfer))
             || store.has_transfer(transfer)?)
     }
 
-    fn require_repair_decision(
+    /// Fails with the list of those of `ambiguous_transfers` that are not decided.
+    fn require_decisions(
         &self,
-        transfer: &Deposit,
+        ambiguous_transfers: Vec<Deposit>,
         store: &mut Store,
-        state: &State,
     ) -> Result<()> {
-        let (Receipt { transaction_hash, sender, .. }, height) =
-            (&transfer.receipt, transfer.checkpoint_height);
-        if store.has_transfer(transfer)? {
-            return Ok(());
+        let mut undecided = Vec::new();
+        for transfer in ambiguous_transfers {
+            if undecided.len() < MAX_REPORTED_TRANSFER_COUNT
+                && !self.is_decided(&transfer, store)?
+            {
+                undecided.push(transfer);
+            }
         }
-        // A greater height is the operator's decision for a new transfer, not for a missing row.
-        let max_height = state.missing_rows.detection_height.max(height);
-        // Halted chains are repaired before any new transfer is read, and no row is missing above `detection_height`.
-        let is_unbounded =
-            self.halted_change_ids.is_some() || height > state.missing_rows.detection_height;
-        let accepted_height = self.config.accepted_internal_transfer_height;
-        ensure!(
-            accepted_height.is_some_and(|it| it >= height && (it <= max_height || is_unbounded)),
-            "transaction {transaction_hash} in checkpoint {height} has no row, and may have been in either table, because \
-             its sender {sender} was not always watched. Restore a complete backup, or record it as internal with \
-             --accept-internal-transfers {height}, or a later height up to {max_height}, and compare the new rows of \
-             pawl_internal_transfers with your books"
-        );
-        tracing::warn!(
-            %transaction_hash,
-            height,
-            "--accept-internal-transfers records a missing row as internal that may have been a credit"
-        );
-        Ok(())
+        let Some(first) = undecided.first() else { return Ok(()) };
+        let (Receipt { transaction_hash, sender, .. }, height) =
+            (&first.receipt, first.checkpoint_height);
+        let keys = Vec::from_iter(undecided.iter().map(format_transfer_key)).join(" ");
+        if self.kind == ScanKind::Repair {
+            bail!(
+                "transaction {transaction_hash} in checkpoint {height} has no row, and may have been in either table, because \
+                 its sender {sender} was not always watched. Restore a complete backup. Or compare each of the following \
+                 transfers with your books, and record them as internal: keep any earlier values, and add \
+                 --accept-internal-transfers {keys}"
+            );
+        }
+        bail!(
+            "transaction {transaction_hash} in checkpoint {height} is from {sender}, which has no earlier deposit and is \
+             not known to have been watched then, so it may have been a credit before a restore or failover. To credit \
+             it, remove its sender from the file, and run with --prune-addresses --until-height {}, then with only \
+             --until-height {height}. If your books have a credit for none of the following transfers, keep any earlier \
+             values, and add --accept-internal-transfers {keys}",
+            height - 1
+        )
     }
 }

@@ -32,7 +32,6 @@ pub(crate) fn recount_rows(store: &mut Store, state: &mut State) -> Result<()> {
         return Ok(());
     }
     tracing::warn!(missing_count, "rows are missing; the rescan writes them again");
-    state.missing_rows.detection_height = state.cursor.checkpoint_height;
     let mut previous_count = 0;
     for (table, last_id) in state.list_previous_chain_ids() {
         previous_count += store.count_rows(table, last_id)?;

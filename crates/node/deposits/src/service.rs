@@ -55,8 +55,8 @@ pub struct ServiceConfig {
     pub rescan: Option<RescanRequest>,
     /// Continues although exactly this many missing rows have not been written again.
     pub accepted_missing_row_count: Option<u64>,
-    /// Up to this checkpoint, a transfer is internal also if its sender was listed after it became final.
-    pub accepted_internal_transfer_height: Option<u64>,
+    /// The transaction hash and output index of each ambiguous transfer that the operator declares internal.
+    pub accepted_internal_transfers: Vec<(Hash, u32)>,
     /// Pruned addresses that are not the operator's, so that their transfers are credits.
     pub external_senders: Vec<Address>,
     /// The senders whose credits the operator has reversed, so that a rescan may write their earlier deposits.

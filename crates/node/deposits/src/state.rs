@@ -254,9 +254,6 @@ pub(crate) struct MissingRows {
     /// Whether no missing row is from `pawl_internal_transfers`.
     #[serde(default)]
     pub has_all_internal_transfers: bool,
-    /// The cursor's height when rows were last found to be missing.
-    #[serde(default)]
-    pub detection_height: u64,
 }
 
 impl MissingRows {

@@ -62,10 +62,9 @@ pub struct Arguments {
     /// Continue although --rescan has not written exactly this many missing rows again
     #[arg(long, value_name = "COUNT")]
     accept_missing_rows: Option<u64>,
-    /// Up to this checkpoint, record a transfer as internal also if its sender was listed after it
-    /// became final
-    #[arg(long, value_name = "HEIGHT")]
-    accept_internal_transfers: Option<u64>,
+    /// Record these transfers, which an error has listed, as internal
+    #[arg(long, value_name = "HASH:INDEX", num_args = 1.., value_parser = parse_transfer_key)]
+    accept_internal_transfers: Vec<(Hash, u32)>,
     /// Credit the transfers from these pruned addresses, which are not yours
     #[arg(long, value_name = "ADDRESS", num_args = 1..)]
     external_senders: Vec<Address>,
@@ -108,6 +107,11 @@ fn parse_history_start(text: &str) -> anyhow::Result<(Hash, u64)> {
     Ok((chain_id.parse().map_err(anyhow::Error::msg)?, height.parse()?))
 }
 
+fn parse_transfer_key(text: &str) -> anyhow::Result<(Hash, u32)> {
+    let (hash, output_index) = text.split_once(':').context("expected HASH:INDEX")?;
+    Ok((hash.parse().map_err(anyhow::Error::msg)?, output_index.parse()?))
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     pawl_node::initialize_logging(&Default::default());
     let committee = pawl_audit::read_committee(&arguments.committee)?;
@@ -124,7 +128,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         min_confirmation_delay: arguments.min_confirmation_delay,
         start_height: arguments.start_height,
         accepted_missing_row_count: arguments.accept_missing_rows,
-        accepted_internal_transfer_height: arguments.accept_internal_transfers,
+        accepted_internal_transfers: arguments.accept_internal_transfers,
         external_senders: arguments.external_senders,
         reversed_senders: arguments.reversed_senders,
         metrics_address: arguments.metrics_address,

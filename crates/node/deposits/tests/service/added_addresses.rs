@@ -9,7 +9,7 @@ use pawl_certificate::{Address, Receipt};
 use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, run_with, sort_receipts};
+use crate::{Setup, assert_error, get_transfer_key, run_with, sort_receipts};
 
 test_on_each_database!(
     an_instance_with_an_older_file_hides_no_deposit,
@@ -90,17 +90,39 @@ fn a_transfer_that_precedes_the_listing_of_its_sender_needs_a_decision(database:
     run_with(config, |_| {}).unwrap();
     setup.run_until(&database, 2).unwrap();
     setup.watch_recipients(&[0, 1, 2, 3, 9]);
-    let accept_transfers = |height| {
-        let config = setup.create_config(&database, 3);
+    let accept_transfer = |receipt| {
+        let accepted_internal_transfers = vec![get_transfer_key(receipt)];
         run_with(
-            ServiceConfig { accepted_internal_transfer_height: Some(height), ..config },
+            ServiceConfig { accepted_internal_transfers, ..setup.create_config(&database, 3) },
             |_| {},
         )
     };
-    assert_error(accept_transfers(2), "--accept-internal-transfers 3");
-    accept_transfers(3).unwrap();
+    let expected = format!("--accept-internal-transfers {}:0", internal.transaction_hash);
+    assert_error(accept_transfer(&credit), &expected);
+    accept_transfer(&internal).unwrap();
     assert_eq!(database.read_credits(), [credit]);
     assert_eq!(database.read_transfers("pawl_internal_transfers"), [internal]);
+}
+
+#[test]
+fn decision_covers_no_other_output_and_the_error_lists_each_undecided_one() {
+    let receipts = [0, 1, 2].map(|index| Receipt {
+        sender: Address([9; 32]),
+        output_index: Some(index),
+        ..create_receipt(1)
+    });
+    let mut chain = TestChain::create_sample(1);
+    chain.append_checkpoint(receipts.to_vec());
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.watch_recipients(&[9]);
+    let (mut config, hash) = (setup.create_config(&database, 2), receipts[0].transaction_hash);
+    config.accepted_internal_transfers = vec![(hash, 1)];
+    let expected = format!("--accept-internal-transfers {hash}:0 {hash}:2");
+    assert_error(run_with(config.clone(), |_| {}), &expected);
+    config.accepted_internal_transfers.extend([(hash, 0), (hash, 2)]);
+    run_with(config, |_| {}).unwrap();
+    assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 3);
 }
 
 fn a_transfer_that_follows_the_listing_of_its_sender_is_internal(database: TestDatabase) {

@@ -5,7 +5,7 @@ use pawl_client::StreamCursor;
 use pawl_deposits::{Credit, RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, run_with, sort_receipts};
+use crate::{Setup, assert_error, get_transfer_key, run_with, sort_receipts};
 
 test_on_each_database!(
     addresses_can_be_added_while_running_and_rescanned,
@@ -184,9 +184,10 @@ fn a_transfer_between_watched_addresses_is_no_credit(database: TestDatabase) {
     assert_eq!(setup.run_until(&database, 1).unwrap(), receipts[..1]);
     // The credit from a sender that is added later keeps its one row.
     setup.watch_recipients(&[0, 1, 2, 9]);
-    assert_error(setup.run_rescan(&database, 2), "--accept-internal-transfers 2");
+    let expected = format!("--accept-internal-transfers {}:0", receipts[4].transaction_hash);
+    assert_error(setup.run_rescan(&database, 2), &expected);
     let config = ServiceConfig {
-        accepted_internal_transfer_height: Some(2),
+        accepted_internal_transfers: vec![get_transfer_key(&receipts[4])],
         ..setup.create_config(&database, 2)
     };
     assert_eq!(run_with(config, |_| {}).unwrap(), []);
@@ -563,7 +564,7 @@ fn each_sender_of_a_credited_sweep_needs_its_own_confirmation() {
     setup.run_until(&database, 1).unwrap();
     setup.watch_recipients(&[0, 1, 2]);
     let mut config = setup.create_config(&database, 1);
-    config.accepted_internal_transfer_height = Some(1);
+    config.accepted_internal_transfers = vec![get_transfer_key(&create_receipt(1))];
     let [first, second] = [0, 2].map(|byte| Address([byte; 32]));
     for (sender, expected) in [(first, format!("{first} {second}")), (second, second.to_string())] {
         assert_error(run_with(config.clone(), |_| {}), &format!("--reversed-senders {expected}"));

@@ -74,6 +74,8 @@ struct Model {
     /// The senders whose credits the operator has reversed, after an error.
     reversed_senders: BTreeSet<Address>,
     external_senders: Vec<Address>,
+    /// The values of `--accept-internal-transfers`, which the operator never removes.
+    accepted_internal_transfers: Vec<(Hash, u32)>,
     /// Whether each row that the next run must repair was a credit.
     deleted_rows: BTreeMap<Hash, bool>,
     stop_count: usize,
@@ -128,6 +130,7 @@ impl Model {
         let mut config = ServiceConfig {
             should_prune_addresses,
             external_senders: self.external_senders.clone(),
+            accepted_internal_transfers: self.accepted_internal_transfers.clone(),
             rescan: is_rescan.then_some(RescanRequest::Complete),
             recovery: recovery.filter(|_| self.step > CHAIN_LENGTH),
             ..setup.create_config(&self.database, height)
@@ -195,24 +198,28 @@ impl Model {
                 self.stop_count += 1;
                 continue;
             }
-            let height = find_value("--accept-internal-transfers ").expect(&error).parse().ok();
-            assert!(
-                self.workload != Workload::TimelyListing
-                    && height > config.accepted_internal_transfer_height,
-                "{error}"
-            );
+            assert!(self.workload != Workload::TimelyListing, "{error}");
             if error.contains("may have been in either table") {
                 assert!(!self.deleted_rows.is_empty(), "{error}");
             } else {
                 assert!(error.contains("has no earlier deposit"), "{error}");
             }
             assert!(!actions.is_empty() || self.files[index].contains(&byte), "{error}");
-            assert_eq!(height, Some((step as u64 - 1) % CHAIN_LENGTH + 1), "{error}");
-            decided_rows.insert(transaction_hash, false);
-            config.accepted_internal_transfer_height = height;
+            let height = (step as u64 - 1) % CHAIN_LENGTH + 1;
+            assert!(error.contains(&format!("in checkpoint {height} ")), "{error}");
+            let (_, keys) = error.split_once("--accept-internal-transfers ").expect(&error);
+            assert!(keys.starts_with(&transaction_hash.to_string()), "{error}");
+            for key in keys.split(' ') {
+                let hash = key.strip_suffix(":0").expect(&error).parse().unwrap();
+                assert!(!self.read_rows().contains_key(&hash), "{error}");
+                assert!(!config.accepted_internal_transfers.contains(&(hash, 0)), "{error}");
+                config.accepted_internal_transfers.push((hash, 0));
+                decided_rows.insert(hash, false);
+            }
             self.stop_count += 1;
         }
-        self.assert_rows(decided_rows, config.accepted_internal_transfer_height);
+        self.accepted_internal_transfers = config.accepted_internal_transfers;
+        self.assert_rows(decided_rows);
         self.external_senders = config.external_senders;
         self.reversed_senders.extend(config.reversed_senders);
     }
@@ -226,26 +233,18 @@ impl Model {
     }
 
     /// Each deleted row is in its table again, and each other row of `decided_rows` follows the remedy.
-    /// Only `accepted_height` can make a deleted credit internal.
-    fn assert_rows(
-        &mut self,
-        mut decided_rows: BTreeMap<Hash, bool>,
-        accepted_height: Option<u64>,
-    ) {
-        let (rows, deleted_rows) = (self.read_rows(), std::mem::take(&mut self.deleted_rows));
-        decided_rows.extend(&deleted_rows);
-        for (height, transfers) in (1..=CHAIN_LENGTH).cycle().zip(&self.transfers) {
-            for transfer @ Receipt { transaction_hash, .. } in transfers {
-                let Some(expected) = decided_rows.get(transaction_hash) else { continue };
-                let actual = rows.get(transaction_hash);
-                let is_accepted =
-                    deleted_rows.contains_key(transaction_hash) && Some(height) <= accepted_height;
-                if !(is_accepted
-                    && actual == Some(&false)
-                    && self.workload == Workload::FundedWallets)
-                {
-                    assert_eq!(actual, Some(expected), "{transfer:?}");
-                }
+    /// A deleted credit becomes internal only if an error has listed that transfer.
+    fn assert_rows(&mut self, mut expected_rows: BTreeMap<Hash, bool>) {
+        for (hash, was_credit) in std::mem::take(&mut self.deleted_rows) {
+            let is_accepted = self.workload == Workload::FundedWallets
+                && self.accepted_internal_transfers.contains(&(hash, 0))
+                && expected_rows.get(&hash) == Some(&false);
+            expected_rows.insert(hash, was_credit && !is_accepted);
+        }
+        let rows = self.read_rows();
+        for transfer @ Receipt { transaction_hash, .. } in self.transfers.iter().flatten() {
+            if let Some(expected) = expected_rows.get(transaction_hash) {
+                assert_eq!(rows.get(transaction_hash), Some(expected), "{transfer:?}");
             }
         }
     }
@@ -350,6 +349,7 @@ fn run_history(seed: u64, workload: Workload) -> usize {
         step: 1,
         reversed_senders: BTreeSet::new(),
         external_senders: Vec::new(),
+        accepted_internal_transfers: Vec::new(),
         deleted_rows: BTreeMap::new(),
         stop_count: 0,
     };

@@ -16,7 +16,7 @@ mod repaired_tables;
 use std::{fmt::Debug, fs, sync::mpsc, thread, time::Duration};
 
 use anyhow::Result;
-use pawl_certificate::{Address, Receipt};
+use pawl_certificate::{Address, Hash, Receipt};
 use pawl_client::{SecretUrl, StreamCursor};
 use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
@@ -64,7 +64,7 @@ impl Setup {
             min_confirmation_delay: None,
             start_height: None,
             accepted_missing_row_count: None,
-            accepted_internal_transfer_height: None,
+            accepted_internal_transfers: Vec::new(),
             external_senders: Vec::new(),
             reversed_senders: Vec::new(),
             metrics_address: None,
@@ -114,4 +114,8 @@ fn assert_error(result: Result<impl Debug>, expected: &str) {
 fn sort_receipts(mut receipts: Vec<Receipt>) -> Vec<Receipt> {
     receipts.sort_by_key(|receipt| receipt.transaction_hash);
     receipts
+}
+
+fn get_transfer_key(receipt: &Receipt) -> (Hash, u32) {
+    (receipt.transaction_hash, receipt.output_index.unwrap_or(0))
 }

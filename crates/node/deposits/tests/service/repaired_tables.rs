@@ -5,7 +5,7 @@ use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
 use pawl_fixtures::*;
 
 use crate::{
-    Setup, assert_error,
+    Setup, assert_error, get_transfer_key,
     recovery::{RecoverySetup, edit_state, recover_chain},
     run_with,
 };
@@ -57,7 +57,12 @@ impl Scenario {
     fn delete_row(&mut self) {
         TABLES.iter().for_each(|table| self.database.execute_sql(&format!("DELETE FROM {table}")));
         self.config.rescan = Some(RescanRequest::Complete);
-        self.config.accepted_internal_transfer_height = None;
+        self.config.accepted_internal_transfers.clear();
+    }
+
+    /// Adds the transfer of the checkpoint at `height` to `--accept-internal-transfers`.
+    fn accept_transfer(&mut self, height: u64) {
+        self.config.accepted_internal_transfers.push(get_transfer_key(&create_receipt(height)));
     }
 
     /// Removes what release 0.3.0 did not store about a rescan.
@@ -87,7 +92,7 @@ fn transfer_from_a_wallet_that_was_listed_again_stays_internal() {
         state["checkpoint_hash"] = hash.to_string().into();
     });
     scenario.config.until_height = Some(2);
-    scenario.config.accepted_internal_transfer_height = Some(1);
+    scenario.accept_transfer(1);
     scenario.assert_stays_internal(&[0, 1, 2]);
 }
 
@@ -126,7 +131,7 @@ fn repair_stops_at_a_late_credit_whose_sender_was_listed_after_its_loss() {
     assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
     scenario.delete_row();
     assert_error(scenario.run_with_lists(&[&[0, 1]]), "may have been in either table");
-    scenario.config.accepted_internal_transfer_height = Some(1);
+    scenario.accept_transfer(1);
     assert_eq!(scenario.run_with_lists(&[&[0, 1]]).unwrap(), ONE_INTERNAL_TRANSFER);
 }
 
@@ -137,7 +142,7 @@ fn repair_stops_at_a_late_internal_transfer_whose_sender_became_external() {
     scenario.config.external_senders = vec![SENDER];
     scenario.delete_row();
     assert_error(scenario.run_with_lists(&[&[1]]), "may have been in either table");
-    scenario.config.accepted_internal_transfer_height = Some(1);
+    scenario.accept_transfer(1);
     assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_INTERNAL_TRANSFER);
 }
 
@@ -325,16 +330,16 @@ fn decision_for_a_new_transfer_does_not_cover_a_missing_row() {
     edit_state(&scenario.database, |state| state["has_unlogged_scans"] = true.into());
     scenario.delete_row();
     scenario.config.until_height = Some(2);
-    scenario.config.accepted_internal_transfer_height = Some(2);
+    scenario.accept_transfer(2);
     // A restart with the same options stops again.
     for _ in 0..2 {
         assert_error(scenario.run_with_lists(&[&[0, 1, 2, 3]]), "may have been in either table");
     }
     scenario.config.until_height = Some(1);
-    scenario.config.accepted_internal_transfer_height = Some(1);
+    scenario.accept_transfer(1);
     scenario.run_with_lists(&[&[0, 1, 2, 3]]).unwrap();
     scenario.config.until_height = Some(2);
-    scenario.config.accepted_internal_transfer_height = Some(2);
+    scenario.accept_transfer(2);
     assert_eq!(scenario.run_with_lists(&[&[0, 1, 2, 3]]).unwrap(), [0, 2]);
 }
 
@@ -350,13 +355,16 @@ fn open_defect_credit_of_version_3_is_repaired_while_both_tables_lack_rows() {
 }
 
 #[test]
-#[ignore = "one option decides both new transfers and missing rows"]
-fn open_defect_earlier_decision_does_not_cover_a_row_that_is_lost_later() {
-    let mut scenario = Scenario::new();
-    scenario.config.accepted_internal_transfer_height = Some(1);
-    assert_eq!(scenario.run_with_lists(&[&[1]]).unwrap(), ONE_CREDIT);
+fn earlier_decision_does_not_cover_a_row_that_is_lost_later() {
+    let mut scenario = Scenario::with_second_transfer(3);
+    scenario.config.until_height = Some(1);
+    assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_CREDIT);
+    scenario.config.until_height = Some(2);
+    assert_error(scenario.run_with_lists(&[&[1, 2, 3]]), "has no earlier deposit");
+    scenario.accept_transfer(2);
+    assert_eq!(scenario.run_with_lists(&[&[1, 2, 3]]).unwrap(), [1, 1]);
     edit_state(&scenario.database, |state| state["has_unlogged_scans"] = true.into());
     scenario.delete_row();
-    scenario.config.accepted_internal_transfer_height = Some(1);
-    assert_error(scenario.run_with_lists(&[&[0, 1]]), "may have been in either table");
+    scenario.accept_transfer(2);
+    assert_error(scenario.run_with_lists(&[&[0, 1, 2, 3]]), "may have been in either table");
 }
