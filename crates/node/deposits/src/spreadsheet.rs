@@ -98,13 +98,15 @@ fn has_valid_address(record: &ByteRecord) -> bool {
     record.iter().any(|field| parse_address(trim_field(remove_comment(field))).is_ok())
 }
 
-fn has_address_in_later_column(record: &ByteRecord) -> bool {
-    has_valid_address(record) && !resembles_address(&record[0])
-}
-
 /// Returns whether `record` has a first value such as `#1001`, and an address in any later column.
 fn is_hash_row(record: &ByteRecord) -> bool {
-    has_address_in_later_column(record) && is_hash_value(&record[0])
+    let is_id =
+        |text: &str| text.chars().all(char::is_alphanumeric) && parse_address(text).is_err();
+    has_valid_address(record)
+        && match resembles_address(&record[0]) {
+            true => trim_field(&record[0]).strip_prefix('#').is_some_and(is_id),
+            false => is_hash_value(&record[0]),
+        }
 }
 
 /// Returns whether `record` is the row of totals below a table.
@@ -306,13 +308,18 @@ impl Layout {
         self.first_column.require_no_ambiguity()
     }
 
+    /// Returns whether `record` has an address that a leading `#` does not comment out.
+    fn has_address_in_later_column(&self, record: &ByteRecord) -> bool {
+        self.address_index > 0 && has_valid_address(record)
+    }
+
     /// Returns false for a comment, and fails if `record` may be a comment or data. `is_quoted` refers to
     /// its first value.
     fn is_data_row(&mut self, record: &ByteRecord, is_quoted: bool) -> Result<bool> {
         let has_marker = !is_quoted && is_comment(&record[0]);
         let address = remove_comment(record.get(self.address_index).unwrap_or_default());
         if self.address_index == 0 || !resembles_address(address) {
-            if has_marker && self.address_index > 0 && has_address_in_later_column(record) {
+            if has_marker && self.has_address_in_later_column(record) {
                 return Err(create_ambiguity_error(self.line_number));
             }
             return Ok(!has_marker);
@@ -338,7 +345,9 @@ impl Layout {
         let is_blank =
             text.is_empty() && (self.delimiter.is_none() || !record.iter().any(resembles_address));
         let is_header = text.eq_ignore_ascii_case("address") && !has_valid_address(record);
-        let is_note = is_comment(&record[0]) && !resembles_address(text.as_bytes());
+        let is_note = is_comment(&record[0])
+            && !resembles_address(text.as_bytes())
+            && !self.has_address_in_later_column(record);
         if result.is_err() && (is_blank || is_header || is_note || is_total(record)) {
             return Ok(None);
         }

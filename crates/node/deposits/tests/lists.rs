@@ -263,9 +263,32 @@ fn open_defect_row_with_an_unquoted_hashtag_is_read() {
 }
 
 #[test]
-#[ignore = "a first value that resembles an address makes the row a comment"]
-fn open_defect_row_with_a_marked_hexadecimal_id_and_a_shifted_address_is_an_error() {
+fn row_with_a_marked_hexadecimal_id_and_a_shifted_address_is_an_error() {
     let (address, id) = (format!("0x{}", "1a".repeat(32)), "3f2b8c1e9d4a4b7e8a6f0c5d2e1b9a77");
-    let list = format!("id,name,address\n#{id},Crypto, Ltd,{address}\na,Bob,{address}\n");
-    assert!(read_address_list(write_list(&list).path()).is_err());
+    for value in [format!("#{id}"), format!("#{id}{id}"), format!("# 0x{id}")] {
+        for (header, expected) in [("id,name,address\n", "line 2:"), ("", "line 1:")] {
+            let list = format!("{header}{value},Crypto, Ltd,{address}\na,Bob,{address}\n");
+            assert!(read_addresses(&list).expect_err(&list).starts_with(expected), "{list}");
+        }
+    }
+}
+
+#[test]
+fn row_with_a_quoted_marked_id_and_a_shifted_address_is_an_error() {
+    let address = Address([1; 32]);
+    let list = format!("id,name,address\n\"#1001\",Crypto, Ltd,{address}\na,Bob,{address}\n");
+    assert_eq!(read_addresses(&list), Err("line 2: expected an address".into()));
+}
+
+#[test]
+fn commented_out_address_stays_a_comment_in_any_table() {
+    assert_both_addresses("address,refund\n$1,\n#$1,$2\n\"#$1\",$2\n$2,\n");
+    assert_both_addresses("name,address\na,$1\n#$1\n# $1, retired\n\"# note\",text\nb,$2\n");
+}
+
+#[test]
+fn list_with_only_marked_hexadecimal_ids_needs_a_header() {
+    let list = format!("#af2b8c1e9d4a4b7e8a6f0c5d2e1b9a77,Crypto, Ltd,{}\n", Address([1; 32]));
+    assert!(read_addresses(&list).unwrap_err().starts_with("line 1: a leading `#`"));
+    assert_both_addresses("#$1,$2\n#$1 is replaced by,$2\n$1\n$2\n");
 }
