@@ -6,9 +6,6 @@
 
 **Cause.** One upper bound served both decisions.
 
-**Fix.** The cursor stores its height when rows are found to be missing. A greater height does not decide a missing row, so the repair stops and names it. Every row that the option decides in a repair is logged.
-A first attempt only added advice to the live stream's error. It was dropped because the repair still did not stop.
-
-**Cost.** One field in the cursor. If both decisions are due, they take separate starts.
+**Fix.** The option [names each transfer](one-decision-covers-a-missing-row.md). Two earlier attempts failed: advice in the live stream's error did not stop the repair, and a bound on the height did so only in some cases.
 
 **Test.** `decision_for_a_new_transfer_does_not_cover_a_missing_row`.

@@ -6,7 +6,7 @@
 
 **Cause.** The cursor held one rescan, and an automatic one started only after it.
 
-**Fix.** When every node fails the requested rescan, a due automatic rescan suspends it. It resumes from its stored position afterwards, and at a new request or a recovery.
+**Fix.** When the answering nodes have pruned the next checkpoint of the requested rescan, a due automatic rescan suspends it. It resumes from its stored position afterwards, and at a new request or a recovery.
 Replacing it or skipping the pruned range was rejected, because either loses deposits that the operator asked for.
 
 **Cost.** One field in the cursor. The requested rescan still waits for a node with its checkpoints. A repair is not suspended, because the automatic rescan would classify from incomplete tables.

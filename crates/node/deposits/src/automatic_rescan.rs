@@ -39,8 +39,8 @@ pub(crate) struct RescanStart {
     pub is_uncertain: bool,
 }
 
-/// Starts the automatic rescan at `start`, or advances a pending one to it. It suspends a requested rescan,
-/// unless that is a repair.
+/// Starts the automatic rescan at `start`, or advances a pending one to it. It suspends a requested rescan
+/// whose cursor precedes `start`, unless that is a repair.
 pub(crate) fn apply_rescan_start(
     state: &mut State,
     RescanStart { cursor: start, is_uncertain }: RescanStart,
@@ -48,7 +48,10 @@ pub(crate) fn apply_rescan_start(
     let (first_height, rescan) = match state.rescan {
         None | Some(Rescan { first_change_id: None, .. })
             if state.first_unscanned_change_id.is_some()
-                && state.missing_rows.compute_total() == 0 =>
+                && state.missing_rows.compute_total() == 0
+                && state
+                    .rescan
+                    .is_none_or(|it| it.cursor.checkpoint_height < start.checkpoint_height) =>
         {
             state.suspended_rescan = state.rescan;
             let first_change_id = state.first_unscanned_change_id.take();
@@ -88,6 +91,25 @@ pub(crate) fn apply_rescan_start(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn requested_rescan_is_suspended_only_if_its_next_checkpoint_is_pruned() {
+        let chain = pawl_fixtures::TestChain::create_sample(0);
+        let create_cursor = |checkpoint_height| StreamCursor {
+            checkpoint_height,
+            ..StreamCursor::from_committee(&chain.committees[0])
+        };
+        for (start_height, expected) in [(0, false), (3, false), (4, true)] {
+            let mut state = State::new(create_cursor(9), 1);
+            state.rescan =
+                Some(Rescan { cursor: create_cursor(3), end: state.cursor, first_change_id: None });
+            record_additions(&mut state, 7);
+            let start = RescanStart { cursor: create_cursor(start_height), is_uncertain: false };
+            apply_rescan_start(&mut state, start);
+            assert_eq!(state.suspended_rescan.is_some(), expected, "{start_height}");
+            assert_eq!(state.first_unscanned_change_id.is_none(), expected, "{start_height}");
+        }
+    }
 
     #[test]
     fn requested_rescan_does_not_cover_an_addition() {

@@ -195,7 +195,26 @@ impl Scan<'_> {
         if state.has_previous_network()
             && let Some((hash, output_index)) = pawl_bitcoin::find_spent_output(&transfer.receipt)
         {
-            senders.extend(store.find_recipient(hash, output_index)?);
+            let owner = store.find_recipient(hash, output_index)?;
+            senders.extend(owner);
+            // If the input shows no address, only a missing row may have identified the sender.
+            if owner.is_none()
+                && sender == pawl_bitcoin::map_outpoint(hash, output_index)
+                && !senders.iter().any(|it| list.was_watched_at(it, position))
+                && !self.config.external_senders.contains(&sender)
+            {
+                if self.config.accepted_internal_transfers.contains(&get_transfer_key(transfer)) {
+                    return Ok(true);
+                }
+                ensure!(
+                    state.missing_rows.previous_chains == 0 || store.has_transfer(transfer)?,
+                    "transaction {transaction_hash} in checkpoint {height} spends the output {hash}:{output_index}, whose \
+                     row may be among the missing rows of the previous network, so it may be a sweep or a deposit. Restore \
+                     a complete backup. Or, if that output is not yours, add --external-senders {sender}, and otherwise \
+                     --accept-internal-transfers {}",
+                    format_transfer_key(transfer)
+                );
+            }
         }
         // A missing row returns to the table that it was in, whatever was listed afterwards.
         let is_restored =
@@ -302,13 +321,25 @@ impl Scan<'_> {
         }
         let needs_decision = match self.kind {
             ScanKind::First => true,
-            ScanKind::AutomaticRescan => time_ms <= list.get_restore_time_ms(),
+            ScanKind::AutomaticRescan => {
+                time_ms <= list.get_restore_time_ms() && !self.is_rescan_requested_at(height, state)
+            }
             ScanKind::RequestedRescan | ScanKind::Repair => false,
         };
         if needs_decision && !has_paid_sender {
             ambiguous_transfers.push(transfer.clone());
         }
         Ok(true)
+    }
+
+    /// Returns whether a rescan that this start has requested has yet to read the checkpoint at `height`.
+    fn is_rescan_requested_at(&self, height: u64, state: &State) -> bool {
+        // The last batch of an automatic rescan has already resumed the suspended one.
+        let rescan = state.suspended_rescan.or(state.get_requested_rescan());
+        self.config.rescan.is_some()
+            && rescan.is_some_and(|it| {
+                it.cursor.checkpoint_height < height && height <= it.end.checkpoint_height
+            })
     }
 
     /// Returns whether `transfer` has a row, or `--accept-internal-transfers` names it.

@@ -74,6 +74,10 @@ pub(crate) fn require_no_missing_rows(state: &State) -> Result<()> {
     }
     let advice = match previous_chains {
         0 => "restore a complete backup, or list their addresses and run with --rescan".into(),
+        _ if state.has_previous_network() => format!(
+            "{previous_chains} precede a recovery, and the sweep of an output without its row can be credited; \
+             restore a complete backup, or list those outputs as TXID:INDEX and reverse each credit whose memo names one"
+        ),
         _ => format!(
             "{previous_chains} precede a recovery, and --rescan with --recovery-history restores neither \
              a credit that the recovery has lost nor one to an unlisted address; restore a complete backup"

@@ -215,3 +215,24 @@ fn requested_rescan_that_waits_for_a_node_delays_no_automatic_rescan() {
         assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
     }
 }
+
+#[test]
+fn suspension_of_a_requested_rescan_needs_no_decision() {
+    let mut chain = TestChain::create_sample(3);
+    let transfer =
+        Receipt { sender: Address([201; 32]), recipient: Address([202; 32]), ..create_receipt(1) };
+    chain.append_checkpoint(vec![transfer.clone()]);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.run_until(&database, 4).unwrap();
+    setup.watch_recipients(&[201, 202]);
+    // The first term is unavailable until the automatic rescan has written its row.
+    setup.node.set_first_retained_height(4);
+    let rescan = Some(RescanRequest::Complete);
+    run_with(ServiceConfig { rescan, ..setup.create_config(&database, 4) }, |_| {
+        if !database.read_transfers("pawl_internal_transfers").is_empty() {
+            setup.node.set_first_retained_height(0);
+        }
+    })
+    .unwrap();
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), [transfer]);
+}

@@ -368,3 +368,63 @@ fn earlier_decision_does_not_cover_a_row_that_is_lost_later() {
     scenario.accept_transfer(2);
     assert_error(scenario.run_with_lists(&[&[0, 1, 2, 3]]), "may have been in either table");
 }
+
+/// Address 1 gets an output on the previous network. Checkpoint 2 of the recovered one sweeps it with an
+/// input that shows no address. The database is at `height`. Also returns the sender of the sweep.
+fn create_taproot_sweep_scenario(height: u64) -> (Scenario, Address) {
+    let mut scenario = Scenario::new();
+    assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_CREDIT);
+    let hash = create_receipt(1).transaction_hash;
+    let (sender, memo) =
+        (pawl_bitcoin::map_outpoint(hash, 0), format!("{}:0", const_hex::encode(hash.0)));
+    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    chain.append_checkpoint(Vec::new());
+    chain.append_checkpoint(vec![Receipt {
+        sender,
+        memo,
+        output_index: Some(0),
+        ..create_receipt(2)
+    }]);
+    let previous_chain = Some((scenario.config.initial_cursor.chain_id, 2));
+    scenario.setup = Setup::new(chain);
+    scenario.setup.node.set_network("litecoin");
+    scenario.config = ServiceConfig {
+        previous_chain,
+        ..scenario.setup.create_config(&scenario.database, height)
+    };
+    assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), [1, height as usize - 1]);
+    scenario.config.until_height = Some(2);
+    (scenario, sender)
+}
+
+#[test]
+fn sweep_needs_a_decision_while_a_row_of_the_previous_network_is_missing() {
+    // The live stream reads the sweep if `height` is 1, and the repair if it is 2.
+    for (height, is_internal) in [(1, true), (1, false), (2, true), (2, false)] {
+        let (mut scenario, sender) = create_taproot_sweep_scenario(height);
+        scenario.delete_row();
+        scenario.setup.node.set_first_retained_height(if height == 1 { 2 } else { 0 });
+        let result = run_service(scenario.config.clone(), |_| anyhow::bail!("the sweep is stored"));
+        assert_eq!(scenario.database.read_credits(), []);
+        assert_error(result, &format!("--external-senders {sender}"));
+        scenario.setup.node.set_first_retained_height(0);
+        match is_internal {
+            true => scenario.accept_transfer(2),
+            false => scenario.config.external_senders.push(sender),
+        }
+        assert_error(scenario.run_with_lists(&[&[1, 2]]), "--accept-missing-rows 1");
+        // The rescan may have ended before the live stream stored the sweep.
+        (scenario.config.rescan, scenario.config.accepted_missing_row_count) = (None, Some(1));
+        let expected = if is_internal { ONE_INTERNAL_TRANSFER } else { ONE_CREDIT };
+        assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), expected);
+    }
+}
+
+#[test]
+#[ignore = "only the lost row had the address of the spent output"]
+fn open_defect_sweep_of_an_output_whose_row_is_accepted_as_missing_is_no_credit() {
+    let (mut scenario, _) = create_taproot_sweep_scenario(1);
+    scenario.delete_row();
+    scenario.config.accepted_missing_row_count = Some(1);
+    assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_INTERNAL_TRANSFER);
+}
