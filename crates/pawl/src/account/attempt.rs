@@ -82,11 +82,12 @@ pub struct AttemptSigner<'a> {
 }
 
 impl AttemptSigner<'_> {
-    pub fn sign_first_attempt(&self) -> Attempt {
+    /// Fails if an open log cannot store the salt, because a retry could then read an equal command's.
+    pub fn sign_first_attempt(&self) -> Result<Attempt> {
         let salt = Hash(rand::random());
-        self.log_salt(&salt).unwrap_or_else(|it| report_salt_error(&it));
+        self.log_salt(&salt)?;
         let transaction = self.sign_for_chain(&self.chain_id, Some(salt));
-        Attempt::new(transaction, Origin::NewSalt)
+        Ok(Attempt::new(transaction, Origin::NewSalt))
     }
 
     /// Also considers the attempts on the halted chains that the present one continues.
@@ -128,7 +129,7 @@ impl AttemptSigner<'_> {
             _ => {
                 let salt = Hash(rand::random());
                 // Later retries find this transaction only through the log.
-                self.log_salt(&salt).context("cannot write to the salt log")?;
+                self.log_salt(&salt)?;
                 (self.sign_for_chain(&self.chain_id, Some(salt)), Origin::NewSalt)
             }
         };
@@ -164,9 +165,11 @@ impl AttemptSigner<'_> {
         sign_body(self.key, chain_id, self.body.clone(), salt)
     }
 
-    fn log_salt(&self, salt: &Hash) -> std::io::Result<()> {
+    fn log_salt(&self, salt: &Hash) -> Result<()> {
         let signing_hash = self.body.compute_signing_hash(&self.chain_id);
-        self.log.map_or(Ok(()), |log| log.append_salt(&signing_hash, salt))
+        self.log
+            .map_or(Ok(()), |log| log.append_salt(&signing_hash, salt))
+            .context("cannot write to the salt log")
     }
 }
 
@@ -195,6 +198,6 @@ pub async fn find_live_transaction(
 
 pub fn report_salt_error(error: &impl Display) {
     STANDARD_ERROR.write_line(format_args!(
-        "warning: the salt log is unavailable, so a retry with `--nonce` has another hash: {error:#}"
+        "warning: the salt log is unavailable, so a retry with `--nonce` needs a writable XDG_DATA_HOME, and has another hash: {error:#}"
     ));
 }

@@ -1,5 +1,5 @@
 //! The salts of the transactions that this machine has signed, so that a retry with `--nonce`
-//! reproduces the transaction of the first attempt. Safety does not depend on the log: without a
+//! reproduces the transaction of the first attempt. A lost log causes no second payment: without a
 //! salt, the retry signs another transaction with that nonce, and at most one takes effect.
 
 use std::{

@@ -78,7 +78,13 @@ pub async fn send_action(
     let (pool, sender) = (node.create_pool()?, key.get_address());
     let select_nonce = async {
         let status = pool.get_status().await?;
-        let salt_log = SaltLog::open(&status.chain_id, &sender).inspect_err(report_salt_error).ok();
+        let salt_log = match SaltLog::open(&status.chain_id, &sender) {
+            // Equal retries sign one transaction, and only this directory excludes a second report.
+            Err(error) if options.nonce.is_some() => {
+                return Err(error.context("`--nonce` needs a writable XDG_DATA_HOME"));
+            }
+            result => result.inspect_err(report_salt_error).ok(),
+        };
         let lock = match &salt_log {
             Some(log) => log.lock_account().await,
             None => None,
@@ -105,7 +111,7 @@ pub async fn send_action(
             .await
             .with_context(|| describe_undecided_retry(nonce, &retry_advice))?
     } else {
-        signer.sign_first_attempt()
+        signer.sign_first_attempt().context("nothing was sent")?
     };
     let payment = Payment { attempt, is_retry, retry_advice, lock };
     deadline.add_confirmation_delay(status.confirmation_delay_ms);
@@ -324,6 +330,9 @@ async fn send_payment(
     STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);
     match reporter.map(|reporter| create_report_marker(&hash, reporter)) {
         Some(Ok(false)) if origin != Origin::NewSalt => return Err(describe_earlier_report()),
+        Some(Err(error)) if origin != Origin::NewSalt => {
+            return Err(error.context(describe_undecided_retry(nonce, &retry_advice)));
+        }
         Some(Err(error)) => report_salt_error(&error),
         _ => {}
     }

@@ -127,6 +127,50 @@ fn concurrent_equal_payments_of_one_machine_are_all_made() {
 }
 
 #[test]
+fn retry_without_a_salt_log_and_payment_with_a_failing_one_are_not_sent() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let send = format_send(&node.rpc_url);
+    fixture.write_file("home", "");
+    fixture.expect_failure(
+        &format!("{send} --nonce 0"),
+        "nothing was sent: `--nonce` needs a writable",
+    );
+    std::fs::remove_file(fixture.get_path("home")).unwrap();
+
+    fixture.run_pawl(&send);
+    let directories = std::fs::read_dir(fixture.get_path("home/pawl/salts")).unwrap();
+    let directory = directories.map(|it| it.unwrap().path()).find(|it| !it.ends_with("reported"));
+    let files = std::fs::read_dir(directory.unwrap()).unwrap();
+    let log_path = files.map(|it| it.unwrap().path()).find(|it| it.extension().is_none()).unwrap();
+    std::fs::remove_file(&log_path).unwrap();
+    // A FIFO can be opened, but not synced.
+    assert!(std::process::Command::new("mkfifo").arg(&log_path).status().unwrap().success());
+    fixture.expect_failure(&send, "nothing was sent: cannot write to the salt log");
+    std::fs::remove_file(&log_path).unwrap();
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
+fn equal_retries_are_undecided_until_one_can_write_its_report_marker() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    std::fs::create_dir_all(fixture.get_path("home/pawl/salts")).unwrap();
+    fixture.write_file("home/pawl/salts/reported", "");
+    let retry = format_send(&node.rpc_url) + " --nonce 0";
+    for _ in 0..2 {
+        fixture
+            .expect_failure(&retry, "may still take effect; repeat the command with `--nonce 0`");
+    }
+    std::fs::remove_file(fixture.get_path("home/pawl/salts/reported")).unwrap();
+    let hash = fixture.run_pawl(&retry);
+    assert_ambiguity(&run_concurrently(&fixture, &[(retry, "home")])[0], &hash);
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
 fn equal_payments_with_one_nonce_on_two_nodes_have_one_success() {
     let fixture = Fixture::new();
     let first_node = fixture.start_node();
