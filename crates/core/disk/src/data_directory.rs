@@ -28,6 +28,7 @@ const DATABASE_LOG_NAMES: [&str; 2] = ["chain.sqlite-wal", "chain.sqlite-shm"];
 const TEMPORARY_PLACEHOLDER_NAME: &str = "chain.sqlite.tmp";
 /// One page. A database with a table has at least two.
 const PLACEHOLDER_BYTES: u64 = 512;
+const LOCK_NAME: &str = "chain.lock";
 const INCOMPLETE_MARKER_NAME: &str = "chain.incomplete";
 /// Declares that the store is complete, and that the placeholder may not have replaced the database.
 const MIGRATED_MARKER_NAME: &str = "chain.migrated";
@@ -89,6 +90,22 @@ fn classify_files(directory: &Path) -> io::Result<Content> {
     }
 }
 
+/// Returns whether `directory` is missing, is empty, or has only the files of an incomplete backup.
+/// Only a backup has the placeholder beside the marker `chain.incomplete`.
+pub(crate) fn is_valid_backup_target(directory: &Path) -> io::Result<bool> {
+    if !fs::exists(directory)? {
+        return Ok(true);
+    }
+    let has_placeholder = read_database_size(directory)? == Some(PLACEHOLDER_BYTES);
+    let is_incomplete = has_placeholder && fs::exists(directory.join(INCOMPLETE_MARKER_NAME))?;
+    let is_expected = |name: &str| match name {
+        LOCK_NAME | TEMPORARY_PLACEHOLDER_NAME => true,
+        DATABASE_NAME | INCOMPLETE_MARKER_NAME => has_placeholder,
+        _ => is_incomplete && is_store_file(name),
+    };
+    Ok(list_files(directory, |name| !is_expected(name))?.is_empty())
+}
+
 /// Returns the total size of the files that hold rows. It is 0 for a newly created store.
 fn count_row_bytes(directory: &Path) -> io::Result<u64> {
     list_files(directory, is_row_file)?.iter().map(|path| Ok(path.metadata()?.len())).sum()
@@ -97,8 +114,7 @@ fn count_row_bytes(directory: &Path) -> io::Result<u64> {
 impl DataDirectory {
     /// Creates the directory if it is missing.
     pub fn lock(path: &Path) -> StoreResult<Self> {
-        let lock =
-            lock_directory(path, "chain.lock").map_err(|error| convert_error(path, &error))?;
+        let lock = lock_directory(path, LOCK_NAME).map_err(|error| convert_error(path, &error))?;
         Ok(Self { path: path.to_owned(), lock })
     }
 

@@ -22,7 +22,7 @@ use super::{
     run::Run,
 };
 use crate::{
-    data_directory::{Content, DataDirectory, read_content},
+    data_directory::{Content, DataDirectory, is_valid_backup_target, read_content},
     sync_directory,
 };
 
@@ -31,18 +31,17 @@ const MAX_ATTEMPTS_PER_MANIFEST: u32 = 3;
 /// Rows that the verification holds at once. One can have several megabytes.
 const VERIFIED_ROW_COUNT: usize = 64;
 
-/// Copies the store in `source` to `target`, which must be missing or empty, and verifies every row
-/// of the copy. The copy has all batches that were written before the call.
+/// Copies the store in `source` to `target`, which must be missing, empty or an incomplete backup, and
+/// verifies every row of the copy. The copy has all batches that were written before the call.
 pub fn back_up_store(source: &Path, target: &Path) -> StoreResult<()> {
     let source = Directory::open_unlocked(source)?;
     if read_content(&source.path)? != Content::Store {
         let message = "it has no chain store; start its node once, which creates or migrates it";
         return Err(StoreError::io(source.path.display(), message));
     }
-    if fs::read_dir(target).is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(StoreError::io(target.display(), "expected a new or empty directory"));
-    }
+    check_target(target)?;
     let target = Arc::new(create_target(target)?);
+    target.abort_creation()?;
     target.begin_creation()?;
     let result = copy_store(&source, &target);
     if result.is_err() {
@@ -52,7 +51,15 @@ pub fn back_up_store(source: &Path, target: &Path) -> StoreResult<()> {
     result
 }
 
-/// Locks `target` with only the placeholder in it, which a node refuses. A missing `target` is
+fn check_target(target: &Path) -> StoreResult<()> {
+    match is_valid_backup_target(target) {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(StoreError::io(target.display(), "expected a new or empty directory")),
+        Err(error) => Err(StoreError::from_io(target.display(), &error)),
+    }
+}
+
+/// Locks `target` and writes the placeholder, so that a node refuses it. A missing `target` is
 /// renamed into position, so that no interruption leaves an empty directory under that name.
 fn create_target(target: &Path) -> StoreResult<DataDirectory> {
     let convert_error = |error| StoreError::from_io(target.display(), &error);
@@ -65,6 +72,8 @@ fn create_target(target: &Path) -> StoreResult<DataDirectory> {
             .map_err(convert_error)?;
     }
     let directory = DataDirectory::lock(target)?;
+    // Another backup may have completed since the first check.
+    check_target(target)?;
     directory.create_placeholder()?;
     Ok(directory)
 }

@@ -110,3 +110,42 @@ fn placeholder_without_a_store_is_refused() {
     let error = DiskStore::open(directory.path()).map(drop).unwrap_err().to_string();
     assert!(error.contains("no complete store"), "{error}");
 }
+
+#[test]
+fn failed_backup_does_not_block_its_retry() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = ["source", "target"].map(|name| directory.path().join(name));
+    write_batch(&DiskStore::open(&source).unwrap(), 0);
+    let manifest_path = source.join("chain.manifest");
+    let manifest = fs::read(&manifest_path).unwrap();
+    fs::write(&manifest_path, "damaged").unwrap();
+    assert!(back_up_store(&source, &target).is_err());
+    assert!(DiskStore::open(&target).is_err());
+    fs::write(&manifest_path, manifest).unwrap();
+    back_up_store(&source, &target).unwrap();
+    assert_eq!(count_batches(&target), 1);
+}
+
+#[test]
+fn backup_replaces_only_an_incomplete_backup_without_other_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = ["source", "target"].map(|name| directory.path().join(name));
+    let store = DiskStore::open(&source).unwrap();
+    write_batch(&store, 0);
+    back_up_store(&source, &target).unwrap();
+    write_batch(&store, 1);
+    let assert_refused = || {
+        let image = DirectoryImage::read_files(&target);
+        let error = back_up_store(&source, &target).unwrap_err().to_string();
+        assert!(error.contains("expected a new or empty directory"), "{error}");
+        assert!(DirectoryImage::read_files(&target) == image);
+    };
+    assert_refused();
+    for name in ["chain.incomplete", "notes.txt"] {
+        fs::write(target.join(name), "").unwrap();
+    }
+    assert_refused();
+    fs::remove_file(target.join("notes.txt")).unwrap();
+    back_up_store(&source, &target).unwrap();
+    assert_eq!(count_batches(&target), 2);
+}
