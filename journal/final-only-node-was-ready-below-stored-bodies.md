@@ -6,6 +6,7 @@
 
 **Fix.** A session keeps each initial branch, and waits for the height of its tip unless a final block conflicts with its first block.
 
-**Still open.** If only a later block conflicts, the flag stays false until the tip's height is final, or pawl restarts. pawl knows only the branch's first block and its tip.
+**A regression of that fix.** If only a later block conflicted, the flag stayed false until the tip's height was final, because pawl knew only the branch's first block and its tip.
+A branch now has all its hashes, which the driver already read, at 32 bytes per block. It stops counting once the node's own final tip differs from it. The checkpoint would not suffice, because the submission of a shared block can still activate stored bodies.
 
-**Tests.** `final_only_node_is_not_ready_below_the_bodies_of_an_interrupted_download` and `open_defect_final_only_node_is_ready_once_its_second_extra_header_conflicts`.
+**Tests.** `final_only_node_is_not_ready_below_the_bodies_of_an_interrupted_download` and `final_only_node_is_ready_once_its_second_extra_header_conflicts`.

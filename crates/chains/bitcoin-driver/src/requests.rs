@@ -300,12 +300,13 @@ async fn list_branches(
             continue;
         }
         let tip = BlockId { height: entry.height, hash: entry.hash.0 };
-        let mut root = tip;
+        let (mut root, mut hashes) = (tip, vec![tip.hash]);
         while root.height > root_height {
             let NodeHash(hash) = get_parent_hash(client, NodeHash(root.hash)).await?;
             root = BlockId { height: root.height - 1, hash };
+            hashes.push(hash);
         }
-        branches.push(Branch { root, tip });
+        branches.push(Branch { root, tip, hashes });
     }
     Ok(branches)
 }

@@ -107,11 +107,20 @@ pub enum SubmitResult {
 }
 
 /// Blocks that the node holds off its active chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Branch {
     /// The ancestor of `tip`, or `tip` itself, whose parent is on the active chain.
     pub root: BlockId,
     pub tip: BlockId,
+    /// The hashes of all its blocks, from `tip` down to `root`.
+    pub hashes: Vec<Hash>,
+}
+
+impl Branch {
+    /// Returns `None` if `height` is below `root` or above `tip`.
+    pub fn get_hash(&self, height: u64) -> Option<Hash> {
+        self.hashes.get(self.tip.height.checked_sub(height)? as usize).copied()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

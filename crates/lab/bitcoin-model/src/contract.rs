@@ -161,13 +161,15 @@ impl Checker<'_> {
         assert_eq!(self.get_tip(), first[2].0, "the first of two equal branches wins");
         let blocks = (self.execute)(NodeRequest::GetBlocks(vec![second[1].0.hash]));
         assert_eq!(blocks, NodeResponse::Blocks(vec![Some(second[1].1.clone())]));
-        let branch = Branch { root: second[0].0, tip: second[2].0 };
+        let hashes = second.iter().rev().map(|it| it.0.hash).collect();
+        let branch = Branch { root: second[0].0, tip: second[2].0, hashes };
         assert_eq!(self.list_branches(fork.height + 3, fork.height + 1), [branch]);
         assert_eq!(self.list_branches(fork.height + 4, fork.height + 1), []);
         assert_eq!(self.list_branches(fork.height + 3, fork.height + 2), []);
 
         assert_eq!(self.request_tip(NodeRequest::InvalidateBlock(first[0].0.hash)), second[2].0);
-        let branch = Branch { root: first[0].0, tip: first[2].0 };
+        let hashes = first.iter().rev().map(|it| it.0.hash).collect();
+        let branch = Branch { root: first[0].0, tip: first[2].0, hashes };
         assert_eq!(self.list_branches(fork.height + 3, fork.height + 1), [branch]);
         assert_eq!(self.submit_block(&first[1].1), reject("duplicate-invalid"));
         assert_eq!(self.request_tip(NodeRequest::ReconsiderBlock(first[0].0.hash)), first[2].0);

@@ -350,8 +350,9 @@ impl ModelNode {
             it.height >= min_height && self.index.iter_children(it.hash).next().is_none()
         });
         let create_branch = |tip: BlockId| {
-            let root = self.list_side_path(&tip.hash).last()?.id;
-            Some(Branch { root, tip })
+            let path = self.list_side_path(&tip.hash);
+            let hashes = path.iter().map(|block| block.id.hash).collect();
+            Some(Branch { root: path.last()?.id, tip, hashes })
         };
         tips.filter_map(create_branch).collect()
     }

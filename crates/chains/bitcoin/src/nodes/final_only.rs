@@ -31,7 +31,11 @@ impl HiddenBlocks {
         self.has_initial_branches
             && tip.height >= self.max_height
             && self.marked_block.is_none()
-            && self.initial_branches.iter().all(|it| tip.height >= it.tip.height)
+            && self.initial_branches.iter().all(|branch| {
+                // A branch with another block at the height of `tip` conflicts with a final block.
+                tip.height >= branch.tip.height
+                    || branch.get_hash(tip.height).is_some_and(|hash| hash != tip.hash)
+            })
     }
 
     /// A branch that conflicts with a final block never returns.

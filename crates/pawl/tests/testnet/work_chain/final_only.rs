@@ -180,8 +180,8 @@ fn final_only_node_is_not_ready_below_the_bodies_of_an_interrupted_download() {
 }
 
 #[test]
-#[ignore = "only the root of an initial branch is checked for a conflict with a final block"]
-fn open_defect_final_only_node_is_ready_once_its_second_extra_header_conflicts() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_ready_once_its_second_extra_header_conflicts() {
     finalize_root_of_partial_download(|cluster| {
         mine_blocks(cluster.get_enforcing_node(0), 1);
         assert_within_timeout("the final-only node is ready", || {
