@@ -5,8 +5,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use serde_json::json;
-use tokio::{sync::Semaphore, time::sleep};
+use serde_json::{Value, json};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
 use tracing::debug;
 
 use crate::RpcClient;
@@ -15,6 +18,9 @@ const CONNECTION_LIFETIME_S: usize = 15;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(9);
 /// Each batch occupies one of the node's `-rpcthreads`, and cannot be cancelled.
 const MAX_BATCH_COUNT: usize = 2;
+/// A batch on a broken RPC connection keeps its permit, so the node may never list one for each permit.
+const BATCH_START_TIMEOUT: Duration = Duration::from_secs(3);
+const BATCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct ConnectionExpiry {
     permits: Arc<Semaphore>,
@@ -25,19 +31,34 @@ impl ConnectionExpiry {
         Self { permits: Arc::new(Semaphore::new(MAX_BATCH_COUNT)) }
     }
 
-    /// Schedules the disconnection of `peer_id`, and returns when a new connection must replace it.
-    pub async fn wait_for_renewal(&self, client: &RpcClient, peer_id: u64) {
-        let (permit, client) = (self.permits.clone().acquire_owned().await, client.clone());
+    /// Schedules the disconnection of `peer_id`, and waits until the node has started the countdown.
+    /// Returns the time at which a new connection must replace it.
+    pub async fn schedule_disconnection(&self, client: &RpcClient, peer_id: u64) -> Instant {
+        let (permit, batch_client) = (self.permits.clone().acquire_owned().await, client.clone());
         // `getblockcount` suspends the countdown while the node holds the lock that a handshake needs.
         let step = [("waitforblockheight", json!([i32::MAX, 1000])), ("getblockcount", json!([]))];
         let steps = std::iter::repeat_n(step, CONNECTION_LIFETIME_S).flatten();
         let calls = Vec::from_iter(steps.chain([("disconnectnode", json!(["", peer_id]))]));
         tokio::spawn(async move {
-            if let Err(error) = client.call_methods(calls).await {
+            if let Err(error) = batch_client.call_methods(calls).await {
                 debug!(peer_id, error = error.to_string(), "a scheduled disconnection has failed");
             }
             drop(permit);
         });
-        sleep(RENEWAL_INTERVAL).await;
+        let renewal_time = Instant::now() + RENEWAL_INTERVAL;
+        _ = timeout(BATCH_START_TIMEOUT, self.wait_for_batches(client)).await;
+        renewal_time
+    }
+
+    /// Returns once the node executes one batch for each acquired permit, or `getrpcinfo` fails.
+    async fn wait_for_batches(&self, client: &RpcClient) {
+        while let Ok(info) = client.call::<Value>("getrpcinfo", ()).await {
+            let calls = info["active_commands"].as_array().into_iter().flatten();
+            let batch_count = calls.filter(|call| call["method"] == "waitforblockheight").count();
+            if batch_count + self.permits.available_permits() >= MAX_BATCH_COUNT {
+                return;
+            }
+            sleep(BATCH_POLL_INTERVAL).await;
+        }
     }
 }

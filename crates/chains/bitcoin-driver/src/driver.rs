@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
+    io,
     net::SocketAddr,
     sync::{
         Mutex,
@@ -22,7 +23,7 @@ use serde_json::json;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 use tracing::{error, info, warn};
 
@@ -280,35 +281,39 @@ impl NodeLink {
     /// Forwards announcements. A connection to the enforcing node expires, so it is replaced before that.
     async fn renew_connections(
         &self,
-        connection: PeerConnection,
-        mut peer_id: u64,
+        mut connection: PeerConnection,
+        peer_id: u64,
     ) -> Result<Infallible, CallError> {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
+        let expiry = (role == NodeRole::Enforcing)
+            .then(|| self.expiry.schedule_disconnection(client, peer_id));
+        let renewal_time = OptionFuture::from(expiry).await;
+        connection.complete_handshake().await.map_err(convert_peer_error)?;
         let mut forwarding = Box::pin(self.forward_announcements(connection));
-        if role != NodeRole::Enforcing {
-            return forwarding.await;
-        }
+        let Some(mut renewal_time) = renewal_time else { return forwarding.await };
         let mut replaced = None;
         loop {
             let overlap = OptionFuture::from(replaced.map(|it| timeout(CONNECTION_OVERLAP, it)));
             let open_successor = async {
-                _ = tokio::join!(overlap, self.expiry.wait_for_renewal(client, peer_id));
+                _ = tokio::join!(overlap, sleep_until(renewal_time));
                 loop {
                     // A handshake times out while the node is busy.
-                    match self.dial_node().await {
-                        Ok(it) => {
-                            break Ok((it, find_own_peer(client, &self.user_agent).await?.id));
+                    if let Ok(mut successor) = self.dial_node().await {
+                        let peer_id = find_own_peer(client, &self.user_agent).await?.id;
+                        let time = self.expiry.schedule_disconnection(client, peer_id).await;
+                        if successor.complete_handshake().await.is_ok() {
+                            break Ok((successor, time));
                         }
-                        Err(_) => sleep(RETRY_INTERVAL).await,
                     }
+                    sleep(RETRY_INTERVAL).await;
                 }
             };
-            let (successor, successor_id) = tokio::select! {
+            let (successor, next_renewal_time) = tokio::select! {
                 biased;
                 result = &mut forwarding => return result,
                 result = open_successor => result?,
             };
-            peer_id = successor_id;
+            renewal_time = next_renewal_time;
             replaced = Some(std::mem::replace(
                 &mut forwarding,
                 Box::pin(self.forward_announcements(successor)),
@@ -326,7 +331,7 @@ impl NodeLink {
 
     async fn dial_node(&self) -> Result<PeerConnection, CallError> {
         let NodeEndpoint { ref client, peer_address, .. } = self.endpoint;
-        PeerConnection::connect(peer_address, self.network, &self.user_agent).await.map_err(|error| {
+        PeerConnection::begin_handshake(peer_address, self.network, &self.user_agent).await.map_err(|error| {
             CallError::Misconfigured(format!(
                 "{client} answers, but its peer_address {peer_address} does not: {error}; the node \
                  needs -listen=1 and that address as -bind"
@@ -345,9 +350,8 @@ impl NodeLink {
     ) -> Result<Infallible, CallError> {
         self.send_report(NodeReport::BlockAnnounced(None)).await;
         loop {
-            let announcement = connection.wait_for_announcement().await.map_err(|error| {
-                CallError::Unavailable(format!("the peer connection ended: {error}"))
-            })?;
+            let announcement =
+                connection.wait_for_announcement().await.map_err(convert_peer_error)?;
             if let Some(&hash) = announcement.blocks.last() {
                 self.send_report(NodeReport::BlockAnnounced(Some(convert_hash(hash)))).await;
             }
@@ -477,4 +481,8 @@ impl NodeLink {
         client.call_batch::<IgnoredAny>("disconnectnode", parameters).await?;
         Ok(())
     }
+}
+
+fn convert_peer_error(error: io::Error) -> CallError {
+    CallError::Unavailable(format!("the peer connection ended: {error}"))
 }

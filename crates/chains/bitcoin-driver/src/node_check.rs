@@ -1,8 +1,11 @@
 //! Checks that a node is on the expected chain and has the settings that its role needs.
 
+use std::{collections::BTreeMap, time::Duration};
+
 use pawl_bitcoin::{Network, NodeRole};
 use pawl_certificate::BlockId;
 use serde::{Deserialize, de::IgnoredAny};
+use tokio::time::sleep;
 use tracing::warn;
 
 use crate::{CallError, NodeHash, RpcClient, requests::HexBytes};
@@ -10,6 +13,9 @@ use crate::{CallError, NodeHash, RpcClient, requests::HexBytes};
 /// 0.21.5.6. The block hash does not cover all of an MWEB input, and 0.21.2 hangs for good on a copy of a block
 /// in which one is altered. Only the node has the state that tells such a copy from the original.
 const MIN_LITECOIN_VERSION: u32 = 210_506;
+/// A node sends its `verack` just before it records the peer's user agent.
+const PEER_LOOKUP_ATTEMPT_COUNT: u32 = 40;
+const PEER_LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
 struct ChainInfo {
@@ -33,6 +39,8 @@ pub(crate) struct PeerInfo {
     version: u32,
     #[serde(default)]
     permissions: Vec<String>,
+    #[serde(default)]
+    bytesrecv_per_msg: BTreeMap<String, u64>,
 }
 
 fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), CallError> {
@@ -192,15 +200,20 @@ pub(crate) async fn check_own_peer(
     Ok(peer.id)
 }
 
-/// Returns the node's newest connection with `user_agent`.
+/// Returns the node's newest connection with `user_agent` that has sent no `verack`.
 pub(crate) async fn find_own_peer(
     client: &RpcClient,
     user_agent: &str,
 ) -> Result<PeerInfo, CallError> {
-    let peers: Vec<PeerInfo> = client.call("getpeerinfo", ()).await?;
-    peers.into_iter().rfind(|peer| peer.subver == user_agent).ok_or_else(|| {
-        CallError::Misconfigured(format!("peer_address belongs to another node than {client}"))
-    })
+    for _ in 0..PEER_LOOKUP_ATTEMPT_COUNT {
+        let mut peers: Vec<PeerInfo> = client.call("getpeerinfo", ()).await?;
+        peers.retain(|it| it.subver == user_agent && !it.bytesrecv_per_msg.contains_key("verack"));
+        if let Some(peer) = peers.pop() {
+            return Ok(peer);
+        }
+        sleep(PEER_LOOKUP_INTERVAL).await;
+    }
+    Err(CallError::Misconfigured(format!("peer_address belongs to another node than {client}")))
 }
 
 async fn check_isolation(client: &RpcClient, user_agent: &str) -> Result<(), CallError> {

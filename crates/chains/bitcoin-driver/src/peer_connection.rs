@@ -64,6 +64,17 @@ impl PeerConnection {
         network: Network,
         user_agent: &str,
     ) -> io::Result<Self> {
+        let mut connection = Self::begin_handshake(address, network, user_agent).await?;
+        timeout(HANDSHAKE_TIMEOUT, connection.complete_handshake()).await??;
+        Ok(connection)
+    }
+
+    /// Connects and sends no `verack`, so the node closes the connection after its `-peertimeout`.
+    pub(crate) async fn begin_handshake(
+        address: SocketAddr,
+        network: Network,
+        user_agent: &str,
+    ) -> io::Result<Self> {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             stream.set_nodelay(true)?;
@@ -83,20 +94,25 @@ impl PeerConnection {
             };
             connection.send_message(NetworkMessage::Version(version)).await?;
             while connection.read_message().await? != NetworkMessage::Verack {}
-            connection.send_message(NetworkMessage::Verack).await?;
-            // The node announces nothing until it has processed the `verack`, as the `pong` shows.
-            connection.send_message(NetworkMessage::Ping(0)).await?;
-            loop {
-                match connection.read_message().await? {
-                    NetworkMessage::Pong(_) => return Ok(connection),
-                    NetworkMessage::Ping(nonce) => {
-                        connection.send_message(NetworkMessage::Pong(nonce)).await?
-                    }
-                    _ => {}
-                }
-            }
+            Ok(connection)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    /// Sends the `verack`, after which the node keeps a silent connection for 20 minutes.
+    pub(crate) async fn complete_handshake(&mut self) -> io::Result<()> {
+        self.send_message(NetworkMessage::Verack).await?;
+        // The node announces nothing until it has processed the `verack`, as the `pong` shows.
+        self.send_message(NetworkMessage::Ping(0)).await?;
+        loop {
+            match self.read_message().await? {
+                NetworkMessage::Pong(_) => return Ok(()),
+                NetworkMessage::Ping(nonce) => {
+                    self.send_message(NetworkMessage::Pong(nonce)).await?
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Answers pings until the node announces something. Not cancel-safe.

@@ -1,6 +1,12 @@
 //! Enforcement beside a node that has other peers, reindexes, lags or has a wrong setting.
 
-use std::{fs, process::Command, thread::sleep, time::Duration};
+use std::{
+    fs,
+    process::Command,
+    sync::mpsc,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use pawl_api::work_chain::GetWorkChain;
 use pawl_bitcoin::{NodeRequest, NodeResponse, RawBlock, SubmitResult};
@@ -9,7 +15,11 @@ use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use super::{cluster::*, fixture::*};
+use super::{
+    cluster::*,
+    fixture::*,
+    retention::{configure_proxy, start_observing_proxy},
+};
 use crate::support::*;
 
 /// Until the result is dropped, dials `node` again as soon as it closes the connection.
@@ -186,4 +196,30 @@ fn block_above_the_request_limit_is_rejected_without_ending_the_session() {
     assert!(matches!(response, NodeResponse::Imported { result: SubmitResult::Rejected(_), .. }));
     let response = send_request(NodeRequest::SubmitBlocks(vec![create_block(9 << 20); 2]));
     assert!(matches!(response, NodeResponse::Submitted { results, .. } if results.len() == 2));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn templates_end_after_the_peer_timeout_if_pawl_is_paused_while_it_connects() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (node_address, (sender, receiver)) = (node.get_rpc_address().to_string(), mpsc::channel());
+    // The proxy withholds the batch that would close the connection.
+    let withhold_batch = move |request: &str| {
+        if request.contains("\"waitforblockheight\"") && sender.send(()).is_ok() {
+            sleep(Duration::MAX);
+        }
+    };
+    let proxy_address = start_observing_proxy(node_address.clone(), withhold_batch);
+    configure_proxy(&cluster, &node_address, &proxy_address);
+    let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    receiver.recv_timeout(Duration::from_secs(60)).unwrap();
+    signer.pause().unwrap();
+    // The node's default `-peertimeout` is 60 s.
+    let deadline = Instant::now() + Duration::from_secs(75);
+    while cluster.get_template(node).is_some() {
+        assert!(Instant::now() < deadline, "the node gives a template 75 s after the pause");
+        sleep(Duration::from_millis(500));
+    }
+    assert_eq!(call_node(node, "getconnectioncount", json!([])), 0);
 }
