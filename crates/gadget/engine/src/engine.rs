@@ -465,10 +465,10 @@ impl<B: ChainBackend> Gadget<B> {
                     && !(matches!(*message, VoterMessage::PivotTimeAnswer(_))
                         && signing.is_term_outdated(context))
                 {
-                    match message.get_heartbeat_height() {
-                        Some(height) => signing
+                    match message.decode_heartbeat() {
+                        Some(heartbeat) => signing
                             .voting_members
-                            .receive_heartbeat(context, connection, &sender, height),
+                            .receive_heartbeat(context, connection, &sender, heartbeat),
                         None => self.run_voter(VoterInput::Message(sender, message))?,
                     }
                 }

@@ -289,10 +289,21 @@ fn create_signer_status<M: BorshSerialize + Clone>(
         true => matches!(status.state, VoterState::Active | VoterState::Standby),
         false => voting_members.is_voting(context, &member.public_key),
     };
-    let can_stop = checkpoints.iter_committees().all(|committee| {
+    let can_stop = checkpoints.iter_committees().enumerate().all(|(committee_index, committee)| {
+        let Some(own_index) = committee.find_member(&public_key) else { return true };
+        let own_seats = committee.get_record().members[usize::from(own_index)].seats;
+        // Votes are not relayed, so a member needs its own contact with a quorum without this key.
+        let keeps_quorum = |member: &Member| {
+            voting_members
+                .get_missing_seats(context, &member.public_key, committee_index)
+                .is_some_and(|missing_seats| {
+                    missing_seats + own_seats + committee.get_quorum()
+                        <= committee.get_total_seats()
+                })
+        };
         let others = committee.get_record().members.iter().filter(|it| it.public_key != public_key);
-        let other_seats: Seats = others.filter(|it| is_voting(it)).map(|it| it.seats).sum();
-        other_seats >= committee.get_quorum() || committee.find_member(&public_key).is_none()
+        let other_seats: Seats = others.filter(|it| keeps_quorum(it)).map(|it| it.seats).sum();
+        other_seats >= committee.get_quorum()
     }) && !is_needed_after_draw(&checkpoints.election, &public_key, is_voting);
     let tolerated_failure_count = committee.count_tolerated_failures(is_voting);
     SignerStatus {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use pawl_agreement::VoterMessage;
-use pawl_certificate::PublicKey;
+use pawl_certificate::{Committee, PublicKey, Seats};
 use pawl_peers::ConnectionId;
 
 use crate::{CheckpointChain, Context, Message, lag::TOLERATED_LAG_HEIGHTS};
@@ -24,6 +24,8 @@ struct LinkEvidence {
     voting_until: Duration,
     /// When the newest heartbeat expires, even one that names no height.
     contact_until: Option<Duration>,
+    /// The seats of the current and the next committee with which the member has no contact.
+    missing_seats: [Seats; 2],
     /// The member's signatures in certificates that arrived after a lease younger than the link.
     signature_count: u64,
 }
@@ -39,16 +41,22 @@ impl VotingMembers {
     /// Tells the members whether `own_key` can vote, if it is a member and its interval has passed.
     pub fn send_heartbeat<M: BorshSerialize + Clone>(
         &mut self,
-        Context { now, checkpoints, peers, .. }: &mut Context<M>,
+        context: &mut Context<M>,
         own_key: &PublicKey,
         can_vote: bool,
     ) {
-        if *now >= self.heartbeat_at
-            && let Some(interval) = compute_heartbeat_interval(checkpoints, own_key)
+        if context.now >= self.heartbeat_at
+            && let Some(interval) = compute_heartbeat_interval(&context.checkpoints, own_key)
         {
-            self.heartbeat_at = *now + interval;
-            let height = if can_vote { checkpoints.get_executed().height + 1 } else { 0 };
-            let message = Message::Voter(Arc::new(VoterMessage::create_heartbeat(height)));
+            self.heartbeat_at = context.now + interval;
+            let height = if can_vote { context.checkpoints.get_executed().height + 1 } else { 0 };
+            let missing_seats = context.checkpoints.iter_committees().map(|committee| {
+                committee.get_total_seats()
+                    - self.count_contact_seats(context, context.now, committee, own_key)
+            });
+            let message =
+                Message::Voter(Arc::new(VoterMessage::create_heartbeat(height, missing_seats)));
+            let Context { checkpoints, peers, .. } = context;
             peers.broadcast(&message, |_, peer| {
                 peer.signer.is_some_and(|key| key != *own_key && checkpoints.is_member(&key))
             });
@@ -60,7 +68,7 @@ impl VotingMembers {
         Context { now, checkpoints, .. }: &Context<M>,
         connection: ConnectionId,
         sender: &PublicKey,
-        height: u64,
+        (height, missing_seats): (u64, [Seats; 2]),
     ) {
         let Some(interval) = compute_heartbeat_interval(checkpoints, sender) else { return };
         let expires_at = *now + interval + HEARTBEAT_MARGIN;
@@ -68,6 +76,7 @@ impl VotingMembers {
             checkpoints.get_certified_height().saturating_sub(TOLERATED_LAG_HEIGHTS) + 1;
         let evidence = self.links.entry(connection).or_default();
         evidence.contact_until = Some(expires_at);
+        evidence.missing_seats = missing_seats;
         evidence.voting_until = if height >= min_height { expires_at } else { Duration::ZERO };
     }
 
@@ -117,6 +126,33 @@ impl VotingMembers {
     ) -> bool {
         let mut links = context.peers.get_signer_links(member).iter();
         links.any(|link| self.is_link_voting(context.now, *link))
+    }
+
+    /// Returns the seats of the committee at `committee_index` with which `member` has no contact, or
+    /// `None` if `member` is not voting.
+    pub fn get_missing_seats<M: BorshSerialize + Clone>(
+        &self,
+        context: &Context<M>,
+        member: &PublicKey,
+        committee_index: usize,
+    ) -> Option<Seats> {
+        let links = context.peers.get_signer_links(member).iter();
+        let voting_links = links.filter(|link| self.is_link_voting(context.now, **link));
+        voting_links.map(|link| self.links[link].missing_seats[committee_index]).max()
+    }
+
+    /// Counts the seats of `own_key`, and of the members of `committee` with which it has contact.
+    pub fn count_contact_seats<M: BorshSerialize + Clone>(
+        &self,
+        context: &Context<M>,
+        now: Duration,
+        committee: &Committee,
+        own_key: &PublicKey,
+    ) -> Seats {
+        let members = committee.get_record().members.iter().filter(|member| {
+            member.public_key == *own_key || self.has_contact(context, now, &member.public_key)
+        });
+        members.map(|it| it.seats).sum()
     }
 
     pub fn is_link_voting(&self, now: Duration, connection: ConnectionId) -> bool {

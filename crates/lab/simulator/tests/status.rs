@@ -90,6 +90,18 @@ fn start_simulation(config: Config) -> Simulation {
     simulation
 }
 
+#[test]
+fn members_without_contact_to_each_other_let_no_third_stop() {
+    let mut simulation = start_simulation(create_config());
+    simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, _| {
+        (!matches!((sender, receiver), (1, 2) | (2, 1))).then_some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(5));
+    assert!(!simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
+    simulation.set_frame_filter(None);
+    assert!(simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
+}
+
 fn create_sync_delay(node: usize, sync_latency: Duration) -> Action {
     Action::SetHardware { node, hardware: Hardware { sync_latency, ..Hardware::UNLIMITED } }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_certificate::{Member, PublicKey};
+use pawl_certificate::{CommitteeRecord, PublicKey};
 use pawl_chain::ledger::Stake;
 use pawl_engine::Engine;
 use pawl_store::{StoreError, StoreResult};
@@ -11,8 +11,8 @@ use pawl_store::{StoreError, StoreResult};
 pub(super) struct StakeChecker {
     /// The certified time at the start of each key's newest term with a seat.
     seated_times_ms: BTreeMap<PublicKey, u64>,
-    /// The members of each term that was checked.
-    members: BTreeMap<u64, Vec<Member>>,
+    /// The record of each term that was checked.
+    records: BTreeMap<u64, CommitteeRecord>,
 }
 
 impl StakeChecker {
@@ -32,11 +32,17 @@ impl StakeChecker {
         // A node that has started from a snapshot lacks the earlier table.
         let load_table = |term| skip_injected_error(election.get_stake_table(term))?;
         let table = load_table(term)?;
-        self.members.insert(term, record.members.clone());
+        self.records.insert(term, record.clone());
         // Without stake there is no quota, and every seat keeps its holder.
         let has_stake = table.sum_amounts() > 0;
-        if !has_stake && self.members.get(&(term - 1)).is_some_and(|it| *it != record.members) {
-            return Some(("SeatQuota", format!("term {term} has other members, but no stake")));
+        let has_other_holders = |it: &CommitteeRecord| {
+            it.members != record.members || it.seat_holders != record.seat_holders
+        };
+        if !has_stake && self.records.get(&(term - 1)).is_some_and(has_other_holders) {
+            return Some((
+                "SeatQuota",
+                format!("term {term} has other seat holders, but no stake"),
+            ));
         }
         for entry in table.entries.iter().filter(|_| has_stake) {
             let member = record.members.iter().find(|it| it.public_key == entry.public_key);
