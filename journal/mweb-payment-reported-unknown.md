@@ -7,7 +7,7 @@
 **Fix.** Litecoin Core 0.21.2 to 0.21.5.8 identify such a payment by the BLAKE3 hash of its first kernel, and the extension block keeps the kernels. The mirror indexes their hashes beside those of transactions, so the payment is `mined` and then `final`.
 Nothing that is certified reads them, and an extension block that cannot be decoded stops nothing.
 
-**Not fixed.** Blocks that became final under an earlier release are not indexed again, because pawl deletes final bodies. The source of Litecoin Core 24 hashes the whole MWEB transaction, which no block keeps; that version was not run.
+**Limits.** Blocks that became final under an earlier release are [indexed later](mined-peg-out-unknown-after-an-upgrade.md). The source of Litecoin Core 24 hashes the whole MWEB transaction, which no block keeps; that version was not run.
 
 **Cost.** The `blake3` crate, one index row per kernel, and two more decodings of each block.
 
