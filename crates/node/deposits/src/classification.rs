@@ -46,6 +46,8 @@ pub(crate) struct Scan<'a> {
     pub watch_list: Option<&'a WatchList>,
     /// The address changes of the scanned chain, if that chain has halted.
     pub halted_change_ids: Option<ChangeIds>,
+    /// The first row of the address log that an automatic rescan covers.
+    pub first_change_id: Option<i64>,
     pub config: &'a ServiceConfig,
 }
 
@@ -163,10 +165,20 @@ impl Scan<'_> {
         list.contains(address) && (self.kind == ScanKind::First || !list.awaits_removal(address))
     }
 
+    /// Returns whether this is the automatic rescan for the recipient. A pruning does not cancel it,
+    /// unless the recipient is in `--external-senders`.
+    pub fn is_recipient_added(&self, transfer: &Deposit, change_ids: ChangeIds) -> bool {
+        let (recipient, height) = (&transfer.receipt.recipient, transfer.checkpoint_height);
+        self.first_change_id.zip(self.watch_list).is_some_and(|(change_id, list)| {
+            list.was_added_since(recipient, change_id, LogPosition { change_ids, height })
+        }) && !self.config.external_senders.contains(recipient)
+    }
+
     fn covers_recipient(&self, transfer: &Deposit, list: &WatchList, state: &State) -> bool {
         let (recipient, position) =
             (&transfer.receipt.recipient, self.get_position(transfer, state));
         self.is_listed(recipient, list)
+            || self.is_recipient_added(transfer, position.change_ids)
             || (self.kind == ScanKind::Repair
                 && list.find_first_coverage(recipient, position, state).is_some())
     }

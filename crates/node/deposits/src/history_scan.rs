@@ -54,7 +54,8 @@ impl HistoryScan<'_> {
                 (start_height..=point.checkpoint_height).zip(&mut checkpoints)
             {
                 let kind = get_kind(point.chain_id, height);
-                let scan = Scan { kind, watch_list, halted_change_ids, config };
+                let scan =
+                    Scan { kind, watch_list, halted_change_ids, first_change_id: None, config };
                 let transfers = transfers.context("--recovery-history")?;
                 restored_count +=
                     scan.insert_transfers(transfers, &mut late_rows, store, state)?.restored_count;

@@ -182,7 +182,9 @@ impl Nodes {
     /// Returns the greatest checkpoint height that a current node of `chain_id` reports. It is not verified.
     pub fn fetch_checkpoint_height(&self, chain_id: Hash) -> Result<u64, NoAnswer> {
         let statuses = self.call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, |status| {
-            status.chain_id == chain_id && status.finality != FinalityState::Syncing
+            status.chain_id == chain_id
+                && status.finality != FinalityState::Syncing
+                && !status.is_partitioned
         })?;
         Ok(statuses.iter().flatten().map(|status| status.checkpoint_height).max().unwrap_or(0))
     }

@@ -109,6 +109,16 @@ fn is_hash_row(record: &ByteRecord) -> bool {
         }
 }
 
+/// Returns whether the UTF-16 code units of `field` are the ASCII bytes of a text with an address.
+fn has_misdecoded_address(field: &[u8]) -> bool {
+    !field.is_ascii()
+        && [u16::to_le_bytes, u16::to_be_bytes].into_iter().any(|encode_unit| {
+            let bytes = Vec::from_iter(trim_field(field).encode_utf16().flat_map(encode_unit));
+            let mut words = bytes.split(|byte| !byte.is_ascii_alphanumeric());
+            words.any(|it| it.len() >= MIN_ADDRESS_LENGTH && parse_address(trim_field(it)).is_ok())
+        })
+}
+
 /// Returns whether `record` is the row of totals below a table.
 fn is_total(record: &ByteRecord) -> bool {
     let is_label = |field| trim_field(field).trim_end_matches(':').eq_ignore_ascii_case("total");
@@ -301,6 +311,14 @@ impl Layout {
                 !record.iter().any(hides_rows),
                 "line {line_number}: a quote is not closed before the next address"
             );
+            ensure!(
+                !self.has_joined_row(&record),
+                "line {line_number}: a second row follows without a line break"
+            );
+            ensure!(
+                !record.iter().any(has_misdecoded_address),
+                "line {line_number}: UTF-8 text was appended to a UTF-16 file"
+            );
             if self.is_data_row(&record, bytes[offset..].starts_with(b"\""))? {
                 visit_row(&record).map_err(|error| anyhow!("line {line_number}{error:#}"))?;
             }
@@ -311,6 +329,14 @@ impl Layout {
     /// Returns whether `record` has an address that a leading `#` does not comment out.
     fn has_address_in_later_column(&self, record: &ByteRecord) -> bool {
         self.address_index > 0 && has_valid_address(record)
+    }
+
+    /// Returns whether `record` has the fields of two rows, the second with an address.
+    fn has_joined_row(&self, record: &ByteRecord) -> bool {
+        self.column_count > 1
+            && record.len() >= 2 * self.column_count - 1
+            && resembles_address(&record[self.column_count - 1 + self.address_index])
+            && parse_address(trim_field(&record[self.address_index])).is_ok()
     }
 
     /// Returns false for a comment, and fails if `record` may be a comment or data. `is_quoted` refers to

@@ -84,6 +84,11 @@ impl SqliteDatabase {
         // The busy timeout does not cover two processes that switch a new file to WAL at once.
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         while let Err(error) = connection.pragma_update(None, "journal_mode", "WAL") {
+            // The database file is open, so the path is valid. The volume may have no free inode.
+            if error.sqlite_error_code() == Some(ErrorCode::CannotOpen) {
+                let message = format!("cannot create the -wal and -shm files: {error}");
+                return Err(crate::failure::TemporaryFailure(message).into());
+            }
             if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy)
                 || Instant::now() > deadline
             {

@@ -106,6 +106,18 @@ impl WatchList {
         self.addresses.get(address).is_some_and(|addition| addition.id >= change_id)
     }
 
+    /// As [`Self::is_added_since`], also if a removal applies only after `position`.
+    pub fn was_added_since(
+        &self,
+        address: &Address,
+        change_id: i64,
+        position: LogPosition,
+    ) -> bool {
+        self.iter_periods(address).any(|(addition, removal)| {
+            addition.id >= change_id && removal.is_none_or(|it| !it.applies_at(position))
+        })
+    }
+
     /// Yields each addition of `address` and the removal that followed it, oldest first.
     fn iter_periods(
         &self,

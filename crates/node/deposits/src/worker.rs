@@ -546,8 +546,6 @@ impl Worker {
                 is_added(&transfer.receipt.recipient) || has_sender(transfer, is_added)
             })
         };
-        let transfers =
-            new_checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits).filter(is_covered);
         let kind = match (batch.is_rescan, first_change_id) {
             (false, _) => ScanKind::First,
             (true, Some(_)) => ScanKind::AutomaticRescan,
@@ -558,8 +556,14 @@ impl Worker {
             kind,
             watch_list: self.watch_list.as_ref(),
             halted_change_ids: None,
+            first_change_id,
             config: &self.config,
         };
+        let change_ids = state.get_current_change_ids();
+        let transfers = new_checkpoints
+            .iter()
+            .flat_map(VerifiedCheckpoint::iter_deposits)
+            .filter(|it| is_covered(it) || scan.is_recipient_added(it, change_ids));
         let mut late_rows = LateRows::default();
         let deposits =
             scan.insert_transfers(transfers, &mut late_rows, &mut self.store, &mut state)?.credits;

@@ -292,3 +292,17 @@ fn list_with_only_marked_hexadecimal_ids_needs_a_header() {
     assert!(read_addresses(&list).unwrap_err().starts_with("line 1: a leading `#`"));
     assert_both_addresses("#$1,$2\n#$1 is replaced by,$2\n$1\n$2\n");
 }
+
+#[test]
+fn row_that_is_appended_without_a_line_break_or_in_another_encoding_is_an_error() {
+    let address = Address([1; 32]);
+    let (table, row) =
+        (format!("id,address,name\n1,{address},Alice"), format!("2,{address},Bert\n"));
+    assert!(
+        read_addresses(&format!("{table}{row}")).unwrap_err().starts_with("line 2: a second row")
+    );
+    let (file, text) = (write_list(""), format!("\u{feff}{table}\n"));
+    let bytes = text.encode_utf16().flat_map(u16::to_le_bytes).chain(row.bytes());
+    std::fs::write(&file, Vec::from_iter(bytes)).unwrap();
+    assert!(read_address_list(file.path()).unwrap_err().to_string().starts_with("line 3: UTF-8"));
+}

@@ -236,3 +236,31 @@ fn suspension_of_a_requested_rescan_needs_no_decision() {
     .unwrap();
     assert_eq!(database.read_transfers("pawl_internal_transfers"), [transfer]);
 }
+
+#[test]
+fn pruning_does_not_cancel_the_automatic_rescan_of_an_address() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 9).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    let config = setup.create_config(&database, 9);
+    assert_error(run_service(config.clone(), |_| anyhow::bail!("interrupted")), "interrupted");
+    setup.watch_recipients(&[9]);
+    run_with(ServiceConfig { should_prune_addresses: true, ..config }, |_| {}).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(9));
+}
+
+#[test]
+fn pruning_ignores_the_height_of_a_partitioned_node() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.node.report_partition();
+    setup.node.set_final_height(3);
+    setup.watch_recipients(&[9]);
+    let config =
+        ServiceConfig { should_prune_addresses: true, ..setup.create_config(&database, 9) };
+    run_with(config, |_| setup.node.set_final_height(9)).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(9));
+}
