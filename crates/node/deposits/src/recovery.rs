@@ -3,6 +3,7 @@
 use std::{
     io::{self, Write},
     mem,
+    ops::Range,
     path::PathBuf,
 };
 
@@ -46,11 +47,8 @@ pub(crate) fn apply_recovery(
     state: &mut State,
 ) -> Result<()> {
     let history = scan.history;
-    if take_unscanned_additions(state).is_some() {
-        tracing::warn!(
-            "the recovery cancels the rescan for added addresses; run --rescan for them"
-        );
-    }
+    let automatic_height =
+        take_unscanned_additions(state).map_or(u64::MAX, |_| state.get_first_certain_height());
     let next_height = state.rescan.map_or(state.cursor, |it| it.cursor).checkpoint_height + 1;
     let first_height = match history.check_cursor(&state.cursor) {
         Ok(()) => next_height,
@@ -67,8 +65,8 @@ pub(crate) fn apply_recovery(
     let (chain_id, row_count) = (state.cursor.chain_id, state.count_rows());
     state.history_start.get_or_insert((chain_id, state.first_height));
     state.record_halted_chain();
-    let start = (chain_id, first_height.max(state.first_height));
-    credit_history(scan, start, state.cursor.checkpoint_height, store, state)?;
+    let start = (chain_id, first_height.min(automatic_height).max(state.first_height));
+    credit_history(scan, start, first_height..state.cursor.checkpoint_height + 1, store, state)?;
     tracing::info!(
         recovery_height = history.get_point().checkpoint_height,
         row_count = state.count_rows() - row_count,
@@ -123,17 +121,20 @@ fn move_cursor(new_cursor: StreamCursor, store: &mut Store, state: &mut State) -
     store.delete_conflicts()
 }
 
-/// Credits the history from the chain and height `start`. The database has scanned that chain up to
-/// `scanned_height`, and has no row of a later chain.
+/// Credits the history from the chain and height `start`. The database has scanned that chain below the end of
+/// `requested_heights`, and has no row of a later chain. Earlier heights belong to an automatic rescan.
 pub(crate) fn credit_history(
     scan: &HistoryScan,
     start: (Hash, u64),
-    scanned_height: u64,
+    requested_heights: Range<u64>,
     store: &mut Store,
     state: &mut State,
 ) -> Result<()> {
     let rescan_kind = select_rescan_kind(state);
-    let get_kind = |chain_id, height| match chain_id == start.0 && height <= scanned_height {
+    let get_kind = |chain_id, height| match chain_id == start.0 && height < requested_heights.end {
+        true if height < requested_heights.start && rescan_kind != ScanKind::Repair => {
+            ScanKind::AutomaticRescan
+        }
         true => rescan_kind,
         false => ScanKind::First,
     };

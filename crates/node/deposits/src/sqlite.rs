@@ -250,3 +250,13 @@ impl Database for SqliteDatabase {
         Ok(self.connection.execute_batch("COMMIT")?)
     }
 }
+
+#[test]
+fn wal_file_that_cannot_be_created_is_a_temporary_failure() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = format!("{}/deposits.sqlite", directory.path().display());
+    drop(SqliteDatabase::open(&path).unwrap());
+    std::os::unix::fs::symlink(directory.path().join("missing/file"), format!("{path}-wal"))
+        .unwrap();
+    assert!(SqliteDatabase::open(&path).is_err_and(|error| crate::is_temporary_failure(&error)));
+}

@@ -271,7 +271,7 @@ impl Startup<'_> {
                 state.is_history_start_known = true;
                 let first_chain_id = history.list_links()[0].point.chain_id;
                 state.history_start = Some((first_chain_id, 1));
-                credit_history(&scan, (first_chain_id, 1), 0, store, &mut state)?;
+                credit_history(&scan, (first_chain_id, 1), 0..0, store, &mut state)?;
             }
             // The nodes have hidden a recovery from the database.
             let full_start = Some((history.list_links()[0].point.chain_id, 1));
@@ -286,6 +286,11 @@ impl Startup<'_> {
         }
         if let Some(((_, last_height), cursor)) = config.previous_chain.zip(recovered_cursor) {
             move_to_recovered_network(last_height, cursor, store, &mut state)?;
+        }
+        if config.is_repair() && state.has_previous_network() {
+            tracing::warn!(
+                "--rescan omits the halted network of --previous-chain; book its missing deposits from your wallet"
+            );
         }
         ensure!(
             !(config.should_defer_indexes && state.has_previous_network()),

@@ -314,7 +314,11 @@ impl WatchList {
                 last_time_ms: earlier.map_or(0, |it| it.last_time_ms).max(last_time_ms),
                 last_height: None,
             });
-            if state.has_history() && !state.has_previous_network() {
+            if state.has_previous_network() {
+                tracing::warn!(
+                    "deposits to the added addresses from before the anchor get no row; book them from your wallet"
+                );
+            } else if state.has_history() {
                 tracing::warn!(
                     "deposits to the added addresses from before the recovery need --rescan and --recovery-history"
                 );

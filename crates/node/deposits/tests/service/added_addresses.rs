@@ -253,10 +253,21 @@ fn pruning_does_not_cancel_the_automatic_rescan_of_an_address() {
 
 #[test]
 fn pruning_ignores_the_height_of_a_partitioned_node() {
+    assert_complete_credits_after_pruning(MockNode::report_partition);
+}
+
+#[test]
+#[ignore = "a node that has not detected its lag equals a current one"]
+fn open_defect_pruning_skips_no_deposit_if_every_node_lags_unknowingly() {
+    assert_complete_credits_after_pruning(MockNode::enable_status);
+}
+
+/// Prunes while the node has 3 of the 9 final checkpoints.
+fn assert_complete_credits_after_pruning(configure_node: fn(&MockNode)) {
     let (setup, database) =
         (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
     setup.run_until(&database, 1).unwrap();
-    setup.node.report_partition();
+    configure_node(&setup.node);
     setup.node.set_final_height(3);
     setup.watch_recipients(&[9]);
     let config =

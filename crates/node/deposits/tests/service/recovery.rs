@@ -513,3 +513,35 @@ fn open_defect_new_database_detects_a_recovery_that_every_node_denies() {
     let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
     assert_error(setup.next.run_until(&database, 1), "continues the halted chain");
 }
+
+#[test]
+fn recovery_completes_a_pending_automatic_rescan() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    setup.previous.watch_recipients(&[9]);
+    let config = setup.previous.create_config(&database, RECOVERY_HEIGHT as u64);
+    run_with(config.clone(), |_| {}).unwrap();
+    setup.previous.watch_recipients(&[0, 1, 2, 3]);
+    assert_error(
+        pawl_deposits::run_service(config, |_| anyhow::bail!("interrupted")),
+        "interrupted",
+    );
+    setup.run_recovery(&database, None).unwrap();
+    let expected = [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)];
+    assert_eq!(database.read_credits(), expected.concat());
+}
+
+#[test]
+#[ignore = "the recovered network proves no receipt before its anchor"]
+fn open_defect_added_address_gets_its_deposits_of_the_previous_network() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    previous.watch_recipients(&[9]);
+    previous.run_until(&database, 3).unwrap();
+    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    chain.append_checkpoint(Vec::new());
+    let next = Setup::new(chain);
+    next.node.set_network("litecoin");
+    let previous_chain = Some((previous.chain.committees[0].get_record().chain_id, 3));
+    run_with(ServiceConfig { previous_chain, ..next.create_config(&database, 1) }, |_| {}).unwrap();
+    assert_eq!(database.read_credits(), previous.list_receipts(3));
+}
