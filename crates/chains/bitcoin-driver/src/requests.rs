@@ -174,9 +174,21 @@ pub async fn execute_request(
             // A timeout would start a second scan beside the first. The health check finds a stalled node.
             let client = client.clone().with_timeout(Duration::MAX);
             client.call::<IgnoredAny>("gettxoutsetinfo", ["none"]).await?;
+            confirm_flush(&client).await?;
             NodeResponse::Flushed
         }
     })
+}
+
+/// Fails if the node shuts down, which is how it reports a failed flush. It starts to refuse calls within
+/// 200 ms. The second call covers a node that was paused until the first.
+async fn confirm_flush(client: &RpcClient) -> Result<(), CallError> {
+    const SHUTDOWN_DELAY: Duration = Duration::from_secs(1);
+    for _ in 0..2 {
+        tokio::time::sleep(SHUTDOWN_DELAY).await;
+        client.call::<IgnoredAny>("getconnectioncount", ()).await?;
+    }
+    Ok(())
 }
 
 async fn send_transactions(
