@@ -8,4 +8,4 @@ An independent tester (a model) stopped one signer's Litecoin node for 10 s. The
 
 **Test.** `member_that_may_vote_late_reports_that_until_it_counts`.
 
-The same tester saw `PawlForkRefused`'s metric rise when a miner synced from an empty directory, and a backup refuse the directory that a failed one had left. Both answers are true, so only the guide changed.
+The same tester saw `PawlForkRefused`'s metric rise when a miner synced from an empty directory, and a backup refuse the directory that a failed one had left. See [the alert](syncing-miner-raises-the-fork-alert.md) and [the backup](failed-backup-blocked-its-retry.md).

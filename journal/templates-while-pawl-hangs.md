@@ -22,4 +22,4 @@ An independent tester (a model) measured that a node drops a peer without `verac
 pawl now sends the `verack` only once `getrpcinfo` shows the batch running, or 3 s after it sent the batch. That cut the fault from 20 minutes to 60 s, for one or two more calls every 9 s.
 The 20 minutes remain if the batch is lost or refused, and pawl then hangs within 9 s. The test is `templates_end_after_the_peer_timeout_if_pawl_is_paused_while_it_connects`.
 
-The original test is now two. The first waits for the batch, and `open_defect_miners_get_no_template_if_pawl_is_paused_while_it_connects` withholds it.
+The original test is now two. The first waits for the batch, and `open_defect_miners_get_no_template_if_pawl_is_paused_while_it_connects` withholds it. The race is bounded, not removed, so the first cannot return to its original form.

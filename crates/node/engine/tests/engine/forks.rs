@@ -263,3 +263,16 @@ fn consecutive_blocks_of_a_deep_fork_are_refused_with_one_request() {
     assert_eq!(send_on_second_link(&mut network, vec![response]), []);
     assert_eq!(list_refused_heights(&mut network), [1, 197, 198, 199, 200]);
 }
+
+#[test]
+#[ignore = "a miner extends its old tip until it receives a newer certificate"]
+fn open_defect_syncing_miner_causes_no_refused_fork() {
+    let mut network = Network::new(2);
+    network.link_delay = std::time::Duration::from_millis(100);
+    network.run_for(12.0);
+    network.add_node(|config| config.hash_rate = 20.0 * DIFFICULTY as f64);
+    network.run_for(3.0);
+    for engine in &mut network.engines[..2] {
+        assert_eq!(engine.query(network.now).unwrap().refused_forks, []);
+    }
+}
