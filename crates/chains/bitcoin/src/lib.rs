@@ -40,7 +40,7 @@ pub use mirror::{BlockInfo, FinalBlockReader, read_body};
 pub use network::Network;
 pub use stake_proofs::StakeProof;
 pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
-pub use transactions::{ClientTransaction, RequiredOutputs, RetentionResult};
+pub use transactions::{AncestorSearch, ClientTransaction, RequiredOutputs, RetentionResult};
 
 type Context = pawl_gadget::Context<BitcoinMessage>;
 

@@ -11,8 +11,8 @@ use std::{
 
 use pawl_api::{limits::*, methods::*, work_chain::*, *};
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinGenesis, ClientTransaction, FinalBlockReader, NodeRole, RawTransaction,
-    RequiredOutputs, RetentionResult, StakeOutput, create_receipts, read_body,
+    AncestorSearch, BitcoinBackend, BitcoinGenesis, ClientTransaction, FinalBlockReader, NodeRole,
+    RawTransaction, RequiredOutputs, RetentionResult, StakeOutput, create_receipts, read_body,
 };
 use pawl_bitcoin_driver::{
     CallError, MISSING_INPUTS, NodeHash, RpcClient, find_reject_reason, get_tip, read_ancestors,
@@ -43,6 +43,8 @@ const MAX_NODE_CALLS: usize = 2;
 const RETENTION_RETRY_DELAY_MS: u64 = 10_000;
 /// A transaction is submitted again if a conflicting one or a block has overlapped its submission.
 const MAX_SUBMISSION_ATTEMPTS: usize = 4;
+/// Bounds the search for a conflict among a transaction's ancestors.
+const MAX_ANCESTOR_SLICES: usize = 64;
 /// Bound a search for unfinalized transfers.
 const MAX_SEARCHED_BLOCKS: usize = 2000;
 const MAX_SEARCHED_BYTES: usize = 16 << 20;
@@ -458,13 +460,17 @@ impl MempoolNode {
             && sequence >= self.saved_sequence.load(Ordering::Relaxed)
         {
             let saved_sequence = request_sequence.max(sequence + 1);
-            match self.run_calls(self.client.call::<IgnoredAny>("savemempool", ())).await {
-                Ok(_) => _ = self.saved_sequence.fetch_max(saved_sequence, Ordering::Relaxed),
-                Err(error) => tracing::warn!(
+            let result = self.run_calls(self.client.call::<IgnoredAny>("savemempool", ())).await;
+            if let Err(error) = result {
+                tracing::warn!(
                     error = error.to_string(),
                     "the enforcing node did not save its mempool after a replacement"
-                ),
+                );
+                let message = "the enforcing node has accepted the transaction, but savemempool \
+                               failed; send the same transaction again";
+                return Err(RpcError::new(ErrorCode::Syncing, message));
             }
+            self.saved_sequence.fetch_max(saved_sequence, Ordering::Relaxed);
         }
         Ok(true)
     }
@@ -476,6 +482,51 @@ impl MempoolNode {
         }
         Ok(self.client.call::<Decoded>("decoderawtransaction", [digits]).await?.txid.0)
     }
+}
+
+/// Whether a transaction that the mempool lacks can be mined.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AncestorCheck {
+    Pending,
+    NotFound,
+    Undecided { reason: &'static str },
+}
+
+/// Checks the inputs of the transaction `hash` and of its unmined ancestors, one slice per lookup.
+async fn check_ancestors(
+    node: &MempoolNode,
+    handle: &EngineHandle,
+    hash: Hash,
+) -> Result<AncestorCheck, RpcError> {
+    let mut search = AncestorSearch::new(hash);
+    for _ in 0..MAX_ANCESTOR_SLICES {
+        let list_outputs = move |gadget: &BitcoinGadget, _: &Status| {
+            let backend = gadget.get_backend();
+            let outputs = backend.list_required_outputs(search)?;
+            Ok((outputs, backend.get_tip(), backend.is_reading_displaced_blocks()))
+        };
+        let (outputs, tip, is_reading) =
+            handle.inspect_engine(LookupKind::Point, list_outputs).await?;
+        let is_unspent = match &outputs {
+            Some(outputs) => {
+                let _guard = node.output_check_lock.lock().await;
+                node.run_calls(node.check_outputs(outputs, tip))
+                    .await
+                    .map_err(report_unavailable)?
+            }
+            None => Some(false),
+        };
+        match (is_unspent, outputs.and_then(|it| it.remaining_search)) {
+            (Some(true), Some(remaining_search)) => search = remaining_search,
+            (Some(true), None) => return Ok(AncestorCheck::Pending),
+            (Some(false), _) if !is_reading => return Ok(AncestorCheck::NotFound),
+            _ => {
+                let reason = "the enforcing node's active chain is changing";
+                return Ok(AncestorCheck::Undecided { reason });
+            }
+        }
+    }
+    Ok(AncestorCheck::Undecided { reason: "it has too many unmined ancestors to check" })
 }
 
 /// A transaction that is retained or in a side block is pending, unless a mined one has spent an output
@@ -490,30 +541,16 @@ async fn get_transaction(
         Err(error) if error.code == ErrorCode::Syncing as i32 => return Err(error),
         Err(_) => {}
     }
-    let list_outputs = move |gadget: &BitcoinGadget, _: &Status| {
-        let backend = gadget.get_backend();
-        let outputs = backend.list_required_outputs(hash)?;
-        Ok((outputs, backend.get_tip(), backend.is_reading_displaced_blocks()))
-    };
-    let (outputs, tip, is_reading) = handle.inspect_engine(LookupKind::Point, list_outputs).await?;
-    let is_pending = match outputs {
-        Some(outputs) => {
-            let _guard = node.output_check_lock.lock().await;
-            node.run_calls(node.check_outputs(&outputs, tip)).await.map_err(report_unavailable)?
-        }
-        None => Some(false),
-    };
+    let check = check_ancestors(node, handle, hash).await?;
     // The transaction may have been mined since the first search.
-    match find_transaction(node, handle, hash, is_pending == Some(true)).await {
-        Err(error)
-            if error.code == ErrorCode::NotFound as i32 && (is_reading || is_pending.is_none()) =>
+    match (find_transaction(node, handle, hash, check == AncestorCheck::Pending).await, check) {
+        (Err(error), AncestorCheck::Undecided { reason })
+            if error.code == ErrorCode::NotFound as i32 =>
         {
-            let message = format!(
-                "transaction {hash} may be pending: the enforcing node's active chain is changing"
-            );
+            let message = format!("transaction {hash} may be pending: {reason}");
             Err(RpcError::new(ErrorCode::Syncing, message))
         }
-        result => result,
+        (result, _) => result,
     }
 }
 

@@ -15,8 +15,9 @@ use pawl_status::RefusedFork;
 use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{
-    BitcoinGenesis, BitcoinMessage, BlockInfo, ClientTransaction, Context, NodeCommand, NodeEvent,
-    NodeReport, NodeRole, RequiredOutputs, RetentionResult, Source, StakeOutput,
+    AncestorSearch, BitcoinGenesis, BitcoinMessage, BlockInfo, ClientTransaction, Context,
+    NodeCommand, NodeEvent, NodeReport, NodeRole, RequiredOutputs, RetentionResult, Source,
+    StakeOutput,
     candidates::Candidates,
     certified::CertifiedBlocks,
     ledger::{Execution, Stakes},
@@ -187,10 +188,13 @@ impl BitcoinBackend {
         self.displaced.is_reading()
     }
 
-    /// Returns the outputs that must be unspent for the transaction `hash` to be mined, or `None` if it
-    /// is neither retained (rule B20) nor in a stored block.
-    pub fn list_required_outputs(&self, hash: Hash) -> StoreResult<Option<RequiredOutputs>> {
-        self.transactions.retained.list_required_outputs(&self.mirror, hash)
+    /// Returns the next outputs that must be unspent for the transaction of `search` to be mined, or `None`
+    /// if it is neither retained (rule B20) nor in a stored block.
+    pub fn list_required_outputs(
+        &self,
+        search: AncestorSearch,
+    ) -> StoreResult<Option<RequiredOutputs>> {
+        self.transactions.retained.list_required_outputs(&self.mirror, search)
     }
 
     /// Returns whether the enforcing node may give miners a template (rule B19).

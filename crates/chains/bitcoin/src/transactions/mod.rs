@@ -25,7 +25,7 @@ use pawl_store::StoreResult;
 use queue::{Queued, TransactionQueue};
 use recent_set::RecentSet;
 pub(crate) use retention::RetainedTransactions;
-pub use retention::{ClientTransaction, RequiredOutputs, RetentionResult};
+pub use retention::{AncestorSearch, ClientTransaction, RequiredOutputs, RetentionResult};
 use retention::{Origin, PredecessorSearch};
 pub(crate) use template::{Displaced, TemplateTracker};
 

@@ -24,7 +24,7 @@ use super::{
 use crate::{Context, RawTransaction, convert_hash, mirror::Mirror};
 
 const TABLE: Table = Table::RetainedTransactions;
-/// The default of a node's `-mempoolexpiry`.
+/// The default of a node's `-mempoolexpiry`. It does not apply to [`Origin::Client`].
 const RETENTION_TIME: Duration = Duration::from_secs(14 * 24 * 3600);
 /// For each [`Origin`].
 const CAPACITY_BYTES: usize = 32 << 20;
@@ -38,10 +38,10 @@ const MAX_EVICTION_CANDIDATES: usize = 1024;
 const MAX_EVICTION_CANDIDATE_BYTES: usize = CAPACITY_BYTES / 8;
 /// Bounds the store reads of one slice.
 const MAX_CHECKS_PER_STEP: usize = 128;
-/// Bounds the store reads for one status query.
+/// Bounds the store reads for one slice of a status query.
 const MAX_CHECKED_TRANSACTIONS: usize = 128;
-/// Bounds the node's calls for one status query. The default `-limitancestorsize` of 101 kB holds
-/// fewer inputs, at 41 bytes each.
+/// Bounds the node's calls for one slice of a status query. The default `-limitancestorsize` of 101 kB
+/// holds fewer inputs, at 41 bytes each.
 const MAX_CHECKED_INPUTS: usize = 2500;
 /// After a start, the time in which the other nodes can offer a replacement of their stored transactions.
 const REPLACEMENT_READ_DELAY: Duration = Duration::from_secs(5);
@@ -108,6 +108,22 @@ pub struct RequiredOutputs {
     pub outpoints: Vec<(Hash, u32)>,
     /// All inputs of these are required. No call looks up a single output inside MWEB.
     pub mweb_transactions: Vec<RawTransaction>,
+    /// `None` if no ancestor is left to check.
+    pub remaining_search: Option<AncestorSearch>,
+}
+
+/// The state of a status query between two of its slices.
+pub struct AncestorSearch {
+    unchecked_hashes: Vec<Hash>,
+    /// The ancestors that have been found.
+    visited_hashes: BTreeSet<Hash>,
+}
+
+impl AncestorSearch {
+    /// Starts at the transaction `hash`.
+    pub fn new(hash: Hash) -> Self {
+        Self { unchecked_hashes: vec![hash], visited_hashes: BTreeSet::new() }
+    }
 }
 
 struct Entry {
@@ -128,6 +144,8 @@ struct Entry {
     /// The sequence number of the insertion or of the newest acceptance.
     update_sequence: u64,
     origin: Origin,
+    /// The origin whose capacity it uses: `origin`, or [`Origin::Client`] for a client's ancestor.
+    charged_origin: Origin,
     byte_count: usize,
     expiry_time_s: u64,
     answer: Answer,
@@ -153,6 +171,18 @@ struct NodeState {
 struct OriginUsage {
     sequences: BTreeSet<u64>,
     byte_count: usize,
+}
+
+impl OriginUsage {
+    fn add_entry(&mut self, sequence: u64, byte_count: usize) {
+        self.sequences.insert(sequence);
+        self.byte_count += byte_count;
+    }
+
+    fn remove_entry(&mut self, sequence: u64, byte_count: usize) {
+        self.sequences.remove(&sequence);
+        self.byte_count -= byte_count;
+    }
 }
 
 pub(crate) struct RetainedTransactions {
@@ -249,6 +279,7 @@ impl RetainedTransactions {
                 for (sequence, entry) in &mut retained.entries {
                     entry.replacement_sequence = Some(*sequence);
                 }
+                retained.charge_stored_ancestors();
                 return Ok(retained);
             }
             for (key, value) in rows {
@@ -261,10 +292,8 @@ impl RetainedTransactions {
 
     fn insert_entry(&mut self, now: Duration, sequence: u64, digest: Hash, row: &Row) {
         let Row { origin, expiry_time_s, transaction: RawTransaction(ref bytes) } = *row;
-        let (usage, byte_count) =
-            (self.usage.entry(origin).or_default(), ENTRY_BYTES + bytes.len());
-        usage.sequences.insert(sequence);
-        usage.byte_count += byte_count;
+        let byte_count = ENTRY_BYTES + bytes.len();
+        self.usage.entry(origin).or_default().add_entry(sequence, byte_count);
         let (hash, has_mweb_part) = row.transaction.compute_node_hash().unzip();
         let entry = Entry {
             digest,
@@ -277,6 +306,7 @@ impl RetainedTransactions {
             replacement_sequence: None,
             accepted_loss_count: 0,
             origin,
+            charged_origin: origin,
             byte_count,
             expiry_time_s,
             answer: Answer::Unknown,
@@ -298,9 +328,10 @@ impl RetainedTransactions {
 
     fn remove_entry(&mut self, sequence: u64) -> Option<Entry> {
         let entry = self.entries.remove(&sequence)?;
-        let usage = self.usage.entry(entry.origin).or_default();
-        usage.sequences.remove(&sequence);
-        usage.byte_count -= entry.byte_count;
+        self.usage
+            .entry(entry.charged_origin)
+            .or_default()
+            .remove_entry(sequence, entry.byte_count);
         self.sequences.remove(&entry.digest);
         if let Some(hash) = entry.hash {
             self.hashes.remove(&(hash, sequence));
@@ -318,8 +349,42 @@ impl RetainedTransactions {
         Some(entry)
     }
 
+    /// Moves the entry `sequence` to the capacity of [`Origin::Client`]. Returns false if that is exhausted.
+    fn charge_client_capacity(&mut self, sequence: u64) -> bool {
+        let Entry { charged_origin, byte_count, .. } = self.entries[&sequence];
+        if charged_origin == Origin::Client {
+            return true;
+        }
+        if !self.reserve_capacity(Origin::Client, byte_count) {
+            return false;
+        }
+        self.usage.entry(charged_origin).or_default().remove_entry(sequence, byte_count);
+        self.usage.entry(Origin::Client).or_default().add_entry(sequence, byte_count);
+        self.entries.entry(sequence).and_modify(|it| it.charged_origin = Origin::Client);
+        true
+    }
+
+    /// Restores each [`Entry::charged_origin`], which a row does not record.
+    fn charge_stored_ancestors(&mut self) {
+        let clients = self.entries.iter().filter(|(_, it)| it.origin == Origin::Client);
+        let mut stack = Vec::from_iter(clients.map(|(sequence, _)| *sequence));
+        while let Some(sequence) = stack.pop() {
+            for parent in Vec::from_iter(self.list_parents(sequence)) {
+                let Entry { charged_origin, byte_count, .. } = self.entries[&parent];
+                // An eviction would invalidate sequence numbers in `stack`.
+                if charged_origin != Origin::Client
+                    && self.usage[&Origin::Client].byte_count + byte_count <= CAPACITY_BYTES
+                    && self.charge_client_capacity(parent)
+                {
+                    stack.push(parent);
+                }
+            }
+        }
+    }
+
     /// Evicts the oldest entries of `origin` until it has capacity for `byte_count`, and returns whether
-    /// it has. A client's transaction is evicted only if it is refused or mined.
+    /// it has. An ancestor of a client's transaction moves to the capacity of [`Origin::Client`] instead,
+    /// from which an entry is evicted only if it is refused, mined, or a peer's that is never due.
     fn reserve_capacity(&mut self, origin: Origin, byte_count: usize) -> bool {
         while let Some(usage) = self.usage.get(&origin)
             && usage.byte_count + byte_count > CAPACITY_BYTES
@@ -329,6 +394,7 @@ impl RetainedTransactions {
                 origin != Origin::Client
                     || entry.answer == Answer::Refused
                     || entry.mining_block.is_some()
+                    || (entry.origin, entry.answer) == (Origin::Peer, Answer::Unknown)
             };
             let candidate_count =
                 if origin == Origin::OtherNode { MAX_EVICTION_CANDIDATES } else { 0 };
@@ -343,7 +409,12 @@ impl RetainedTransactions {
             else {
                 return false;
             };
-            if origin >= Origin::DeadBlock {
+            let is_ancestor =
+                origin != Origin::Client && !self.list_client_descendants(sequence).is_empty();
+            if is_ancestor && self.charge_client_capacity(sequence) {
+                continue;
+            }
+            if is_ancestor || origin >= Origin::DeadBlock {
                 let hash = self.entries[&sequence].hash;
                 warn!(?origin, ?hash, CAPACITY_BYTES, "evicting the oldest retained transaction");
             }
@@ -376,7 +447,7 @@ impl RetainedTransactions {
             match origin {
                 // A dead block shows that the transaction has left the mempool.
                 Origin::DeadBlock => entry.replacement_sequence = old_entry.replacement_sequence,
-                _ => *entry = Entry { origin, expiry_time_s, ..old_entry },
+                _ => *entry = Entry { origin, charged_origin: origin, expiry_time_s, ..old_entry },
             }
         }
         true
@@ -442,7 +513,8 @@ impl RetainedTransactions {
             };
             // This node has not acknowledged an ancestor, so its replacement can be sent elsewhere.
             let keeps_origin = origin != Origin::Client && self.contains_digest(&queued.digest);
-            if !keeps_origin && !self.add_transaction(context, origin, &queued) {
+            let is_stored = keeps_origin || self.add_transaction(context, origin, &queued);
+            if !is_stored || !self.charge_client_capacity(self.sequences[&queued.digest]) {
                 return RetentionResult::CapacityExhausted;
             }
             let entry = self.mark_accepted(&queued.digest, conflict_count);
@@ -579,10 +651,10 @@ impl RetainedTransactions {
         Ok(due)
     }
 
-    /// An ancestor of a client's transaction expires no earlier than that transaction.
+    /// Neither a client's transaction nor its ancestors expire.
     fn is_expired(&self, sequence: u64, unix_time: Duration) -> bool {
-        let has_expired = |it: u64| unix_time.as_secs() >= self.entries[&it].expiry_time_s;
-        has_expired(sequence) && self.list_client_descendants(sequence).into_iter().all(has_expired)
+        unix_time.as_secs() >= self.entries[&sequence].expiry_time_s
+            && self.list_client_descendants(sequence).is_empty()
     }
 
     fn load_transaction(&mut self, sequence: u64) -> StoreResult<RawTransaction> {
@@ -594,30 +666,43 @@ impl RetainedTransactions {
         self.hashes.range((hash, 0)..=(hash, u64::MAX)).next().map(|(_, sequence)| *sequence)
     }
 
-    /// Returns the outputs that the transaction `hash` and its stored, unmined ancestors spend and do
-    /// not create, up to [`MAX_CHECKED_TRANSACTIONS`] and [`MAX_CHECKED_INPUTS`].
+    /// Returns the outputs that the transaction of `search` and its stored, unmined ancestors spend and do
+    /// not create, in slices of [`MAX_CHECKED_TRANSACTIONS`] and [`MAX_CHECKED_INPUTS`].
     /// Returns `None` if it is neither retained nor in a stored block.
     pub fn list_required_outputs(
         &self,
         mirror: &Mirror,
-        hash: Hash,
+        search: AncestorSearch,
     ) -> StoreResult<Option<RequiredOutputs>> {
         let mut side_blocks = SideBlockReader::default();
-        let (mut stack, mut visited) = (vec![hash], BTreeSet::new());
+        let AncestorSearch { unchecked_hashes: mut stack, visited_hashes: mut visited } = search;
         let (mut outputs, mut remaining_count) = (RequiredOutputs::default(), MAX_CHECKED_INPUTS);
-        if self.find_sequence(hash).is_none() && !side_blocks.has_transaction(mirror, &hash)? {
-            return Ok(None);
-        }
-        for _ in 0..MAX_CHECKED_TRANSACTIONS {
-            let Some(hash) = stack.pop().filter(|_| remaining_count > 0) else { break };
+        for index in 0..MAX_CHECKED_TRANSACTIONS {
+            let Some(hash) = stack.pop() else { break };
+            let is_ancestor = visited.contains(&hash);
+            // An ancestor that was mined after the previous slice has spent its own inputs.
+            if is_ancestor && is_mined(mirror, &hash)? {
+                continue;
+            }
             let retained =
                 self.find_sequence(hash).map(|it| self.read_transaction(it)).transpose()?;
+            if retained.is_none() && !side_blocks.has_transaction(mirror, &hash)? && !is_ancestor {
+                return Ok(None);
+            }
             let Some(transaction) = retained.or_else(|| side_blocks.get_transaction(&hash)) else {
+                if index > 0 && side_blocks.is_full() {
+                    stack.push(hash);
+                    break;
+                }
                 continue;
             };
             let (body, mweb_part) = transaction
                 .decode_parts()
                 .ok_or_else(|| StoreError::corrupt_row(TABLE, &hash.0, "it is no transaction"))?;
+            if index > 0 && body.input.len() > remaining_count {
+                stack.push(hash);
+                break;
+            }
             let mut parents = Vec::new();
             for input in body.input.iter().take(remaining_count) {
                 remaining_count -= 1;
@@ -644,6 +729,8 @@ impl RetainedTransactions {
             }
             stack.extend(parents.into_iter().filter(|parent| visited.insert(*parent)));
         }
+        outputs.remaining_search = (!stack.is_empty())
+            .then_some(AncestorSearch { unchecked_hashes: stack, visited_hashes: visited });
         Ok(Some(outputs))
     }
 
@@ -738,8 +825,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "reserve_capacity does not consider the descendants of an entry"]
-    fn open_defect_full_origin_evicts_no_parent_of_an_acknowledged_payment() {
+    fn full_origin_evicts_no_parent_of_an_acknowledged_payment() {
         let parent = create_transaction(0, 2, None);
         let (mut child, _) = parent.decode_parts().unwrap();
         child.input[0].previous_output.txid = child.compute_txid();
@@ -749,6 +835,19 @@ mod tests {
         retained.insert_entry(Duration::ZERO, 1, row.transaction.compute_digest(), &row);
         retained.reserve_capacity(Origin::Mempool, CAPACITY_BYTES);
         assert!(retained.contains_digest(&parent.compute_digest()));
+    }
+
+    #[test]
+    #[ignore = "reserve_capacity does not distinguish a temporary refusal from a permanent one"]
+    fn open_defect_full_client_capacity_evicts_no_refused_payment_without_a_conflict() {
+        let mut retained = create_retained(create_transaction(0, 1, None));
+        let transaction = create_transaction(1, 1, None);
+        let digest = transaction.compute_digest();
+        let row = Row { origin: Origin::Client, expiry_time_s: 1, transaction };
+        retained.insert_entry(Duration::ZERO, 1, digest, &row);
+        retained.record_refusal(Duration::ZERO, &digest);
+        retained.reserve_capacity(Origin::Client, CAPACITY_BYTES);
+        assert!(retained.contains_digest(&digest));
     }
 
     /// Adds 200 border transactions of twice the capacity, of which the first `refused_count` are refused.

@@ -8,10 +8,10 @@ use pawl_store::StoreResult;
 
 use crate::{BlockTransaction, RawTransaction, mirror::Mirror};
 
-/// No further block is decoded for one status query once this many bytes have been.
+/// No further block is decoded for one slice of a status query once this many bytes have been.
 const MAX_DECODED_BYTES: usize = 2 << 20;
 
-/// The blocks that one status query has decoded.
+/// The blocks that one slice of a status query has decoded.
 #[derive(Default)]
 pub(super) struct SideBlockReader {
     block_hashes: BTreeSet<Hash>,
@@ -21,6 +21,10 @@ pub(super) struct SideBlockReader {
 }
 
 impl SideBlockReader {
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= MAX_DECODED_BYTES
+    }
+
     /// Returns whether a side block or a dead block has the unmined transaction `hash`.
     pub fn has_transaction(&mut self, mirror: &Mirror, hash: &Hash) -> StoreResult<bool> {
         let Some(block_hash) = mirror.load_containing_hashes(hash)?.pop() else { return Ok(false) };
@@ -28,7 +32,7 @@ impl SideBlockReader {
         if mirror.final_chain.reader.get_by_hash(&block_hash)?.is_some() {
             return Ok(false);
         }
-        if self.byte_count < MAX_DECODED_BYTES && self.block_hashes.insert(block_hash) {
+        if !self.is_full() && self.block_hashes.insert(block_hash) {
             for (index, it) in mirror.load_transactions(&block_hash)?.into_iter().enumerate() {
                 self.byte_count += it.body.total_size();
                 self.transactions.insert(it.hash, (index > 0 && !it.is_integration).then_some(it));

@@ -365,6 +365,29 @@ fn assert_replacement_survives_saved_mempool(send_replacement: fn(&Cluster, &str
     assert_within_timeout("the replacement is restored", || is_in_mempool(node, &hash));
 }
 
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn replacement_is_not_acknowledged_while_savemempool_fails() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (_, replacement) = create_evicted_payment(&cluster);
+    let digits = replacement.as_str().unwrap();
+    // The node cannot open a directory as its temporary file.
+    let temporary_path =
+        cluster.launcher.network_directory.join(&node.directory).join("regtest/mempool.dat.new");
+    fs::create_dir(&temporary_path).unwrap();
+    for _ in 0..2 {
+        let request = SendRawTransaction { transaction: digits.into() };
+        let error = call_pawl(cluster.get_rpc_url(0), request).unwrap_err();
+        assert!(error.has_code(ErrorCode::Syncing), "{error}");
+        assert!(error.to_string().contains("savemempool"), "{error}");
+    }
+    fs::remove_dir(&temporary_path).unwrap();
+    send_through_pawl(&cluster, digits);
+    assert!(temporary_path.with_extension("").is_file());
+}
+
 /// Together, the copies exceed the capacity for clients.
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]

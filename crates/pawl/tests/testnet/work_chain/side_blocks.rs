@@ -277,14 +277,32 @@ fn acknowledged_payment_with_unannounced_ancestors_survives_a_crash_of_the_node(
 }
 
 #[test]
-#[ignore = "a lookup checks the inputs of at most MAX_CHECKED_TRANSACTIONS ancestors"]
-fn open_defect_payment_with_a_double_spent_139th_ancestor_is_not_found() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_with_139_unmined_ancestors_and_no_conflict_is_pending() {
+    run_reorg(
+        "bech32",
+        mine_distant_payment,
+        |cluster, hash| assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Mined)),
+        |cluster, hash| {
+            assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Pending))
+        },
+    );
+}
+
+/// Returns the hash of the 140th of chained payments that `node` mines in 10 blocks. `pool` mines 8 blocks.
+fn mine_distant_payment(node: &WorkNode, pool: &WorkNode) -> Value {
+    mine_blocks(pool, 8);
+    Vec::from_iter((0..5).flat_map(|_| mine_chained_payments(node))).swap_remove(139)
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_with_a_double_spent_139th_ancestor_is_not_found() {
     run_reorg(
         "bech32",
         |node, pool| {
             call_node(pool, "sendrawtransaction", json!([create_payment(node)]));
-            mine_blocks(pool, 8);
-            Vec::from_iter((0..5).flat_map(|_| mine_chained_payments(node))).swap_remove(139)
+            mine_distant_payment(node, pool)
         },
         |cluster, hash| assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Mined)),
         |cluster, hash| assert_eq!(wait_for_status(cluster, hash), None),

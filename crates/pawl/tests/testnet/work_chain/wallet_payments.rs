@@ -191,8 +191,8 @@ fn final_payment_from_mweb_is_indexed_after_an_upgrade() {
 
 /// An expiry time of 0 in the store stands for 14 days of downtime.
 #[test]
-#[ignore = "pawl drops a retained transaction after RETENTION_TIME"]
-fn open_defect_acknowledged_payment_is_submitted_after_14_days() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledged_payment_is_submitted_after_14_days() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));

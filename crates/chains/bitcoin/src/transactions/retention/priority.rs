@@ -43,7 +43,7 @@ fn is_remote(origin: Origin) -> bool {
 }
 
 impl RetainedTransactions {
-    fn list_parents(&self, sequence: u64) -> impl Iterator<Item = u64> {
+    pub(super) fn list_parents(&self, sequence: u64) -> impl Iterator<Item = u64> {
         let entry = &self.entries[&sequence];
         (entry.parent_hashes.iter().flat_map(|it| list_sequences(&self.hashes, *it)))
             .chain(entry.spent_outputs.iter().flat_map(|it| list_sequences(&self.creators, *it)))
@@ -171,7 +171,7 @@ mod tests {
     use pawl_store::MemoryStore;
 
     use super::{
-        super::{Row, TABLE, list_parent_hashes},
+        super::{CAPACITY_BYTES, Row, TABLE, list_parent_hashes},
         *,
     };
     use crate::RawTransaction;
@@ -386,12 +386,33 @@ mod tests {
     }
 
     #[test]
-    fn parent_expires_with_its_acknowledged_child() {
+    fn parent_expires_only_without_an_acknowledged_child() {
         for origin in ORIGINS {
-            let (Model { retained, .. }, _, child) = create_acknowledged_child(origin);
-            let expiry_time_s = retained.sequences[&child.digest];
-            assert!(!retained.is_expired(0, Duration::from_secs(expiry_time_s - 1)));
-            assert!(retained.is_expired(0, Duration::from_secs(expiry_time_s)));
+            let (Model { mut retained, .. }, _, child) = create_acknowledged_child(origin);
+            let child_sequence = retained.sequences[&child.digest];
+            assert!(!retained.is_expired(child_sequence, Duration::MAX));
+            assert!(!retained.is_expired(0, Duration::MAX));
+            retained.remove_entry(child_sequence);
+            assert_eq!(retained.is_expired(0, Duration::ZERO), origin != Origin::Client);
+        }
+    }
+
+    #[test]
+    fn parent_moves_to_the_client_capacity_and_keeps_its_origin() {
+        for origin in ORIGINS.into_iter().filter(|it| *it != Origin::Client) {
+            let (mut model, ..) = create_acknowledged_child(origin);
+            let assert_usage = |retained: &RetainedTransactions| {
+                let byte_count: usize = retained.entries.values().map(|it| it.byte_count).sum();
+                assert_eq!(retained.entries[&0].origin, origin);
+                assert_eq!(retained.usage[&origin].byte_count, 0);
+                assert_eq!(retained.usage[&Origin::Client].byte_count, byte_count);
+            };
+            assert!(model.retained.reserve_capacity(origin, CAPACITY_BYTES));
+            assert_usage(&model.retained);
+            model.restart_processes();
+            assert_usage(&model.retained);
+            assert!(!model.retained.reserve_capacity(Origin::Client, CAPACITY_BYTES));
+            assert_eq!(model.retained.entries.contains_key(&0), origin != Origin::Peer);
         }
     }
 }
