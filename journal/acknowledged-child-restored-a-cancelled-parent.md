@@ -8,6 +8,4 @@
 
 **Cost.** After a crash of both processes, the child of a peer's payment stays `pending` until a peer relays that payment again.
 
-**Still open.** 32 MiB of newer transactions of its origin evict an ancestor. If the node then loses it too, the child gets 1004 until the ancestor is sent again. Protection needs a stored flag and a capacity of its own, and was not attempted.
-
-**Tests.** `replacement_of_a_relayed_parent_of_an_acknowledged_child_is_mined` and `open_defect_full_origin_evicts_no_parent_of_an_acknowledged_payment`.
+**Test.** `replacement_of_a_relayed_parent_of_an_acknowledged_child_is_mined`.

@@ -4,8 +4,8 @@
 
 **Cause.** Each entry expired 14 days after its own insertion, so an acknowledged payment could lose its unmined parent long before its own 14 days had passed.
 
-**Fix.** An entry expires only once the clients' transactions among its nearest 127 descendants have.
+**Fix.** An entry does not expire while a client's transaction is among its nearest 127 descendants.
 
-**Cost.** An ancestor uses its origin's capacity for longer.
+**Cost.** An ancestor is stored for longer.
 
-**Test.** `parent_expires_with_its_acknowledged_child`.
+**Test.** `parent_expires_only_without_an_acknowledged_child`.
