@@ -85,6 +85,14 @@ pub(crate) async fn verify_submissions(
     Ok(())
 }
 
+/// Omits each of `hashes` whose entry in `found` is `None`. A reorg can return a mined one to the mempool.
+fn iter_found_hashes(
+    hashes: &[Hash],
+    found: &[Option<RawTransaction>],
+) -> impl Iterator<Item = Hash> {
+    hashes.iter().zip(found).filter(|(_, it)| it.is_some()).map(|(hash, _)| *hash)
+}
+
 /// The state of one session.
 #[derive(Default)]
 pub struct MempoolReader {
@@ -124,8 +132,7 @@ impl MempoolReader {
         match (request, response) {
             (_, NodeResponse::Sent(hashes)) => known_hashes.extend(hashes.iter().flatten()),
             (NodeRequest::GetTransactions(hashes), NodeResponse::Transactions(found)) => {
-                known_hashes
-                    .extend(hashes.iter().zip(found).filter(|it| it.1.is_some()).map(|it| it.0));
+                known_hashes.extend(iter_found_hashes(hashes, found));
             }
             _ => {}
         }
@@ -161,10 +168,10 @@ impl MempoolReader {
             let is_large = hashes.len() > MAX_READ_COUNT;
             self.lock_hashes().select_unread(&mut hashes, MAX_READ_COUNT - transactions.len());
             for chunk in hashes.chunks(HASHES_PER_CALL) {
-                let chunk = chunk.to_vec();
-                self.lock_hashes().known.extend(&chunk);
                 let found =
-                    get_raw_items(client, "getrawtransaction", chunk, RawTransaction).await?;
+                    get_raw_items(client, "getrawtransaction", chunk.to_vec(), RawTransaction)
+                        .await?;
+                self.lock_hashes().known.extend(iter_found_hashes(chunk, &found));
                 transactions
                     .extend(found.into_iter().flatten().inspect(|it| byte_count += it.0.len()));
                 if byte_count >= MAX_READ_BYTES {

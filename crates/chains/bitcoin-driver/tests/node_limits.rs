@@ -68,6 +68,23 @@ async fn read_of_a_large_mempool_is_bounded_and_the_next_has_only_new_transactio
 }
 
 #[tokio::test]
+async fn transaction_that_is_mined_during_a_read_is_read_after_a_reorg() {
+    let (hash, mut listing_count) = (create_hashes(0..1)[0], 0);
+    let client = start_mock(move |call| match call["method"].as_str().unwrap() {
+        "getmempoolinfo" => json!({ "result": { "size": 1 } }),
+        "getrawmempool" => {
+            listing_count += 1;
+            json!({ "result": Vec::from_iter((listing_count != 2).then_some(NodeHash(hash))) })
+        }
+        _ if listing_count == 1 => json!({ "error": { "code": -5, "message": "not found" } }),
+        _ => json!({ "result": call["params"][0] }),
+    });
+    let reader = MempoolReader::default();
+    assert_eq!(reader.read_unknown(&client).await.unwrap(), []);
+    assert_eq!(reader.read_unknown(&client).await.unwrap(), [RawTransaction(hash.0.into())]);
+}
+
+#[tokio::test]
 async fn invalidation_waits_for_no_read_of_a_mempool_above_65536_transactions() {
     let (client, reader) = (start_mempool_mock(vec![65_537]), MempoolReader::default());
     assert_eq!(reader.read_unknown(&client).await.unwrap().len(), 0);

@@ -1,13 +1,16 @@
 //! Recovers the transactions of blocks that can no longer become final (rule B16).
 
-use std::{collections::VecDeque, mem};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+};
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_finality::receipt_tables::load_position;
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use crate::{
-    BlockTransaction, Context, NodeRole, RawBlock, RawTransaction,
+    BlockTransaction, Branch, Context, NodeRequest, NodeRole, RawBlock, RawTransaction,
     mirror::Mirror,
     nodes::{HistoryReader, Recipient},
 };
@@ -29,6 +32,9 @@ pub(crate) struct DisplacedTransactions {
     has_unwritten_changes: bool,
     /// Whether `pending_branches` must be read again from their tips.
     is_restart_due: bool,
+    /// Possible roots of invalidated branches whose tips have yet to be listed. The node may have mined
+    /// on a branch between pawl's last read of its tip and the invalidation.
+    unlisted_roots: BTreeSet<BlockId>,
 }
 
 fn count_bytes(transactions: &[RawTransaction]) -> usize {
@@ -83,6 +89,37 @@ impl DisplacedTransactions {
             self.pending_branches.push((tip, fork_height));
             self.has_unwritten_changes = true;
         }
+    }
+
+    /// Schedules a listing of the inactive branches that start with any of `roots`.
+    pub fn add_unlisted_roots(&mut self, roots: impl IntoIterator<Item = BlockId>) {
+        self.unlisted_roots.extend(roots);
+    }
+
+    /// Returns the request for the tips of `unlisted_roots`, except those of the final or pivot chain.
+    pub fn request_branches(&mut self, mirror: &Mirror) -> StoreResult<Option<NodeRequest>> {
+        for root in mem::take(&mut self.unlisted_roots) {
+            if mirror.get_chain_hash(root.height)? != Some(root.hash) {
+                self.unlisted_roots.insert(root);
+            }
+        }
+        let heights = self.unlisted_roots.iter().map(|root| root.height);
+        Ok(heights.clone().min().zip(heights.max()).map(|(min_height, max_height)| {
+            let root_heights = min_height..max_height + 1;
+            NodeRequest::ListBranches { min_tip_height: min_height, root_heights }
+        }))
+    }
+
+    /// Takes the result of [`Self::request_branches`].
+    pub fn add_listed_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
+        let roots = mem::take(&mut self.unlisted_roots);
+        for Branch { root, tip } in branches.iter().filter(|it| roots.contains(&it.root)) {
+            let is_pending = self.pending_branches.iter().any(|(pending, _)| pending == tip);
+            if !is_pending && mirror.get_body(&tip.hash)?.is_none() {
+                self.add_branch(*tip, root.height - 1);
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether an invalidated branch may have transactions that have yet to be retained.
@@ -141,7 +178,7 @@ impl DisplacedTransactions {
         mirror: &mut Mirror,
         retain_transactions: impl FnOnce(Vec<RawTransaction>) -> StoreResult<()>,
     ) -> StoreResult<bool> {
-        if self.is_restart_due || !self.branches.is_empty() {
+        if self.is_restart_due || !self.branches.is_empty() || !self.unlisted_roots.is_empty() {
             return Ok(false);
         }
         if let Some(BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {

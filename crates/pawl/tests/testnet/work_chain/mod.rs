@@ -16,5 +16,6 @@ mod retention;
 mod scenarios;
 mod side_blocks;
 mod stake_refusals;
+mod unread_blocks;
 mod unsent_payments;
 mod wallet_payments;
