@@ -41,6 +41,10 @@ impl WaitOptions {
         self.timeout.start_timer()
     }
 
+    pub fn requires_block(&self) -> bool {
+        self.wait != WaitLevel::Accepted
+    }
+
     pub fn requires_finality(&self) -> bool {
         self.wait == WaitLevel::Final
     }
@@ -368,9 +372,6 @@ pub async fn wait_for_relayed_transaction(
     hash: Hash,
     options: &WaitOptions,
 ) -> Result<()> {
-    if options.wait == WaitLevel::Accepted {
-        return Ok(());
-    }
     let (pool, mut deadline) = (node.create_pool()?, options.timeout.start_timer());
     let describe_state = || format!("transaction {hash} is sent, and may still take effect");
     let status = deadline.run_step(async { Ok(pool.get_status().await?) }).await;

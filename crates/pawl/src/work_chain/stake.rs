@@ -16,7 +16,7 @@ use pawl_bitcoin::{GenesisStake, StakeLock, StakeOutput, StakeOwner, convert_has
 use pawl_bitcoin_driver::NodeHash;
 use pawl_certificate::{Amount, Hash, StakeRegistration};
 use pawl_node::{STANDARD_ERROR, signer_files::write_private_file};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -229,6 +229,12 @@ impl<'a> Staker<'a> {
             .call::<NodeHash>("sendrawtransaction", [serialize_hex(&withdrawal)])
             .await?
             .0)
+    }
+
+    /// Makes the node write its mempool, which has the transaction `hash`, to disk.
+    pub async fn save_mempool(&self, hash: Hash) -> Result<()> {
+        let result = self.wallet.client.call::<IgnoredAny>("savemempool", ()).await;
+        result.map(drop).with_context(|| format!("transaction {hash} is sent, and may still take effect, but the node did not save it"))
     }
 
     async fn get_median_time(&self) -> Result<u32> {

@@ -1,4 +1,4 @@
-//! Services whose standard output and standard error are blocked, closed or on a full device.
+//! What services log, also if their standard output and standard error are blocked, closed or on a full device.
 
 use std::{
     fs::File,
@@ -76,4 +76,20 @@ fn services_run_and_exit_with_closed_output() {
 #[test]
 fn services_run_and_exit_with_output_on_a_full_device() {
     check_services(File::options().write(true).open("/dev/full").unwrap().into());
+}
+
+#[test]
+fn deposits_reports_a_node_of_another_chain() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let response = node.call_method("pawl_getCommittee", &serde_json::json!({ "height": 1 }));
+    let mut committee = response.unwrap()["result"].take();
+    committee["chain_id"] = serde_json::json!(pawl_certificate::Hash([1; 32]));
+    fixture.write_file("committee.json", &committee.to_string());
+    let arguments = "deposits --committee committee.json --all-addresses --rpc-url";
+    let service = fixture.spawn_pawl(&format!("{arguments} {}", node.rpc_url));
+    let chain_id = node.get_status().chain_id.to_string();
+    let is_report = |line: &str| line.contains("is on another chain") && line.contains(&chain_id);
+    wait_until("the warning", || service.read_log().lines().any(is_report).then_some(()));
 }

@@ -187,3 +187,25 @@ fn lock_that_becomes_final_too_late_to_count_is_an_error() {
     let text = run_with_wallet(directory, &node, &show, 0);
     assert!(text.contains("no; when it became final, the lock ended within"), "{text}");
 }
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn accepted_lock_survives_a_kill_of_its_node() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (directory, (ports, node, process)) =
+        (directory.path(), start_wallet(directory.path(), &[]));
+    let (signer, url) = launch_signer(directory, &node, &ports);
+    // Flushes the node's blocks, but not its mempool.
+    call_node(&node, "gettxoutsetinfo", json!([]));
+    let lock = format!(
+        "stake lock --rpc-url {url} --registration-file first.json --output more.json --amount 100000000 --duration 1day --wait=accepted"
+    );
+    let hash = run_with_wallet(directory, &node, &lock, 0);
+    drop((signer, process));
+    let _process = start_work_node(&create_launcher(directory), &node, &[]);
+    wait_until("the mempool is loaded", || {
+        call_node(&node, "getmempoolinfo", json!([]))["loaded"] == true
+    });
+    let mempool = call_node(&node, "getrawmempool", json!([]));
+    assert!(mempool.as_array().unwrap().contains(&json!(hash[2..66])), "{hash}: {mempool}");
+}
