@@ -113,7 +113,7 @@ impl DisplacedTransactions {
     /// Takes the result of [`Self::request_branches`].
     pub fn add_listed_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
         let roots = mem::take(&mut self.unlisted_roots);
-        for Branch { root, tip } in branches.iter().filter(|it| roots.contains(&it.root)) {
+        for Branch { root, tip, .. } in branches.iter().filter(|it| roots.contains(&it.root)) {
             let is_pending = self.pending_branches.iter().any(|(pending, _)| pending == tip);
             if !is_pending && mirror.get_body(&tip.hash)?.is_none() {
                 self.add_branch(*tip, root.height - 1);
