@@ -34,7 +34,13 @@ impl BlockRelay {
         self.peer_blocks.remove(&connection);
     }
 
+    /// Also records `source` as the first to deliver the new block `id`, for eviction (rule S12).
     pub fn relay_block(&self, context: &mut Context, id: BlockId, block: RawBlock, source: Source) {
+        if let Source::Peer(connection) = source
+            && let Some(peer) = context.peers.get_mut(connection)
+        {
+            peer.block_delivered_at = Some(context.now);
+        }
         let message = match block.get_header().filter(|_| block.0.len() > MAX_PUSHED_BLOCK_BYTES) {
             Some(header) => {
                 BitcoinMessage::Announce { block: id, parent_hash: header.get_parent_hash() }

@@ -4,12 +4,16 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_adversary::FakeScheme;
 use pawl_bitcoin::{BitcoinBackend, BitcoinMessage};
+use pawl_certificate::{BlockId, Hash};
 use pawl_engine::{EngineConfig, Resources};
 use pawl_gadget::{
     ChainBackend, ChainInput, Completion, EngineError, Gadget, Input, Job, JobRunner, Message,
     Output,
 };
-use pawl_peers::{ConnectionId, LinkMessage, MAX_FRAME_BYTES, decode_frame, encode_frame};
+use pawl_peers::{
+    ConnectionId, Hello, LinkMessage, MAX_FRAME_BYTES, NodeId, PeerStatus, WIRE_VERSION,
+    decode_frame, encode_frame,
+};
 use pawl_signer::Signer;
 use rand::RngExt;
 
@@ -112,7 +116,8 @@ impl BitcoinSimulation {
         }
     }
 
-    pub(super) fn list_connections(&self, machine: usize) -> Vec<ConnectionId> {
+    /// Returns the open connections of `machine` to other machines.
+    pub fn list_connections(&self, machine: usize) -> Vec<ConnectionId> {
         let endpoints = self.endpoints.iter().filter(|(_, (owner, _))| *owner == machine);
         endpoints.map(|(id, _)| ConnectionId(*id)).collect()
     }
@@ -249,6 +254,37 @@ impl BitcoinSimulation {
             self.endpoints.insert(connection.0, (machine, self.now));
             let (node_id, address) = (self.machines[remote].node_id, compute_address(remote));
             let input = Input::Connected { connection, node_id, address, is_outbound: offset == 0 };
+            self.schedule_step(self.now, machine, ProcessStep::Input(input));
+        }
+    }
+
+    /// Opens a link to `machine` from an unstaked peer with a random address, which sends only its `Hello`.
+    pub fn open_sybil_link(&mut self, machine: usize) {
+        self.link_count += 1;
+        let (connection, node_id) = (ConnectionId(2 * self.link_count), NodeId(self.rng.random()));
+        let address = SocketAddr::from(([10, 255, self.rng.random(), self.rng.random()], 0));
+        let hello = Hello {
+            wire_version: WIRE_VERSION,
+            chain_id: self.genesis.compute_chain_id(),
+            // Only the addresses of machines can be dialed.
+            advertised_address: compute_address(machine),
+            dialed_address: None,
+            is_relay: false,
+            address_record: None,
+            approved_changes: Vec::new(),
+            instance_id: self.rng.random(),
+            status: PeerStatus {
+                checkpoint_height: 0,
+                checkpoint_hash: Hash::ZERO,
+                tip: BlockId { height: 0, hash: Hash::ZERO },
+                address_digest: 0,
+            },
+        };
+        let messages = vec![LinkMessage::Hello(Box::new(hello)).into()];
+        for input in [
+            Input::Connected { connection, node_id, address, is_outbound: false },
+            Input::Received { connection, messages },
+        ] {
             self.schedule_step(self.now, machine, ProcessStep::Input(input));
         }
     }

@@ -185,3 +185,30 @@ fn members_that_hold_parts_do_not_cancel_the_fetch_from_an_unstaked_miner() {
     // The parts of five members exceed the limit.
     [2, 5].into_iter().for_each(expect_finality_beside_members_that_hold_parts);
 }
+
+/// Rule S12. The miner has no bootstrap address, and its link is not among the signer's oldest.
+#[test]
+fn link_that_delivers_blocks_outlasts_a_flood_of_dials() {
+    const MINER: usize = 3;
+    let mut config = Config::with_equal_signers(1, seconds(3));
+    (config.nodes[0].block_rate, config.nodes[0].outbound_peer_count) = (0.0, 0);
+    config.nodes.extend(vec![NodeConfig::create_observer(); MINER]);
+    config.nodes[MINER].block_rate = 2.0;
+    config.traffic.deposits_per_second = 0.0;
+    let mut simulation = BitcoinSimulation::new(config.into());
+    for machine in 1..=MINER {
+        simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
+    }
+    (0..600).for_each(|_| simulation.open_sybil_link(0));
+    simulation.run_for(seconds(1));
+    simulation.apply_action(BitcoinAction::Start { machine: MINER, disk: Medium::Intact });
+    simulation.run_for(seconds(4));
+    let (connections, status) = (simulation.list_connections(0), get_status(&simulation, 0));
+    assert_eq!(connections.len(), 1);
+    for dial_index in 0..5000 {
+        simulation.open_sybil_link(0);
+        simulation.run_for(Duration::from_millis(5));
+        assert_eq!(simulation.list_connections(0), connections, "after dial {dial_index}");
+    }
+    assert!(get_status(&simulation, 0).finalized_height > status.tip_height);
+}
