@@ -9,7 +9,12 @@
 - A proof of an old deposit for a later record needs the accumulator's hashes of the gap.
 - No node can verify that history is lost everywhere. One pruned peer's answer would put a permanent gap into a node whose other peers have everything. In the existing test of that case, an empty node without a retention skipped the whole history.
 
-**Prevention** would make signers wait until a node without a retention has each checkpoint. Peers do not say whether they have one, a peer without stake could claim it falsely, and without such a node the signers' disks would fill. It was not built.
+**Second attempt: prevention.** In a prototype, a node stated in its `Hello` that it has no retention, and its peers pruned only below the greatest height that such a node had reported. The `open_defect_` test below passed. The prototype was removed after two other runs:
+
+- A peer without stake made that statement on a link that lasted 2 s. The signer pruned, and the real node then stayed at checkpoint 81 of 273.
+- A node without such a peer no longer pruned, and `pruned_node_keeps_a_constant_number_of_rows_and_every_handoff` failed. The manual says that a retention deletes older history. After an upgrade, a disk that is sized for it would fill, even if full nodes follow other peers.
+
+Prevention is therefore possible, but only with a new setting that names the full nodes to wait for. Their outage would then fill the signers' disks.
 
 **No node can decide this alone.** Take two networks in which every reachable peer has pruned the next checkpoint. In one it is lost. In the other a node without a retention holds it, and is unreachable for longer than any timeout.
 The inputs are equal. Continuing is right in the first, and in the second leaves a gap in a node that must hold everything, unless it later fetches the gap. Waiting loses nothing, so the node waits.

@@ -150,6 +150,20 @@ async fn total_buffer_limit_closes_the_link_with_the_oldest_buffer() {
     assert_eq!(sender.get_link_count(), 1);
 }
 
+#[tokio::test]
+#[ignore = "the buffer limit closes the link with the oldest large buffer, whichever links have filled it"]
+async fn open_defect_transfer_outlasts_unread_responses_to_inbound_links() {
+    let limits = Limits { max_buffered_bytes: 10_000, max_link_count: 50, ..create_limits() };
+    let (mut node, active_link, _peer) = create_pair(limits, create_limits()).await;
+    let (mut dialer, mut inbound_links) = (bind_network(create_limits(), 3), Vec::new());
+    for _ in 0..3 {
+        inbound_links.push(connect_networks(&mut dialer, &mut node).await.1);
+    }
+    node.send_frame(active_link, &[0; 2500]);
+    inbound_links.iter().for_each(|link| node.send_frame(*link, &[0; 3000]));
+    assert_ne!(expect_disconnection(receive_event(&mut node).await, "link buffers"), active_link);
+}
+
 /// Has `link_count` inbound links each send a quarter of a frame and then nothing. Returns the next event
 /// of a dialed peer to which the node then sends half of `MAX_FRAME_BYTES`.
 async fn send_frame_beside_partial_frames(link_count: usize) -> NetworkEvent {
