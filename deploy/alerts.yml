@@ -73,11 +73,12 @@ groups:
         expr: (pawl_signer_stake_end_time_seconds > 0) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "Most of the stake of {{ $labels.instance }} stops counting within 30 days, or has stopped. Lock other coins for its key."
+          summary: "Most of the stake of {{ $labels.instance }} stops counting within 30 days, or all of it has stopped. Lock other coins for its key."
 
       - alert: PawlSignerNotSigning
         expr: >
-          pawl_signer_seats > 0 and pawl_checkpoint_height - pawl_signer_last_signed_height > 60
+          pawl_signer_seats > 0 and (pawl_checkpoint_height - pawl_signer_last_signed_height > 60
+          or (pawl_checkpoint_height - pawl_signer_last_signed_height > 2) * pawl_block_interval_seconds > 600)
           unless ignoring (state, public_key) pawl_signer_state{state="standby"} == 1
         for: 5m
         labels: { severity: warning }

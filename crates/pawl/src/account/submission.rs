@@ -67,6 +67,8 @@ struct Payment {
     retry_advice: String,
     /// Held until a node has the transaction.
     lock: Option<AccountLock>,
+    /// With the log, an equal command can sign this transaction too, so a report needs its marker.
+    has_salt_log: bool,
 }
 
 /// Signs and sends `action`, and prints the transaction's hash.
@@ -117,7 +119,8 @@ pub async fn send_action(
     } else {
         signer.sign_first_attempt().context("nothing was sent")?
     };
-    let payment = Payment { attempt, is_retry, retry_advice, lock };
+    let payment =
+        Payment { attempt, is_retry, retry_advice, lock, has_salt_log: salt_log.is_some() };
     deadline.add_confirmation_delay(status.confirmation_delay_ms);
     send_payment(node, &pool, payment, options.wait.wait, deadline).await
 }
@@ -170,7 +173,8 @@ pub async fn send_signed_transaction(
         transaction.get_body().nonce
     );
     let attempt = Attempt::new(transaction, Origin::SignedFile);
-    let payment = Payment { attempt, is_retry: true, retry_advice, lock: None };
+    let payment =
+        Payment { attempt, is_retry: true, retry_advice, lock: None, has_salt_log: false };
     send_payment(node, &pool, payment, options.wait, deadline).await
 }
 
@@ -215,7 +219,7 @@ async fn send_payment(
     level: WaitLevel,
     deadline: Deadline,
 ) -> Result<()> {
-    let Payment { attempt, is_retry, retry_advice, mut lock } = payment;
+    let Payment { attempt, is_retry, retry_advice, mut lock, has_salt_log } = payment;
     let (transaction, origin) = (&attempt.transaction, attempt.origin);
     let (hash, nonce) = (transaction.get_hash(), transaction.get_body().nonce);
     let earlier_attempt = format!(
@@ -334,7 +338,7 @@ async fn send_payment(
     STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);
     match reporter.map(|reporter| create_report_marker(&hash, reporter)) {
         Some(Ok(false)) if origin != Origin::NewSalt => return Err(describe_earlier_report()),
-        Some(Err(error)) if origin != Origin::NewSalt => {
+        Some(Err(error)) if has_salt_log => {
             return Err(error.context(describe_undecided_retry(nonce, &retry_advice)));
         }
         Some(Err(error)) => report_salt_error(&error),

@@ -171,6 +171,19 @@ fn equal_retries_are_undecided_until_one_can_write_its_report_marker() {
 }
 
 #[test]
+fn first_attempt_with_a_logged_salt_is_undecided_without_its_report_marker() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    std::fs::create_dir_all(fixture.get_path("home/pawl/salts")).unwrap();
+    fixture.write_file("home/pawl/salts/reported", "");
+    fixture.expect_failure(&format_send(&node.rpc_url), "may still take effect");
+    std::fs::remove_file(fixture.get_path("home/pawl/salts/reported")).unwrap();
+    fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0"));
+    assert_eq!(count_payments(&fixture, &node), 1);
+}
+
+#[test]
 fn equal_payments_with_one_nonce_on_two_nodes_have_one_success() {
     let fixture = Fixture::new();
     let first_node = fixture.start_node();

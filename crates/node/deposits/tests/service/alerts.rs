@@ -30,6 +30,9 @@ const NODE_CASES: &[Case] = &[
     ("", 0, &["pawl_signer_stake_end_time_seconds 0"]),
     ("PawlSignerNotSigning", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 100+30x10", "pawl_signer_last_signed_height 0x10", "pawl_signer_state:standby 0x10"]),
     ("PawlSignerUnused", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 100+30x10", "pawl_signer_last_signed_height 0x10", "pawl_signer_state:standby 1x10"]),
+    // With slow blocks, a term has fewer than 60 checkpoints.
+    ("PawlSignerNotSigning", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 105x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 150x10"]),
+    ("", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 102x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 600x10"]),
     ("PawlForkRefused", 30, &["pawl_forks_refused_total 0 1"]),
 ];
 
