@@ -1,6 +1,6 @@
 //! Streams of `sendtoaddress` payments become final under a deep fork, a censor and an invalidation.
 
-use std::{thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use pawl_api::{TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction};
 use pawl_certificate::Hash;
@@ -29,6 +29,20 @@ fn has_status(cluster: &Cluster, hash: &Value, expected: TransactionStatus) -> b
     let transaction_hash = hash.as_str().unwrap().parse().unwrap();
     call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
         .is_ok_and(|it| it.status == expected)
+}
+
+/// Returns those of `hashes` that, by the log of `node`, the mempool refused as `non-final` at their creation.
+fn list_refused_payments(cluster: &Cluster, node: &WorkNode, hashes: &[Value]) -> Vec<Value> {
+    const REFUSAL: &str =
+        "CommitTransaction(): Transaction cannot be broadcast immediately, non-final";
+    let log = fs::read_to_string(cluster.launcher.get_log_path(node)).unwrap();
+    let is_refused = |hash: &&Value| {
+        let mut submissions = log.split("Submitting wtx ");
+        submissions
+            .find(|it| it.starts_with(hash.as_str().unwrap()))
+            .is_some_and(|it| it.contains(REFUSAL))
+    };
+    hashes.iter().filter(is_refused).cloned().collect()
 }
 
 #[test]
@@ -151,7 +165,14 @@ fn wallet_payments_under_a_censor_become_final() {
         defended_count += usize::from(is_defending);
         defended_count >= 10
     });
+    // These belong to the open defect above, and get the remedy of `docs/bitcoin.md`.
+    let mut refused_hashes = list_refused_payments(&cluster, miner, &hashes);
     wait_until("each payment is final", || {
+        refused_hashes.retain(|hash| {
+            let transaction =
+                call_node(miner, "gettransaction", json!([hash]))["hex"].as_str().unwrap().into();
+            call_pawl(cluster.get_rpc_url(1), SendRawTransaction { transaction }).is_err()
+        });
         mine_round();
         hashes.iter().all(|hash| has_status(&cluster, hash, TransactionStatus::Final))
     });
