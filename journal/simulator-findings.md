@@ -106,7 +106,7 @@ On the product code of 12c1ae6, 80,000 seeds from 105,000,000 and 8,000 with `--
 | Seed | Check | Cause | State |
 |---|---|---|---|
 | 105064748 | `SeatQuota` | The stake table's total was 0, for which the checker demanded a quota. Why no stake was left was not traced. | The checker now demands unchanged members, as rule C5 does. The seed passes. |
-| 106006949, `--bitcoin` | `Liveness` | A displaced deposit was in no mempool. The cause was not traced. | It passes on 81553a6, which [keeps invalidated branches](restart-forgot-an-invalidated-branch.md), but also on two builds before 12c1ae6. So the fault may remain. |
+| 106006949, `--bitcoin` | `Liveness` | pawl was paused for 30 s in a probe, while its node mined 13 blocks. The probe then invalidated them unread, and a deposit in the third was lost. | [Fixed](block-mined-just-before-an-invalidation.md). The seed had passed since 81553a6 without that fix. |
 
 ## Tests that depended on a random stream
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pawl_bitcoin::{NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeRole, RawBlock};
 use pawl_bitcoin_model::ModelNode;
+use pawl_certificate::Hash;
 use rand::RngExt;
 
 use super::{BitcoinSimulation, NodeDisk, ProcessStep, Task};
@@ -28,6 +29,8 @@ pub(super) struct NodeProcess {
     executed_height_at_invalidation: Option<u64>,
     /// The time that `InvalidateBlock` takes beyond that of any request.
     invalidation_delay: Duration,
+    /// The hash in the `InvalidateBlock` of this session that the node has yet to execute.
+    pending_invalidation: Option<Hash>,
 }
 
 impl NodeProcess {
@@ -45,6 +48,7 @@ impl NodeProcess {
             is_connected: false,
             executed_height_at_invalidation: None,
             invalidation_delay: Duration::ZERO,
+            pending_invalidation: None,
         }
     }
 
@@ -69,6 +73,7 @@ impl BitcoinSimulation {
             self.queue.push(node.paused_until, Task::ConnectNode { machine, role });
         } else if has_process && node.is_running && !node.is_connected {
             (node.is_connected, node.session) = (true, node.session + 1);
+            node.pending_invalidation = None;
             let session = node.session;
             self.send_report(machine, role, NodeReport::Connected { session });
         }
@@ -127,13 +132,19 @@ impl BitcoinSimulation {
         node.and_modify(|it| it.invalidation_delay = delay);
     }
 
+    /// Returns the hash in the `InvalidateBlock` that the enforcing node of `machine` has yet to execute.
+    pub fn get_pending_invalidation(&self, machine: usize) -> Option<Hash> {
+        self.machines[machine].nodes[&NodeRole::Enforcing].pending_invalidation
+    }
+
     pub(super) fn send_command(&mut self, machine: usize, command: NodeCommand) {
         let mut time = self.now + self.rng.random_range(MIN_REQUEST_TIME..MAX_REQUEST_TIME);
         let executed_height = self.get_executed_height(machine);
-        if matches!(command.request, NodeRequest::InvalidateBlock(_))
+        if let NodeRequest::InvalidateBlock(hash) = command.request
             && let Some(node) = self.machines[machine].nodes.get_mut(&command.role)
         {
             node.executed_height_at_invalidation = executed_height;
+            node.pending_invalidation = Some(hash);
             time += node.invalidation_delay;
         }
         self.queue.push(time, Task::RunCommand { machine, command });
@@ -159,6 +170,8 @@ impl BitcoinSimulation {
                         format!("machine {machine} executed a checkpoint during an invalidation");
                     self.report_error("Enforcement", message);
                 }
+                let node = self.machines[machine].nodes.entry(role);
+                node.and_modify(|it| it.pending_invalidation = None);
                 self.outcome.coverage.increment("blocks_invalidated")
             }
             NodeRequest::ReconsiderBlock(_) => {

@@ -1,8 +1,9 @@
 //! A 70% miner of empty blocks, at two block intervals.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use pawl_bitcoin::{Network, NodeRole};
+use pawl_bitcoin::{Network, NodeRole, convert_hash};
+use pawl_bitcoin_model::create_payment;
 use pawl_certificate::BlockId;
 use pawl_finality::{BlockState, WorkChain};
 use pawl_sim::{
@@ -259,6 +260,52 @@ fn slow_invalidation_delays_the_execution_of_checkpoints() {
     simulation.run_for(seconds(150));
     assert!(get_status(&simulation, 5).is_defending);
     assert!(finish_run(simulation).coverage.get_count("blocks_invalidated") > 0);
+}
+
+/// `invalidateblock` does not return the transactions of the oldest of 11 blocks to the mempool.
+#[test]
+fn payments_that_are_mined_just_before_a_probe_become_final() {
+    let mut config = create_config(seconds(18), 1);
+    set_miners(&mut config, Duration::from_millis(500), 0.7);
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(100));
+    let funding_block_hash = simulation.get_node(0, NodeRole::Enforcing).get_active_hash(2);
+    let funding_hash = simulation.list_transactions(&funding_block_hash.unwrap())[0].hash;
+    let mut pending_hashes = BTreeSet::new();
+    simulation.set_invalidation_delay(3, Duration::from_millis(20));
+    for output_index in 0..5 {
+        // Only a probe invalidates a block that can still become final.
+        let is_probing = (0..200_000).any(|_| {
+            simulation.run_for(Duration::from_millis(10));
+            let backend = simulation.get_gadget(3).unwrap().get_backend();
+            let hash = simulation.get_pending_invalidation(3);
+            hash.and_then(|it| backend.get_block(&it).unwrap()).is_some()
+        });
+        assert!(
+            is_probing,
+            "machine 3 has started no probe for output_index {output_index} within 2,000 s"
+        );
+        let payment = create_payment((funding_hash, output_index), Vec::new());
+        pending_hashes.insert(convert_hash(payment.compute_txid()));
+        let parent = simulation.get_node(3, NodeRole::Enforcing).get_tip();
+        let block = simulation.submit_block(3, parent, vec![payment]);
+        (0..10).fold(block, |parent, _| simulation.submit_block(3, parent, Vec::new()));
+        // Certificates arrive before the response. No single pause ends the session.
+        for _ in 0..4 {
+            let (role, duration) = (NodeRole::Enforcing, seconds(9));
+            simulation.apply_action(BitcoinAction::PauseNode { machine: 3, role, duration });
+            simulation.run_for(seconds(8));
+        }
+        simulation.run_for(seconds(10));
+    }
+    simulation.run_for(seconds(120));
+    for height in 1..=get_status(&simulation, 0).finalized_height {
+        let hash = simulation.get_node(0, NodeRole::Enforcing).get_active_hash(height).unwrap();
+        for transaction in simulation.list_transactions(&hash) {
+            pending_hashes.remove(&transaction.hash);
+        }
+    }
+    assert_eq!(pending_hashes, BTreeSet::new());
 }
 
 #[test]
