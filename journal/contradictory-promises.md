@@ -1,11 +1,12 @@
 # The documents contradicted each other in 14 places
 
 A review of the documents by a model found them. In each case the stronger promise stands. Where the product breaks it, that is a defect, and no condition of the promise.
+An independent tester (a model) checked all 14 against the README, the docs and the changelog at 3770cbb, and found only three passages that did not call a breach a known issue, which they now do: a slow clock in docs/protocol.md, and a displaced branch and an outbidding censor in docs/bitcoin.md.
 
 | Promise that stands | Result |
 |---|---|
-| P6 needs no absence of floods, and no timely honest blocks. | Fixed for [a censor that uses up the limit on references](unreferenceable-honest-blocks.md), and for [`skip` with a lag of 30 s](lagging-miner-under-skip.md). Defects without a test: a flood that fills every honest block, or nine in ten under such a censor, and honest blocks that take over three quarters of the delay. |
-| No promise of safety depends on wall clocks. | Text. Expiry reads the clock, but it is a further check against committees that exceed the bound of P1. |
+| P6 needs no absence of floods, and no timely honest blocks. | Fixed for [a censor that uses up the limit on references](unreferenceable-honest-blocks.md), and for [`skip` with a lag of 30 s](lagging-miner-under-skip.md). Defects: a flood that fills every honest block, or nine in ten under such a censor, and honest blocks that take over three quarters of the delay. |
+| No promise of safety depends on wall clocks. | Expiry reads the clock, as a further check against committees that exceed the bound of P1. [Defect](trust-with-a-slow-clock.md) with a clock that is over a week behind. |
 | Finality resumes by itself when 201 seats return. | Defect after a pause of over 7 days: `open_defect_finality_resumes_after_a_pause_that_exceeds_the_trusting_period`. |
 | No answer is more than 5 s stale. | Defect for a node whose only members and bootstrap peers are faulty: `open_defect_false_lease_of_one_member_does_not_make_an_isolated_node_current`. Also [if its only honest peer lacks the old handoffs](false-lease-beside-a-snapshot-peer.md). |
 | An acknowledged transaction is kept until it is final. | [Fixed](acknowledged-transaction-lost-in-a-crash.md) for a crash beside Litecoin. [Fixed](acknowledged-transaction-expired.md) in rule L15. [Fixed](acknowledged-resume-unknown.md) for a `resume_stake`. Defects: the limits of rule B20. |

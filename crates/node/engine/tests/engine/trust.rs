@@ -367,3 +367,19 @@ fn open_defect_trust_expires_on_a_node_whose_clock_is_behind() {
     });
     assert!(matches!(result, Err(EngineError::ExpiredHistory(_))), "{result:?}");
 }
+
+#[test]
+#[ignore = "expiry reads the wall clock at start-up only (rule U6)"]
+fn open_defect_trust_expires_after_a_clock_that_was_behind_is_corrected() {
+    // The trusting period is 20 s, so the first lag is the control.
+    for clock_lag in [0, 40].map(Duration::from_secs) {
+        let mut network = create_timed_history(0, 1.0);
+        network.partition_index = 1;
+        network.add_node(|config| config.unix_time_origin = GENESIS_TIME - clock_lag);
+        network.engines[1].set_unix_time_origin(GENESIS_TIME);
+        network.run_for(45.0);
+        network.partition_index = 0;
+        network.run_for(10.0);
+        assert_eq!(network.get_status(1).certified_height, 0, "clock_lag is {clock_lag:?}");
+    }
+}
