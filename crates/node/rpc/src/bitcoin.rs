@@ -43,6 +43,8 @@ const MAX_NODE_CALLS: usize = 2;
 const RETENTION_RETRY_DELAY_MS: u64 = 10_000;
 /// A transaction is submitted again if a conflicting one or a block has overlapped its submission.
 const MAX_SUBMISSION_ATTEMPTS: usize = 4;
+/// The delay of the next attempt if pawl has yet to read the node's tip.
+const BLOCK_READ_DELAY: Duration = Duration::from_millis(250);
 /// Bounds the search for a conflict among a transaction's ancestors.
 const MAX_ANCESTOR_SLICES: usize = 64;
 /// Bound a search for unfinalized transfers.
@@ -475,6 +477,44 @@ impl MempoolNode {
         Ok(true)
     }
 
+    /// Like [`Self::retain_transaction`], for the copy of the transaction `hash` in an unfinalized pivot
+    /// block. After a reorg, pawl would otherwise submit a retained transaction that it has replaced.
+    async fn retain_mined_transaction(
+        &self,
+        handle: &EngineHandle,
+        hash: Hash,
+        request_sequence: u64,
+    ) -> Result<bool, RpcError> {
+        let tip = self.run_calls(get_tip(&self.client)).await.map_err(report_unavailable)?;
+        let find_block = move |gadget: &BitcoinGadget, _: &Status| {
+            let backend = gadget.get_backend();
+            Ok((backend.find_mining_block(&hash)?, backend.get_block(&tip.hash)?.is_some()))
+        };
+        let (block, has_read_tip) = handle.inspect_engine(LookupKind::Point, find_block).await?;
+        let Some(block) = block else {
+            if !has_read_tip {
+                tokio::time::sleep(BLOCK_READ_DELAY).await;
+            }
+            return Ok(has_read_tip);
+        };
+        let parameters = (NodeHash(hash), 0, NodeHash(block.hash));
+        let digits: String =
+            match self.run_calls(self.client.call("getrawtransaction", parameters)).await {
+                // An extension block has merged the transaction, so no copy exists.
+                Err(CallError::Refused { .. }) => return Ok(true),
+                result => result.map_err(report_unavailable)?,
+            };
+        let bytes = const_hex::decode(digits)
+            .map_err(|error| report_unavailable(CallError::Unavailable(error.to_string())))?;
+        let transaction = ClientTransaction {
+            transaction: RawTransaction(bytes.into()),
+            is_in_mempool: true,
+            ancestors: Vec::new(),
+            request_sequence,
+        };
+        self.retain_transaction(handle, transaction).await
+    }
+
     async fn compute_transaction_hash(&self, digits: &str) -> Result<Hash, CallError> {
         #[derive(serde::Deserialize)]
         struct Decoded {
@@ -671,7 +711,9 @@ async fn attempt_submission(
             if code == ALREADY_MINED_CODE
                 || find_transaction(node, handle, transaction_hash, false).await.is_ok()
             {
-                return Ok(Some(transaction_hash));
+                let result =
+                    node.retain_mined_transaction(handle, transaction_hash, request_sequence).await;
+                return Ok(result?.then_some(transaction_hash));
             }
             let status = handle.get_status().await?;
             Err(create_state_error(&status, ErrorCode::DeclinedTransaction, message))

@@ -19,6 +19,7 @@ const RECIPIENT: Recipient = Recipient::Node(NodeRole::Enforcing);
 /// Above this size, the transactions of the newest blocks of invalidated branches are dropped.
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 const PENDING_BRANCHES_KEY: &[u8] = b"bitcoin/displaced-branches";
+const RETAINED_TIPS_KEY: &[u8] = b"bitcoin/retained-tips";
 
 #[derive(Default)]
 pub(crate) struct DisplacedTransactions {
@@ -35,6 +36,12 @@ pub(crate) struct DisplacedTransactions {
     /// Possible roots of invalidated branches whose tips have yet to be listed. The node may have mined
     /// on a branch between pawl's last read of its tip and the invalidation.
     unlisted_roots: BTreeSet<BlockId>,
+    /// The checkpoint's height at the start, until the node has listed its tips from that height on.
+    /// A crash loses `unlisted_roots`, and can lose the newest `pending_branches`.
+    unlisted_height: Option<u64>,
+    /// The tips, from the checkpoint's height on, of the branches whose transactions have been retained.
+    /// A second read could restore a transaction that has been replaced since.
+    retained_tips: BTreeSet<BlockId>,
 }
 
 fn count_bytes(transactions: &[RawTransaction]) -> usize {
@@ -61,10 +68,13 @@ fn list_unmined(
 }
 
 impl DisplacedTransactions {
-    pub fn open(store: &dyn Store) -> StoreResult<Self> {
+    pub fn open(mirror: &Mirror) -> StoreResult<Self> {
+        let store = &*mirror.store;
         let pending_branches =
             store.load(Table::Metadata, PENDING_BRANCHES_KEY)?.unwrap_or_default();
-        Ok(Self { pending_branches, ..Self::default() })
+        let retained_tips = store.load(Table::Metadata, RETAINED_TIPS_KEY)?.unwrap_or_default();
+        let unlisted_height = Some(mirror.tree.get_checkpoint().height);
+        Ok(Self { pending_branches, retained_tips, unlisted_height, ..Self::default() })
     }
 
     /// A read without a session returns no block, and so has ended its branch.
@@ -78,6 +88,7 @@ impl DisplacedTransactions {
         }
         let mut batch = Batch::default();
         batch.put(Table::Metadata, PENDING_BRANCHES_KEY, &self.pending_branches);
+        batch.put(Table::Metadata, RETAINED_TIPS_KEY, &self.retained_tips);
         store.write(batch)
     }
 
@@ -97,7 +108,14 @@ impl DisplacedTransactions {
     }
 
     /// Returns the request for the tips of `unlisted_roots`, except those of the final or pivot chain.
+    /// The first request is for all tips from `unlisted_height` on.
     pub fn request_branches(&mut self, mirror: &Mirror) -> StoreResult<Option<NodeRequest>> {
+        if let Some(min_tip_height) = self.unlisted_height {
+            return Ok(Some(NodeRequest::ListBranches {
+                min_tip_height,
+                root_heights: 1..u64::MAX,
+            }));
+        }
         for root in mem::take(&mut self.unlisted_roots) {
             if mirror.get_chain_hash(root.height)? != Some(root.hash) {
                 self.unlisted_roots.insert(root);
@@ -112,10 +130,16 @@ impl DisplacedTransactions {
 
     /// Takes the result of [`Self::request_branches`].
     pub fn add_listed_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
-        let roots = mem::take(&mut self.unlisted_roots);
+        let roots = match self.unlisted_height.take() {
+            Some(_) => branches.iter().map(|it| it.root).collect(),
+            None => mem::take(&mut self.unlisted_roots),
+        };
         for Branch { root, tip, .. } in branches.iter().filter(|it| roots.contains(&it.root)) {
             let is_pending = self.pending_branches.iter().any(|(pending, _)| pending == tip);
-            if !is_pending && mirror.get_body(&tip.hash)?.is_none() {
+            if !is_pending
+                && !self.retained_tips.contains(tip)
+                && mirror.get_body(&tip.hash)?.is_none()
+            {
                 self.add_branch(*tip, root.height - 1);
             }
         }
@@ -124,7 +148,7 @@ impl DisplacedTransactions {
 
     /// Returns whether an invalidated branch may have transactions that have yet to be retained.
     pub fn is_reading(&self) -> bool {
-        !self.pending_branches.is_empty()
+        self.unlisted_height.is_some() || !self.pending_branches.is_empty()
     }
 
     pub fn request_block(
@@ -171,6 +195,12 @@ impl DisplacedTransactions {
         Ok(())
     }
 
+    fn record_retained_tip(&mut self, mirror: &Mirror, tip: BlockId) {
+        self.retained_tips.insert(tip);
+        self.retained_tips.retain(|it| it.height >= mirror.tree.get_checkpoint().height);
+        self.has_unwritten_changes = true;
+    }
+
     /// Passes the unmined transactions of the oldest displaced block to `retain_transactions`, and then
     /// deletes or forgets that block. Returns whether there was one.
     pub fn take_block(
@@ -178,15 +208,22 @@ impl DisplacedTransactions {
         mirror: &mut Mirror,
         retain_transactions: impl FnOnce(Vec<RawTransaction>) -> StoreResult<()>,
     ) -> StoreResult<bool> {
-        if self.is_restart_due || !self.branches.is_empty() || !self.unlisted_roots.is_empty() {
+        let is_listing_due = self.unlisted_height.is_some() || !self.unlisted_roots.is_empty();
+        if self.is_restart_due || !self.branches.is_empty() || is_listing_due {
             return Ok(false);
         }
-        if let Some(BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {
+        if let Some(block @ BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {
             retain_transactions(list_unmined(mirror, &mirror.load_transactions(&hash)?)?)?;
+            let parent_hash = mirror.load_body(&hash)?.get_header().map(|it| it.get_parent_hash());
+            self.retained_tips.retain(|it| Some(it.hash) != parent_hash);
+            self.record_retained_tip(mirror, block);
+            self.write_changes(&*mirror.store)?;
             return mirror.delete_dead_block().map(|_| true);
         }
         let Some(transactions) = self.buffered.pop_back() else {
-            self.has_unwritten_changes |= !mem::take(&mut self.pending_branches).is_empty();
+            for (tip, _) in mem::take(&mut self.pending_branches) {
+                self.record_retained_tip(mirror, tip);
+            }
             return self.write_changes(&*mirror.store).map(|()| false);
         };
         self.buffered_bytes -= count_bytes(&transactions);

@@ -81,6 +81,7 @@ enum Answer {
 pub struct ClientTransaction {
     /// The node's copy if `is_in_mempool`, and otherwise the client's.
     pub transaction: RawTransaction,
+    /// Also true if `transaction` is the copy in an unfinalized pivot block.
     pub is_in_mempool: bool,
     /// Its ancestors in the mempool, parents before their children.
     pub ancestors: Vec<RawTransaction>,

@@ -345,8 +345,58 @@ fn resumed_read_of_an_invalidated_branch_does_not_displace_an_acknowledged_repla
 }
 
 #[test]
-#[ignore = "an invalidation does not wait for the sync of the branch's tip"]
-fn open_defect_invalidated_branch_is_read_after_a_crash_before_its_sync() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn acknowledgement_of_a_mined_replacement_removes_the_cancelled_payment() {
+    let cluster = Cluster::create_with_options("--confirmation-delay 1h");
+    let nodes @ [node, pool] = [cluster.get_enforcing_node(0), &cluster.work_chain.stock_pool_node];
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    send_balance(node, "bech32");
+    mine_blocks(node, 1);
+    let payment = create_payment(node);
+    let block_hashes = [(); 3].map(|()| mine_blocks(node, 1));
+    // Its lock time keeps it out of the mempool once `block_hashes` are disconnected.
+    let replacement = create_payment(node);
+    call_node(node, "unloadwallet", json!(["test", false]));
+    let first_height = cluster.work_chain.anchor_height + 1;
+    copy_blocks(node, pool, first_height);
+    cluster.wait_for_tip(0, node);
+    let payment_hash = send_through_pawl(&cluster, payment.as_str().unwrap());
+    call_node(pool, "sendrawtransaction", json!([replacement]));
+    mine_blocks(pool, 1);
+    copy_blocks(pool, node, first_height);
+    cluster.wait_for_tip(0, node);
+    let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
+
+    call_node(node, "invalidateblock", json!([block_hashes[0]]));
+    call_node(node, "generatetodescriptor", json!([1, "raw(51)"]));
+    cluster.wait_for_tip(0, node);
+    assert_eq!(wait_for_status(&cluster, &payment_hash), None);
+    assert_eq!(wait_for_status(&cluster, &hash), Some(TransactionStatus::Pending));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn retained_branch_is_not_read_again_after_a_restart() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    let (final_hash, _) = mine_fork_with_payments(&cluster, signer);
+    let patterns = vec!["\"getblock\"".into(), get_tip_hash(node).to_string()];
+    let gate = install_call_gate(&cluster, node, patterns);
+    let (signer, unknown_hash) = (cluster.start_pawl(0), json!("11".repeat(32)));
+    wait_until("the branch is displaced", || get_tip_hash(node) == final_hash);
+    assert_eq!(wait_for_status(&cluster, &unknown_hash), None);
+    stop_processes(vec![signer]);
+
+    // During a blocked read, an unknown hash would get error 1001.
+    let (_guard, _signer) = (gate.lock(), cluster.start_pawl(0));
+    assert_eq!(wait_for_status(&cluster, &unknown_hash), None);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn invalidated_branch_is_read_after_a_crash_before_its_sync() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));

@@ -196,13 +196,15 @@ mod tests {
     struct Model {
         retained: RetainedTransactions,
         mempool: Vec<Queued>,
+        /// The transaction whose lock time the node's tip has not reached.
+        non_final_digest: Option<Hash>,
     }
 
     impl Model {
         fn new() -> Self {
             let store = Arc::new(MemoryStore::default());
             let retained = RetainedTransactions::open(store, Duration::ZERO).unwrap();
-            Self { retained, mempool: Vec::new() }
+            Self { retained, mempool: Vec::new(), non_final_digest: None }
         }
 
         /// An entry's `expiry_time_s` is its sequence number.
@@ -224,6 +226,7 @@ mod tests {
             let parents = list_parent_hashes(&queued.transaction);
             let mut spent = self.mempool.iter().flat_map(|it| it.transaction.list_spent_outputs());
             parents.iter().all(|it| *it == Hash::default() || self.is_in_mempool(*it))
+                && self.non_final_digest != Some(queued.digest)
                 && !spent.any(|it| queued.transaction.list_spent_outputs().contains(&it))
         }
 
@@ -319,6 +322,20 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    #[ignore = "a conflict is submitted although the node refuses its predecessor"]
+    fn open_defect_cancelled_payment_is_not_restored_while_its_replacement_is_non_final() {
+        let (mut model, [original, replacement]) =
+            (Model::new(), [1, 2].map(|it| create_payment(None, it)));
+        model.submit_transaction(Origin::Client, &original);
+        model.mempool = vec![replacement.clone()];
+        model.submit_transaction(Origin::Client, &replacement);
+        model.lose_mempool();
+        model.non_final_digest = Some(replacement.digest);
+        model.submit_transaction(Origin::Peer, &original);
+        assert!(!model.is_in_mempool(original.digest));
     }
 
     #[test]
