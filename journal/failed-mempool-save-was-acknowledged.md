@@ -6,6 +6,6 @@
 
 **Fix.** The call fails with 1001. The replacement stays stored, and each repetition calls `savemempool` again.
 
-**Cost.** No unmined replacement is acknowledged while the node cannot save its mempool within 10 s. The same holds for a transaction that was stored before pawl's start, and for the descendants of both.
+**Cost.** No unfinalized replacement is acknowledged while the node cannot save its mempool within 10 s. The same holds for a transaction that was stored before pawl's start, and for the descendants of both.
 
 **Test.** `replacement_is_not_acknowledged_while_savemempool_fails`.
