@@ -306,3 +306,31 @@ fn row_that_is_appended_without_a_line_break_or_in_another_encoding_is_an_error(
     std::fs::write(&file, Vec::from_iter(bytes)).unwrap();
     assert!(read_address_list(file.path()).unwrap_err().to_string().starts_with("line 3: UTF-8"));
 }
+
+#[test]
+fn short_row_that_is_appended_to_a_value_or_a_comment_is_an_error() {
+    let first = Address([1; 32]);
+    let is_hexadecimal = |text: &String| text.chars().all(|it| it.is_ascii_hexdigit() || it == ':');
+    for second in generate_addresses().into_iter().filter(|text| !is_hexadecimal(text)) {
+        for list in [
+            format!("address,name\n{first},Alice{second}\n"),
+            format!("address,name\n{first},Ren\u{e9}{second}\n"),
+            format!("id,address,name\n1,{first},Alice2,{second}\n"),
+            format!("id,address,name\n1,{first},Crypto, Ltd2,{second},Bert\n"),
+            format!("address\n{first} # Alice{second} # Bert\n"),
+            format!("{first}\n# batch 2{second}\n"),
+        ] {
+            assert!(
+                read_addresses(&list).unwrap_err().starts_with("line 2: a second row"),
+                "{list}"
+            );
+        }
+    }
+}
+
+#[test]
+#[ignore = "the line equals a comment that names an address"]
+fn open_defect_address_that_is_appended_to_a_comment_after_punctuation_is_not_skipped() {
+    let list = format!("{} # Crypto Ltd.{}\n", Address([1; 32]), Address([2; 32]));
+    assert_ne!(read_addresses(&list).map(|addresses| addresses.len()), Ok(1));
+}
