@@ -16,6 +16,8 @@ use crate::{
 pub(crate) struct HistoryScan<'a> {
     pub history: &'a RecoveryHistory,
     pub watch_list: Option<&'a WatchList>,
+    /// The first row of the address log whose automatic rescan this scan completes.
+    pub first_change_id: Option<i64>,
     pub config: &'a ServiceConfig,
 }
 
@@ -29,7 +31,7 @@ impl HistoryScan<'_> {
         store: &mut Store,
         state: &mut State,
     ) -> Result<u64> {
-        let Self { history, watch_list, config } = *self;
+        let Self { history, watch_list, first_change_id, config } = *self;
         let mut checkpoints = history.read_deposits_from(first_chain_id, first_height)?;
         let (mut change_ids, mut restored_count) = (find_unassigned_change_ids(state), 0);
         let (mut has_started, mut late_rows) = (false, LateRows::default());
@@ -54,8 +56,8 @@ impl HistoryScan<'_> {
                 (start_height..=point.checkpoint_height).zip(&mut checkpoints)
             {
                 let kind = get_kind(point.chain_id, height);
-                let scan =
-                    Scan { kind, watch_list, halted_change_ids, first_change_id: None, config };
+                let first_change_id = first_change_id.filter(|_| kind != ScanKind::First);
+                let scan = Scan { kind, watch_list, halted_change_ids, first_change_id, config };
                 let transfers = transfers.context("--recovery-history")?;
                 restored_count +=
                     scan.insert_transfers(transfers, &mut late_rows, store, state)?.restored_count;

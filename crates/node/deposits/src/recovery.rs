@@ -47,8 +47,11 @@ pub(crate) fn apply_recovery(
     state: &mut State,
 ) -> Result<()> {
     let history = scan.history;
-    let automatic_height =
-        take_unscanned_additions(state).map_or(u64::MAX, |_| state.get_first_certain_height());
+    // A repair covers the added addresses in `rescan_history`, which must count each restored row.
+    let has_repair = scan.config.is_repair() && select_rescan_kind(state) == ScanKind::Repair;
+    let first_change_id = take_unscanned_additions(state).filter(|_| !has_repair);
+    let scan = &HistoryScan { first_change_id, ..*scan };
+    let automatic_height = first_change_id.map_or(u64::MAX, |_| state.get_first_certain_height());
     let next_height = state.rescan.map_or(state.cursor, |it| it.cursor).checkpoint_height + 1;
     let first_height = match history.check_cursor(&state.cursor) {
         Ok(()) => next_height,
@@ -132,7 +135,7 @@ pub(crate) fn credit_history(
 ) -> Result<()> {
     let rescan_kind = select_rescan_kind(state);
     let get_kind = |chain_id, height| match chain_id == start.0 && height < requested_heights.end {
-        true if height < requested_heights.start && rescan_kind != ScanKind::Repair => {
+        true if height < requested_heights.start && !scan.config.is_repair() => {
             ScanKind::AutomaticRescan
         }
         true => rescan_kind,

@@ -263,7 +263,12 @@ impl Startup<'_> {
         }
         if let Some((recovery, history)) = config.recovery.as_ref().zip(self.history.as_ref()) {
             store.disable_idle_timeout()?;
-            let scan = HistoryScan { history, watch_list: watch_list.as_deref(), config };
+            let scan = HistoryScan {
+                history,
+                watch_list: watch_list.as_deref(),
+                first_change_id: None,
+                config,
+            };
             if let Some(cursor) = recovered_cursor {
                 apply_recovery(recovery, &scan, cursor, store, &mut state)?;
             } else if state.first_height == 1 && state.is_unused() {

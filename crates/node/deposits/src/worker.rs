@@ -8,7 +8,7 @@ use std::{cmp::max_by_key, future::pending, path::Path, sync::Arc, time::Duratio
 
 use anyhow::{Result, anyhow, bail, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::{Address, Certificate, Hash};
+use pawl_certificate::{Certificate, Hash};
 use pawl_client::{DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint};
 use tokio::{
     runtime::Handle,
@@ -33,7 +33,7 @@ use crate::{
     state::{State, StoredState},
     store::{RESTORE_ADVICE, Store, create_conflict_error},
     sweep_check::LateRows,
-    watch_list::{WatchList, has_sender},
+    watch_list::WatchList,
     watchdog::Watchdog,
 };
 
@@ -540,12 +540,6 @@ impl Worker {
         }
         let first_change_id =
             stored.rescan.filter(|_| batch.is_rescan).and_then(|it| it.first_change_id);
-        let is_covered = |transfer: &Deposit| {
-            first_change_id.zip(self.watch_list.as_ref()).is_none_or(|(change_id, list)| {
-                let is_added = |address: &Address| list.is_added_since(address, change_id);
-                is_added(&transfer.receipt.recipient) || has_sender(transfer, is_added)
-            })
-        };
         let kind = match (batch.is_rescan, first_change_id) {
             (false, _) => ScanKind::First,
             (true, Some(_)) => ScanKind::AutomaticRescan,
@@ -559,11 +553,7 @@ impl Worker {
             first_change_id,
             config: &self.config,
         };
-        let change_ids = state.get_current_change_ids();
-        let transfers = new_checkpoints
-            .iter()
-            .flat_map(VerifiedCheckpoint::iter_deposits)
-            .filter(|it| is_covered(it) || scan.is_recipient_added(it, change_ids));
+        let transfers = new_checkpoints.iter().flat_map(VerifiedCheckpoint::iter_deposits);
         let mut late_rows = LateRows::default();
         let deposits =
             scan.insert_transfers(transfers, &mut late_rows, &mut self.store, &mut state)?.credits;

@@ -275,3 +275,24 @@ fn assert_complete_credits_after_pruning(configure_node: fn(&MockNode)) {
     run_with(config, |_| setup.node.set_final_height(9)).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(9));
 }
+
+#[test]
+fn remedy_for_a_listed_foreign_sender_does_not_credit_its_earlier_income() {
+    let sender = Address([9; 32]);
+    let deposit = Receipt { sender, ..create_receipt(2) };
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(vec![Receipt { recipient: sender, ..create_receipt(1) }]);
+    chain.append_checkpoint(vec![deposit.clone()]);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3, 9]);
+    let expected = format!("Give both runs --external-senders {sender},");
+    assert_error(setup.run_until(&database, 2), &expected);
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    for (should_prune_addresses, height) in [(true, 1), (false, 2)] {
+        let (external_senders, config) = (vec![sender], setup.create_config(&database, height));
+        run_with(ServiceConfig { should_prune_addresses, external_senders, ..config }, |_| {})
+            .unwrap();
+    }
+    assert_eq!(database.read_credits(), [deposit]);
+}

@@ -116,6 +116,26 @@ impl Model {
         self.database.query_rows(&query).concat()
     }
 
+    /// Counts the deleted rows of the halted chain whose recipient was not watched at their checkpoint.
+    fn count_deleted_late_rows(&self) -> usize {
+        let mut last_id = 0;
+        edit_state(&self.database, |state| {
+            last_id = state["previous_chain_last_change_id"].as_i64().unwrap();
+        });
+        let is_late = |height: u64, Receipt { recipient, .. }: &Receipt| {
+            let query = format!(
+                "SELECT action FROM pawl_address_changes WHERE address = '{recipient}' \
+                 AND id <= {last_id} AND first_height <= {height} ORDER BY id DESC LIMIT 1"
+            );
+            self.database.query_rows(&query).concat() != ["add"]
+        };
+        (1..=CHAIN_LENGTH)
+            .zip(&self.transfers)
+            .flat_map(|(height, transfers)| transfers.iter().filter(move |it| is_late(height, it)))
+            .filter(|it| self.deleted_rows.contains_key(&it.transaction_hash))
+            .count()
+    }
+
     fn run_instance(&mut self, index: usize, should_prune_addresses: bool, is_rescan: bool) {
         self.run_with_remedies(index, should_prune_addresses, is_rescan);
         self.assert_invariants(index, is_rescan);
@@ -149,6 +169,10 @@ impl Model {
                 assert!(
                     error.contains("precede a recovery")
                         && config.accepted_missing_row_count.is_none(),
+                    "{error}"
+                );
+                assert!(
+                    count.parse::<usize>().unwrap() <= self.count_deleted_late_rows(),
                     "{error}"
                 );
                 config.accepted_missing_row_count = count.parse().ok();

@@ -514,8 +514,8 @@ fn open_defect_new_database_detects_a_recovery_that_every_node_denies() {
     assert_error(setup.next.run_until(&database, 1), "continues the halted chain");
 }
 
-#[test]
-fn recovery_completes_a_pending_automatic_rescan() {
+/// Returns a database at the recovery point whose automatic rescan of the recipients 0 to 3 is pending.
+fn create_pending_rescan() -> (RecoverySetup, TestDatabase) {
     let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
     setup.previous.watch_recipients(&[9]);
     let config = setup.previous.create_config(&database, RECOVERY_HEIGHT as u64);
@@ -525,6 +525,12 @@ fn recovery_completes_a_pending_automatic_rescan() {
         pawl_deposits::run_service(config, |_| anyhow::bail!("interrupted")),
         "interrupted",
     );
+    (setup, database)
+}
+
+#[test]
+fn recovery_completes_a_pending_automatic_rescan() {
+    let (setup, database) = create_pending_rescan();
     setup.run_recovery(&database, None).unwrap();
     let expected = [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)];
     assert_eq!(database.read_credits(), expected.concat());
@@ -544,4 +550,42 @@ fn open_defect_added_address_gets_its_deposits_of_the_previous_network() {
     let previous_chain = Some((previous.chain.committees[0].get_record().chain_id, 3));
     run_with(ServiceConfig { previous_chain, ..next.create_config(&database, 1) }, |_| {}).unwrap();
     assert_eq!(database.read_credits(), previous.list_receipts(3));
+}
+
+#[test]
+fn repair_at_a_recovery_counts_its_rows_although_an_address_is_added() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    setup.previous.run_until(&database, RECOVERY_HEIGHT as u64).unwrap();
+    database.execute_sql("DELETE FROM pawl_credits WHERE id = 2");
+    setup.next.watch_recipients(&[0, 1, 2, 3, 9]);
+    let rescan = Some(RescanRequest::Complete);
+    run_with(ServiceConfig { rescan, ..setup.create_config(&database, None) }, |_| {}).unwrap();
+    let expected = [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)];
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected.concat()));
+}
+
+#[test]
+fn automatic_rescan_at_a_recovery_covers_only_the_added_addresses() {
+    let (setup, database) = create_pending_rescan();
+    // Release 0.3.0 added addresses without a rescan.
+    edit_state(&database, |state| {
+        state["rescan"] = serde_json::Value::Null;
+        state["first_unscanned_change_id"] = serde_json::Value::Null;
+    });
+    let expected = [database.read_credits(), setup.next.list_receipts(1)];
+    setup.next.watch_recipients(&[8]);
+    setup.run_recovery(&database, None).unwrap();
+    assert_eq!(database.read_credits(), expected.concat());
+}
+
+#[test]
+fn automatic_rescan_at_a_recovery_covers_a_pruned_address() {
+    for rescan in [None, Some(RescanRequest::Complete)] {
+        let (setup, database) = create_pending_rescan();
+        setup.next.node.enable_status();
+        setup.next.watch_recipients(&[9]);
+        let config = setup.create_config(&database, None);
+        run_with(ServiceConfig { should_prune_addresses: true, rescan, ..config }, |_| {}).unwrap();
+        setup.assert_credits(&database, RECOVERY_HEIGHT);
+    }
 }
