@@ -16,9 +16,17 @@ They have the same keys, so they can send whatever an honest committee could, al
 
 The test is `open_defect_trust_expires_on_a_node_whose_clock_is_behind` in `crates/node/engine/tests/engine/trust.rs`.
 
-## After the clock is corrected, a fix is possible
+## After the clock is corrected: fixed in part
 
-An independent tester (a model) found that a node keeps the error of its start until it restarts, because rule U6 reads the wall clock once. Clients read it at each check.
-In `open_defect_trust_expires_after_a_clock_that_was_behind_is_corrected`, a node with a corrected clock is isolated for 45 s at a trusting period of 20 s, and then accepts 65 certificates. One that started with a correct clock accepts none. It was not run on real processes.
+An independent tester (a model) found that a node kept the error of its start until it restarted, because rule U6 read the wall clock once. Clients read it at each check.
+A node with a corrected clock was isolated for 45 s at a trusting period of 20 s, and then accepted 65 certificates. It was not run on real processes.
 
-The fix is that `set_time` in `crates/gadget/engine/src/engine.rs` uses the later of that time and the present wall clock. It has not been attempted. A false step ahead would then stop a signer while it lasts, which [the present rule avoids](trust-expiry.md#expiry), and the simulator injects such steps.
+**Fix.** Expiry follows a forward step only as far as a certified time, plus the time since the node read it, confirms the step. The wall clock alone would let a false step stop a signer, and certified time alone would let a quorum's clocks move every node's.
+The result is never below the start-up reading plus elapsed time, and a step back undoes a step ahead.
+
+**Cost.** If the node and a quorum both step ahead falsely, the node follows while its step lasts, as after a restart. Retained transactions that no client submitted can then expire early.
+
+**Tests.** `trust_expires_after_a_clock_that_was_behind_is_corrected` and `later_certificate_confirms_the_correction_of_a_clock` fail without the fix. `forward_step_of_a_node_or_of_the_quorum_expires_no_history` covers false steps.
+
+**Open.** A node that receives no recent checkpoint cannot distinguish a correction from a false step. Its history expires up to one trusting period after it read its newest checkpoint, and forged checkpoints with old times can extend that.
+`open_defect_trust_expires_after_a_clock_correction_that_no_certificate_confirms` shows the late expiry.

@@ -59,10 +59,12 @@ pub struct Gadget<B: ChainBackend> {
     finalizer: Finalizer,
     history: History<B::Message>,
     signing: Option<Signing>,
-    /// `unix_time_origin` at start-up. A later step of the wall clock must not make trust expire.
+    /// `unix_time_origin` at start-up. A step of the wall clock alone must not make trust expire.
     initial_time_origin: Duration,
     /// `unix_time_origin` after the newest step of the wall clock.
     wall_time_origin: Duration,
+    /// The least Unix time at `lease_time` 0 with which no certified time was in the future when it was read.
+    certified_time_origin: Duration,
     tick_at: Duration,
     is_slice_deferred: bool,
     /// [`CheckpointChain::get_revision`] and [`ChainBackend::get_revision`], as the components last saw them.
@@ -138,6 +140,7 @@ impl<B: ChainBackend> Gadget<B> {
             history,
             initial_time_origin: config.unix_time_origin,
             wall_time_origin: config.unix_time_origin,
+            certified_time_origin: Duration::ZERO,
             tick_at: now,
             is_slice_deferred: false,
             checkpoint_revision: None,
@@ -378,12 +381,23 @@ impl<B: ChainBackend> Gadget<B> {
     fn set_time(&mut self, now: Duration) -> StoreResult<()> {
         if now > self.context.now {
             (self.context.now, self.context.lease_time) = (now, self.links.get_lease_time(now));
-            let unix_time = self.initial_time_origin + self.context.lease_time;
-            self.context.checkpoints.certificates.set_unix_time(unix_time);
             self.context.checkpoints.wall_time = self.wall_time_origin + now;
+            self.update_unix_time();
             self.backend.advance_clock(now)?;
         }
         Ok(())
+    }
+
+    /// Rule U6. Expiry follows a forward step of the wall clock only as far as a certified time confirms it.
+    fn update_unix_time(&mut self) {
+        let Context { lease_time, checkpoints, .. } = &mut self.context;
+        let certified_time =
+            Duration::from_millis(checkpoints.election.get_context().get_parent_time_ms());
+        self.certified_time_origin =
+            self.certified_time_origin.max(certified_time.saturating_sub(*lease_time));
+        let confirmed_time = checkpoints.wall_time.min(self.certified_time_origin + *lease_time);
+        let unix_time = confirmed_time.max(self.initial_time_origin + *lease_time);
+        checkpoints.certificates.set_unix_time(unix_time);
     }
 
     /// Once a snapshot is complete, continues from it as a restart would.

@@ -369,8 +369,7 @@ fn open_defect_trust_expires_on_a_node_whose_clock_is_behind() {
 }
 
 #[test]
-#[ignore = "expiry reads the wall clock at start-up only (rule U6)"]
-fn open_defect_trust_expires_after_a_clock_that_was_behind_is_corrected() {
+fn trust_expires_after_a_clock_that_was_behind_is_corrected() {
     // The trusting period is 20 s, so the first lag is the control.
     for clock_lag in [0, 40].map(Duration::from_secs) {
         let mut network = create_timed_history(0, 1.0);
@@ -382,4 +381,51 @@ fn open_defect_trust_expires_after_a_clock_that_was_behind_is_corrected() {
         network.run_for(10.0);
         assert_eq!(network.get_status(1).certified_height, 0, "clock_lag is {clock_lag:?}");
     }
+}
+
+#[test]
+fn forward_step_of_a_node_or_of_the_quorum_expires_no_history() {
+    for (clock_lag_s, stepping_node) in [(0, 0), (0, 1), (40, 0), (40, 1)] {
+        let mut network = create_timed_history(0, 1.0);
+        let clock_lag = Duration::from_secs(clock_lag_s);
+        network.add_node(|config| config.unix_time_origin = GENESIS_TIME - clock_lag);
+        network.engines[1].set_unix_time_origin(GENESIS_TIME);
+        network.run_for(10.0);
+        let origin = GENESIS_TIME + Duration::from_secs(1_000_000);
+        network.engines[stepping_node].set_unix_time_origin(origin);
+        network.run_for(30.0);
+        let height = network.get_status(0).certified_height;
+        network.run_for(10.0);
+        assert!(
+            network.get_status(1).certified_height > height,
+            "clock_lag is {clock_lag:?}, stepping_node is {stepping_node}"
+        );
+    }
+}
+
+/// Returns how many certificates a node accepts after an isolation in which its history must expire.
+/// It starts 15 s behind, at the genesis time, and follows the chain for `linked_seconds` once corrected.
+fn count_certificates_after_isolation(linked_seconds: f64, isolated_seconds: f64) -> u64 {
+    let mut network = create_timed_history(0, 15.0);
+    network.partition_index = usize::from(linked_seconds == 0.0);
+    network.add_node(|config| config.unix_time_origin = GENESIS_TIME - Duration::from_secs(15));
+    network.engines[1].set_unix_time_origin(GENESIS_TIME);
+    network.run_for(linked_seconds);
+    network.partition_index = 1;
+    network.run_for(isolated_seconds);
+    let height = network.get_status(1).certified_height;
+    network.partition_index = 0;
+    network.run_for(10.0);
+    network.get_status(1).certified_height - height
+}
+
+#[test]
+fn later_certificate_confirms_the_correction_of_a_clock() {
+    assert_eq!(count_certificates_after_isolation(10.0, 22.0), 0);
+}
+
+#[test]
+#[ignore = "without a later certified time, a correction equals a false forward step (rule U6)"]
+fn open_defect_trust_expires_after_a_clock_correction_that_no_certificate_confirms() {
+    assert_eq!(count_certificates_after_isolation(0.0, 7.0), 0);
 }
