@@ -20,6 +20,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(9);
 const MAX_BATCH_COUNT: usize = 2;
 /// A batch on a broken RPC connection keeps its permit, so the node may never list one for each permit.
 const BATCH_START_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds `CONNECTION_LIFETIME_S`, and is below the node's default `-peertimeout` of 60 s.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(20);
 const BATCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct ConnectionExpiry {
@@ -32,9 +34,13 @@ impl ConnectionExpiry {
     }
 
     /// Schedules the disconnection of `peer_id`, and waits until the node has started the countdown.
-    /// Returns the time at which a new connection must replace it.
+    /// Returns the time at which a new connection must replace it: at once, if no permit was
+    /// available within `PERMIT_TIMEOUT` and nothing is scheduled.
     pub async fn schedule_disconnection(&self, client: &RpcClient, peer_id: u64) -> Instant {
-        let (permit, batch_client) = (self.permits.clone().acquire_owned().await, client.clone());
+        let Ok(permit) = timeout(PERMIT_TIMEOUT, self.permits.clone().acquire_owned()).await else {
+            return Instant::now();
+        };
+        let batch_client = client.clone();
         // `getblockcount` suspends the countdown while the node holds the lock that a handshake needs.
         let step = [("waitforblockheight", json!([i32::MAX, 1000])), ("getblockcount", json!([]))];
         let steps = std::iter::repeat_n(step, CONNECTION_LIFETIME_S).flatten();
@@ -60,5 +66,22 @@ impl ConnectionExpiry {
             }
             sleep(BATCH_POLL_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn scheduling_times_out_if_unanswered_batches_hold_all_permits() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://user:password@{}", listener.local_addr().unwrap());
+        let (expiry, client) = (ConnectionExpiry::new(), RpcClient::new(&url, None).unwrap());
+        for peer_id in 0..MAX_BATCH_COUNT as u64 {
+            expiry.schedule_disconnection(&client, peer_id).await;
+        }
+        let result = timeout(2 * PERMIT_TIMEOUT, expiry.schedule_disconnection(&client, 9)).await;
+        assert!(result.expect("the wait exceeds PERMIT_TIMEOUT") <= Instant::now());
     }
 }

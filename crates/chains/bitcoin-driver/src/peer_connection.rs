@@ -65,7 +65,7 @@ impl PeerConnection {
         user_agent: &str,
     ) -> io::Result<Self> {
         let mut connection = Self::begin_handshake(address, network, user_agent).await?;
-        timeout(HANDSHAKE_TIMEOUT, connection.complete_handshake()).await??;
+        connection.complete_handshake().await?;
         Ok(connection)
     }
 
@@ -101,18 +101,21 @@ impl PeerConnection {
 
     /// Sends the `verack`, after which the node keeps a silent connection for 20 minutes.
     pub(crate) async fn complete_handshake(&mut self) -> io::Result<()> {
-        self.send_message(NetworkMessage::Verack).await?;
-        // The node announces nothing until it has processed the `verack`, as the `pong` shows.
-        self.send_message(NetworkMessage::Ping(0)).await?;
-        loop {
-            match self.read_message().await? {
-                NetworkMessage::Pong(_) => return Ok(()),
-                NetworkMessage::Ping(nonce) => {
-                    self.send_message(NetworkMessage::Pong(nonce)).await?
+        let handshake = async {
+            self.send_message(NetworkMessage::Verack).await?;
+            // The node announces nothing until it has processed the `verack`, as the `pong` shows.
+            self.send_message(NetworkMessage::Ping(0)).await?;
+            loop {
+                match self.read_message().await? {
+                    NetworkMessage::Pong(_) => return Ok(()),
+                    NetworkMessage::Ping(nonce) => {
+                        self.send_message(NetworkMessage::Pong(nonce)).await?
+                    }
+                    _ => {}
                 }
-                _ => {}
             }
-        }
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
     /// Answers pings until the node announces something. Not cancel-safe.
@@ -158,5 +161,23 @@ impl PeerConnection {
                 return Ok(message.into_payload());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn handshake_times_out_without_a_pong() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut connection =
+            PeerConnection { stream: BufReader::new(stream), magic: Magic::REGTEST };
+        let result = timeout(2 * HANDSHAKE_TIMEOUT, connection.complete_handshake()).await;
+        let error = result.expect("the handshake exceeds HANDSHAKE_TIMEOUT").unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
     }
 }
