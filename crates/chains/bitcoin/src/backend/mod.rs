@@ -431,7 +431,7 @@ impl ChainBackend for BitcoinBackend {
             NodeReport::Disconnected => self.set_session(role, None),
             NodeReport::IsolationChanged { is_isolated } => match role {
                 NodeRole::Enforcing => self.enforcer.reset_sweeper(),
-                NodeRole::FinalOnly => self.final_only.has_other_peers = !is_isolated,
+                NodeRole::FinalOnly => self.final_only.set_isolation(is_isolated),
                 NodeRole::Border => {}
             },
             NodeReport::BlockAnnounced(hash) => match role {

@@ -35,7 +35,7 @@ pub(crate) struct Feeder {
     /// to it, and `listsinceblock` can return a lower cursor while those are submitted again.
     min_ready_height: Option<u64>,
     /// Whether another peer can give the final-only node a block at any moment.
-    pub has_other_peers: bool,
+    has_other_peers: bool,
     /// Only the border node is read.
     reader: Option<BorderReader>,
 }
@@ -58,6 +58,13 @@ impl Feeder {
 
     pub fn handle_announcement(&mut self, hash: Option<Hash>) {
         self.locator.record_announcement(hash);
+    }
+
+    pub fn set_isolation(&mut self, is_isolated: bool) {
+        if self.has_other_peers && is_isolated {
+            self.hidden_blocks.reset_listing();
+        }
+        self.has_other_peers = !is_isolated;
     }
 
     pub fn get_node_tip(&self) -> Option<BlockId> {
@@ -137,6 +144,7 @@ impl Feeder {
                 self.hidden_blocks.add_branches(step.mirror, &branches)?
             }
             (NodeRequest::InvalidateBlock(_), ..) => {
+                self.hidden_blocks.reset_listing();
                 (self.accepted, self.retry_at) =
                     (None, step.context.now + RETRY_DELAY * u32::from(!has_moved));
             }

@@ -3,8 +3,6 @@
 //! `reconsiderblock` also restores a block's descendants. So a hidden block that becomes final stays
 //! hidden until the checkpoint has reached the height of its last descendant.
 
-use std::mem;
-
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 use tracing::error;
@@ -12,10 +10,18 @@ use tracing::error;
 use super::Step;
 use crate::{Branch, NodeRequest, mirror::Mirror};
 
+#[derive(Default, PartialEq)]
+enum ListingState {
+    #[default]
+    Outdated,
+    Requested,
+    Current,
+}
+
 #[derive(Default)]
 pub(super) struct HiddenBlocks {
-    /// Whether the blocks that an earlier session has hidden are listed. They descend from the node's tip.
-    has_initial_branches: bool,
+    /// Whether the inactive branches that descend from the node's tip are listed.
+    listing_state: ListingState,
     /// Those branches, until a final block conflicts with the root. The submission of a block whose
     /// body was missing also activates each descendant whose body the node has.
     initial_branches: Vec<Branch>,
@@ -28,7 +34,7 @@ pub(super) struct HiddenBlocks {
 impl HiddenBlocks {
     /// Returns whether a node whose `tip` is final can no longer show a block that is not.
     pub fn is_resolved(&self, tip: BlockId) -> bool {
-        self.has_initial_branches
+        self.listing_state == ListingState::Current
             && tip.height >= self.max_height
             && self.marked_block.is_none()
             && self.initial_branches.iter().all(|branch| {
@@ -49,6 +55,11 @@ impl HiddenBlocks {
         Ok(())
     }
 
+    /// Has the branches listed again: an invalidation has moved the tip, or a peer may have added some.
+    pub fn reset_listing(&mut self) {
+        self.listing_state = ListingState::Outdated;
+    }
+
     pub fn has_marked_block(&self) -> bool {
         self.marked_block.is_some()
     }
@@ -58,7 +69,8 @@ impl HiddenBlocks {
     }
 
     pub fn add_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
-        if !mem::replace(&mut self.has_initial_branches, true) {
+        if self.listing_state == ListingState::Requested {
+            self.listing_state = ListingState::Current;
             self.initial_branches = branches.to_vec();
             self.remove_conflicting_branches(mirror)?;
             let heights = self.initial_branches.iter().map(|it| it.root.height);
@@ -80,9 +92,10 @@ impl HiddenBlocks {
     ) -> Option<NodeRequest> {
         let list_branches = |height| NodeRequest::ListBranches {
             min_tip_height: height,
-            root_heights: height..height + 1,
+            root_heights: height..u64::MAX,
         };
-        if !self.has_initial_branches {
+        if self.listing_state != ListingState::Current {
+            self.listing_state = ListingState::Requested;
             return Some(list_branches(tip.height + 1));
         }
         let finalized_height = mirror.tree.get_checkpoint().height;

@@ -23,7 +23,7 @@ use super::{
 use crate::support::*;
 
 /// Until the result is dropped, dials `node` again as soon as it closes the connection.
-fn start_reconnecting_peer(cluster: &Cluster, node: &WorkNode) -> JoinSet<()> {
+pub fn start_reconnecting_peer(cluster: &Cluster, node: &WorkNode) -> JoinSet<()> {
     let (address, network) = (node.get_peer_address(), cluster.launcher.chain.get_network());
     let redial_node = async move {
         loop {

@@ -1,13 +1,19 @@
 //! `is_final_only_ready` in a conflict, and with hidden or lost blocks.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
 use pawl_api::{FinalityState, work_chain::GetWorkChain};
 use pawl_testnet::{files::copy_directory, process::stop_processes};
 use serde_json::json;
 
 use super::{
-    cluster::*, enforcement::copy_blocks, fixture::*, retention::assert_within_timeout,
+    cluster::*,
+    enforcement::{copy_blocks, start_reconnecting_peer},
+    fixture::*,
+    retention::assert_within_timeout,
     side_blocks::install_call_gate,
 };
 use crate::support::*;
@@ -143,12 +149,15 @@ fn final_only_node_is_not_ready_until_it_has_the_blocks_that_were_final_at_its_s
 }
 
 /// Gives the final-only node the pool's five headers and its last three bodies, and finalizes the first
-/// block. Then runs `check_readiness`.
-fn finalize_root_of_partial_download(check_readiness: impl FnOnce(&Cluster)) {
+/// block. Then runs `check_readiness`. If `has_stale_tip`, the node starts on a sibling of that block.
+fn finalize_root_of_partial_download(has_stale_tip: bool, check_readiness: impl FnOnce(&Cluster)) {
     let cluster = Cluster::create_files();
     let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
     let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
     let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    if has_stale_tip {
+        call_node(final_only, "generatetodescriptor", json!([1, "raw(52)"]));
+    }
     let hashes = [(); 5].map(|()| mine_blocks(pool, 1));
     let get_block = |index: usize| call_node(pool, "getblock", json!([hashes[index], 0]));
     for hash in &hashes {
@@ -168,7 +177,7 @@ fn finalize_root_of_partial_download(check_readiness: impl FnOnce(&Cluster)) {
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn final_only_node_is_not_ready_below_the_bodies_of_an_interrupted_download() {
-    finalize_root_of_partial_download(|cluster| {
+    finalize_root_of_partial_download(false, |cluster| {
         let (work_chain, pool) = (&cluster.work_chain, &cluster.work_chain.stock_pool_node);
         assert_not_ready(cluster);
         copy_blocks(pool, cluster.get_enforcing_node(0), work_chain.anchor_height + 2);
@@ -182,10 +191,45 @@ fn final_only_node_is_not_ready_below_the_bodies_of_an_interrupted_download() {
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn final_only_node_is_ready_once_its_second_extra_header_conflicts() {
-    finalize_root_of_partial_download(|cluster| {
+    finalize_root_of_partial_download(false, |cluster| {
         mine_blocks(cluster.get_enforcing_node(0), 1);
         assert_within_timeout("the final-only node is ready", || {
             call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap().is_final_only_ready
         });
     });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_not_ready_below_an_interrupted_download_beside_its_stale_tip() {
+    finalize_root_of_partial_download(true, assert_not_ready);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_not_ready_below_a_header_that_arrived_while_it_had_another_peer() {
+    let cluster = Cluster::create_files();
+    let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
+    let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
+    let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    let _signer = cluster.start_pawl(0);
+    let wait_for_readiness = |expected: bool| {
+        wait_until(&format!("is_final_only_ready is {expected}"), || {
+            call_pawl(cluster.get_rpc_url(0), GetWorkChain {})
+                .is_ok_and(|info| info.is_final_only_ready == expected)
+        })
+    };
+    wait_for_readiness(true);
+    let other_peer = start_reconnecting_peer(&cluster, final_only);
+    wait_for_readiness(false);
+    let header = call_node(pool, "getblockheader", json!([mine_blocks(pool, 1), false]));
+    call_node(final_only, "submitheader", json!([header]));
+    drop(other_peer);
+    // The node counts as isolated 65 s after its last other peer.
+    let deadline = Instant::now() + Duration::from_secs(72);
+    while Instant::now() < deadline {
+        assert_not_ready(&cluster);
+    }
+    copy_blocks(pool, node, work_chain.anchor_height + 1);
+    wait_for_readiness(true);
 }
