@@ -4,7 +4,7 @@
 
 **Cause.** `sendrawtransaction` writes nothing to disk. `stake renew` and `stake withdraw` shared the fault.
 
-**Fix.** With `--wait=accepted`, the command calls `savemempool`, and is undecided if that fails.
+**Fix.** With `--wait=accepted` or `--before-genesis`, the command calls `savemempool`, and is undecided if that fails.
 
 **Cost.** One write of the node's mempool.
 

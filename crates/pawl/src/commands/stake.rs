@@ -175,10 +175,9 @@ async fn run_with_wallet(command: Command, node: &NodeOptions, staker: Staker<'_
         }
     };
     node.print_result(&serde_json::json!({ "transaction_hash": hash }), &hash.to_string())?;
-    let Some(wait) = wait else { return Ok(()) };
-    if !wait.requires_block() {
+    let Some(wait) = wait.filter(|wait| wait.requires_block()) else {
         return staker.save_mempool(hash).await;
-    }
+    };
     wait_for_relayed_transaction(node, hash, &wait).await?;
     match stake.filter(|_| wait.requires_finality()) {
         Some(stake) => staker.require_counted(&stake).await,

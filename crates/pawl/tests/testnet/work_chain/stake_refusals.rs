@@ -191,6 +191,10 @@ fn lock_that_becomes_final_too_late_to_count_is_an_error() {
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn accepted_lock_survives_a_kill_of_its_node() {
+    ["--wait=accepted", "--before-genesis"].into_iter().for_each(assert_lock_survives_a_kill);
+}
+
+fn assert_lock_survives_a_kill(option: &str) {
     let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
     let (directory, (ports, node, process)) =
         (directory.path(), start_wallet(directory.path(), &[]));
@@ -198,7 +202,7 @@ fn accepted_lock_survives_a_kill_of_its_node() {
     // Flushes the node's blocks, but not its mempool.
     call_node(&node, "gettxoutsetinfo", json!([]));
     let lock = format!(
-        "stake lock --rpc-url {url} --registration-file first.json --output more.json --amount 100000000 --duration 1day --wait=accepted"
+        "stake lock --rpc-url {url} --registration-file first.json --output more.json --amount 100000000 --duration 1day {option}"
     );
     let hash = run_with_wallet(directory, &node, &lock, 0);
     drop((signer, process));
