@@ -11,11 +11,10 @@ A member counted if any of its links approved, and the node's own key counted ev
 The link whose heartbeats say that it votes decides. Without one, a member counts if all its linked nodes approve. A standby does not count its own approval. The guide says to approve on each standby.
 `approval_of_a_standby_counts_only_if_its_active_node_approves` shows it.
 
-With two standbys, each could still count the other's approval, because nodes of one key exchanged no heartbeats. They now do, and a standby counts its own key only through a link that votes.
-`standby_does_not_count_the_approval_of_another_standby` shows it.
-
 ## Cost
 
 A first version always required all nodes. A second tester (a model) showed a change that took effect while the status counted 150 seats.
-The count can still be wrong for a member that runs 0.3.0, which sends no heartbeats, and whose nodes differ.
-A standby without a voting link omits its own key, like any member without a link. With two standbys and three approving nodes, 4 of 24 simulated standbys did so. The count decides nothing.
+The count can still be wrong for a member that runs 0.3.0, which sends no heartbeats, and whose nodes differ. Nodes of one key exchange no heartbeats either, which `open_defect_standby_does_not_count_the_approval_of_another_standby` shows. The count decides nothing.
+
+**Another attempt, undone (9f68568).** The nodes of one key exchanged heartbeats, and a standby counted its key only through a link to a voting node. The open test passed.
+But a standby need not have that link: 4 of 24 simulated ones then showed 0 approving seats in place of 150. That wrong answer was no rarer than the old one.

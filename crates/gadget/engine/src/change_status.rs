@@ -37,7 +37,6 @@ pub(crate) fn list_changes<M: BorshSerialize + Clone>(
 }
 
 /// The node of `key` that votes decides. If none does, any can be the next, so each must approve.
-/// A standby may have no link to its active node, so its own key counts only through a voting link.
 fn has_approval<M: BorshSerialize + Clone>(
     context: &Context<M>,
     signing: &Signing,
@@ -49,7 +48,6 @@ fn has_approval<M: BorshSerialize + Clone>(
         |link| context.peers.get(link).is_some_and(|peer| peer.approved_changes.contains(hash));
     match links.iter().find(|link| signing.voting_members.is_link_voting(context.now, **link)) {
         Some(link) => is_approving(*link),
-        None if *key == signing.voter.get_public_key() => false,
         None => !links.is_empty() && links.iter().copied().all(is_approving),
     }
 }

@@ -58,7 +58,7 @@ impl VotingMembers {
                 Message::Voter(Arc::new(VoterMessage::create_heartbeat(height, missing_seats)));
             let Context { checkpoints, peers, .. } = context;
             peers.broadcast(&message, |_, peer| {
-                peer.signer.is_some_and(|key| checkpoints.is_member(&key))
+                peer.signer.is_some_and(|key| key != *own_key && checkpoints.is_member(&key))
             });
         }
     }
