@@ -107,7 +107,8 @@ pub struct Answer {
 
 impl VoterMessage {
     /// Returns the statement that the sender can vote at `height`, or at none if that is 0 (rule A20).
-    /// `missing_seats` are those of the current and the next committee with which it has no contact.
+    /// `missing_seats` are those of the current and the next committee whose votes it does not get,
+    /// except the recipient's.
     /// It is a `Ping`, so that every node of this wire version decodes it.
     pub fn create_heartbeat(height: u64, missing_seats: impl Iterator<Item = Seats>) -> Self {
         let fields = missing_seats

@@ -147,8 +147,11 @@ impl Signing {
     ) -> bool {
         let (own_key, committee) =
             (self.voter.get_public_key(), context.checkpoints.get_committee());
-        let has_quorum = self.voting_members.count_contact_seats(context, now, committee, &own_key)
-            >= committee.get_quorum();
+        let members = committee.get_record().members.iter().filter(|member| {
+            member.public_key == own_key
+                || self.voting_members.has_contact(context, now, &member.public_key)
+        });
+        let has_quorum = members.map(|it| it.seats).sum::<Seats>() >= committee.get_quorum();
         // A key without a seat keeps no links to the members.
         (has_quorum || !context.checkpoints.is_member(&own_key))
             && !self.sync_monitor.is_disk_slow(now)

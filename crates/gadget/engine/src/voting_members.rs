@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use pawl_agreement::VoterMessage;
-use pawl_certificate::{Committee, PublicKey, Seats};
+use pawl_certificate::{PublicKey, Seats};
 use pawl_peers::ConnectionId;
 
 use crate::{CheckpointChain, Context, Message, lag::TOLERATED_LAG_HEIGHTS};
@@ -24,7 +24,7 @@ struct LinkEvidence {
     voting_until: Duration,
     /// When the newest heartbeat expires, even one that names no height.
     contact_until: Option<Duration>,
-    /// The seats of the current and the next committee with which the member has no contact.
+    /// The seats of the current and the next committee whose votes the member does not get, except this key's.
     missing_seats: [Seats; 2],
     /// The member's signatures in certificates that arrived after a lease younger than the link.
     signature_count: u64,
@@ -50,16 +50,42 @@ impl VotingMembers {
         {
             self.heartbeat_at = context.now + interval;
             let height = if can_vote { context.checkpoints.get_executed().height + 1 } else { 0 };
-            let missing_seats = context.checkpoints.iter_committees().map(|committee| {
-                committee.get_total_seats()
-                    - self.count_contact_seats(context, context.now, committee, own_key)
-            });
-            let message =
-                Message::Voter(Arc::new(VoterMessage::create_heartbeat(height, missing_seats)));
-            let Context { checkpoints, peers, .. } = context;
-            peers.broadcast(&message, |_, peer| {
-                peer.signer.is_some_and(|key| key != *own_key && checkpoints.is_member(&key))
-            });
+            // A link that has carried no heartbeat may be new, or lead to an earlier release.
+            let is_silent = |link: &ConnectionId| {
+                self.links
+                    .get(link)
+                    .is_some_and(|it| it.contact_until.is_some() && it.voting_until <= context.now)
+            };
+            let is_missing = |key: &PublicKey| {
+                key != own_key && context.peers.get_signer_links(key).iter().all(is_silent)
+            };
+            let missing_members =
+                Vec::from_iter(context.checkpoints.iter_committees().map(|committee| {
+                    Vec::from_iter(
+                        committee
+                            .get_record()
+                            .members
+                            .iter()
+                            .filter(|it| is_missing(&it.public_key)),
+                    )
+                }));
+            let heartbeats =
+                Vec::from_iter(context.peers.iter().filter_map(|(connection, peer)| {
+                    let recipient = peer
+                        .signer
+                        .filter(|key| key != own_key && context.checkpoints.is_member(key))?;
+                    let missing_seats = missing_members.iter().map(|members| {
+                        members
+                            .iter()
+                            .filter(|it| it.public_key != recipient)
+                            .map(|it| it.seats)
+                            .sum()
+                    });
+                    Some((connection, VoterMessage::create_heartbeat(height, missing_seats)))
+                }));
+            for (connection, heartbeat) in heartbeats {
+                context.peers.send(connection, Message::Voter(Arc::new(heartbeat)));
+            }
         }
     }
 
@@ -128,7 +154,7 @@ impl VotingMembers {
         links.any(|link| self.is_link_voting(context.now, *link))
     }
 
-    /// Returns the seats of the committee at `committee_index` with which `member` has no contact, or
+    /// Returns the seats of the committee at `committee_index` whose votes `member` does not get, or
     /// `None` if `member` is not voting.
     pub fn get_missing_seats<M: BorshSerialize + Clone>(
         &self,
@@ -139,20 +165,6 @@ impl VotingMembers {
         let links = context.peers.get_signer_links(member).iter();
         let voting_links = links.filter(|link| self.is_link_voting(context.now, **link));
         voting_links.map(|link| self.links[link].missing_seats[committee_index]).max()
-    }
-
-    /// Counts the seats of `own_key`, and of the members of `committee` with which it has contact.
-    pub fn count_contact_seats<M: BorshSerialize + Clone>(
-        &self,
-        context: &Context<M>,
-        now: Duration,
-        committee: &Committee,
-        own_key: &PublicKey,
-    ) -> Seats {
-        let members = committee.get_record().members.iter().filter(|member| {
-            member.public_key == *own_key || self.has_contact(context, now, &member.public_key)
-        });
-        members.map(|it| it.seats).sum()
     }
 
     pub fn is_link_voting(&self, now: Duration, connection: ConnectionId) -> bool {

@@ -102,6 +102,40 @@ fn members_without_contact_to_each_other_let_no_third_stop() {
     assert!(simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
 }
 
+#[test]
+fn contact_with_a_member_that_cannot_vote_keeps_no_quorum() {
+    let mut simulation = start_simulation(Config::with_equal_signers(7, Duration::from_secs(1)));
+    simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, _| {
+        (!matches!((sender, receiver), (1, 2) | (2, 1))).then_some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(5));
+    assert!(get_can_stop(&mut simulation, 0));
+    simulation.apply_action(create_sync_delay(6, TIMEOUT));
+    simulation.run_for(Duration::from_secs(6));
+    assert!(!simulation.wait_until(TIMEOUT / 6, |it| get_can_stop(it, 0)));
+}
+
+#[test]
+fn member_that_cannot_vote_can_stop() {
+    let mut simulation = start_simulation(create_config());
+    simulation.block_guard(0, TIMEOUT);
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!([0, 1].map(|node| get_can_stop(&mut simulation, node)), [true, false]);
+}
+
+#[test]
+#[ignore = "a member of release 0.3.0 does not report its links"]
+fn open_defect_unlinked_members_without_heartbeats_let_no_third_stop() {
+    let mut simulation = Simulation::new(create_config());
+    simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, message| {
+        let is_heartbeat =
+            matches!(message, Message::Voter(it) if it.get_heartbeat_height().is_some());
+        (!is_heartbeat && !matches!((sender, receiver), (1, 2) | (2, 1))).then_some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(10));
+    assert!(!simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
+}
+
 fn create_sync_delay(node: usize, sync_latency: Duration) -> Action {
     Action::SetHardware { node, hardware: Hardware { sync_latency, ..Hardware::UNLIMITED } }
 }
