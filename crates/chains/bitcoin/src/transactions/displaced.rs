@@ -148,7 +148,11 @@ impl DisplacedTransactions {
 
     /// Returns whether an invalidated branch may have transactions that have yet to be retained.
     pub fn is_reading(&self) -> bool {
-        self.unlisted_height.is_some() || !self.pending_branches.is_empty()
+        self.is_listing_due() || !self.pending_branches.is_empty()
+    }
+
+    fn is_listing_due(&self) -> bool {
+        self.unlisted_height.is_some() || !self.unlisted_roots.is_empty()
     }
 
     pub fn request_block(
@@ -208,8 +212,7 @@ impl DisplacedTransactions {
         mirror: &mut Mirror,
         retain_transactions: impl FnOnce(Vec<RawTransaction>) -> StoreResult<()>,
     ) -> StoreResult<bool> {
-        let is_listing_due = self.unlisted_height.is_some() || !self.unlisted_roots.is_empty();
-        if self.is_restart_due || !self.branches.is_empty() || is_listing_due {
+        if self.is_restart_due || !self.branches.is_empty() || self.is_listing_due() {
             return Ok(false);
         }
         if let Some(block @ BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {
@@ -228,5 +231,18 @@ impl DisplacedTransactions {
         };
         self.buffered_bytes -= count_bytes(&transactions);
         retain_transactions(transactions).map(|()| true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unlisted_root_counts_as_an_unread_branch() {
+        let mut displaced = DisplacedTransactions::default();
+        assert!(!displaced.is_reading());
+        displaced.add_unlisted_roots([BlockId { height: 1, hash: Hash([1; 32]) }]);
+        assert!(displaced.is_reading());
     }
 }

@@ -1,5 +1,6 @@
 //! Keeps unmined transactions on disk, and selects those to submit again (rule B20).
 
+mod output_filter;
 mod priority;
 
 use std::{
@@ -11,6 +12,7 @@ use std::{
 
 use bitcoin::OutPoint;
 use borsh::{BorshDeserialize, BorshSerialize};
+use output_filter::OutputFilter;
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 pub(super) use priority::PredecessorSearch;
@@ -137,8 +139,8 @@ struct Entry {
     mweb_outputs: Vec<Hash>,
     /// The transactions whose outputs it spends outside MWEB.
     parent_hashes: Vec<Hash>,
-    /// The sequence number of the newest acceptance that removed a conflict. A row does not record that,
-    /// so an entry from an earlier process has the number of its insertion.
+    /// The sequence number of the newest acceptance that may have replaced a transaction. A row does not
+    /// record that, so an entry from an earlier process has the number of its insertion.
     replacement_sequence: Option<u64>,
     /// [`NodeState::mempool_loss_count`] before the newest acceptance.
     accepted_loss_count: u32,
@@ -200,6 +202,8 @@ pub(crate) struct RetainedTransactions {
     children: BTreeSet<(Hash, u64)>,
     /// Each of [`Entry::mweb_outputs`] with the entry's sequence number.
     creators: BTreeSet<(Hash, u64)>,
+    /// The outputs spent by replaced, evicted and expired entries, which `mempool.dat` may still have.
+    discarded_spends: OutputFilter,
     usage: BTreeMap<Origin, OriginUsage>,
     next_sequence: u64,
     tip: Option<BlockId>,
@@ -264,6 +268,7 @@ impl RetainedTransactions {
             hashes: BTreeSet::new(),
             children: BTreeSet::new(),
             creators: BTreeSet::new(),
+            discarded_spends: OutputFilter::default(),
             usage: BTreeMap::new(),
             next_sequence: 0,
             tip: None,
@@ -350,6 +355,13 @@ impl RetainedTransactions {
         Some(entry)
     }
 
+    /// Removes an entry that is not final. A later spender of its inputs counts as a replacement.
+    fn discard_entry(&mut self, sequence: u64) -> Option<Entry> {
+        let entry = self.remove_entry(sequence)?;
+        self.discarded_spends.insert_outputs(&entry.spent_outputs);
+        Some(entry)
+    }
+
     /// Moves the entry `sequence` to the capacity of [`Origin::Client`]. Returns false if that is exhausted.
     fn charge_client_capacity(&mut self, sequence: u64) -> bool {
         let Entry { charged_origin, byte_count, .. } = self.entries[&sequence];
@@ -383,6 +395,22 @@ impl RetainedTransactions {
         }
     }
 
+    /// Moves each entry that no client's transaction depends on any more to the capacity of its own origin.
+    /// That origin can exceed [`CAPACITY_BYTES`] until its next insertion.
+    fn release_former_ancestors(&mut self) {
+        let charged = self.entries.iter().filter(|(_, it)| it.charged_origin != it.origin);
+        let mut stack = Vec::from_iter(charged.map(|(sequence, _)| *sequence));
+        while let Some(sequence) = stack.pop() {
+            let Entry { origin, charged_origin, byte_count, .. } = self.entries[&sequence];
+            if charged_origin != origin && !self.is_required_by_client(sequence) {
+                self.usage.entry(charged_origin).or_default().remove_entry(sequence, byte_count);
+                self.usage.entry(origin).or_default().add_entry(sequence, byte_count);
+                self.entries.entry(sequence).and_modify(|it| it.charged_origin = origin);
+                stack.extend(self.list_parents(sequence));
+            }
+        }
+    }
+
     /// Evicts the oldest entries of `origin` until it has capacity for `byte_count`, and returns whether
     /// it has. An ancestor of a client's transaction moves to the capacity of [`Origin::Client`] instead,
     /// from which an entry is evicted only if it is refused, mined, or a peer's that is never due.
@@ -410,8 +438,7 @@ impl RetainedTransactions {
             else {
                 return false;
             };
-            let is_ancestor =
-                origin != Origin::Client && !self.list_client_descendants(sequence).is_empty();
+            let is_ancestor = origin != Origin::Client && self.is_required_by_client(sequence);
             if is_ancestor && self.charge_client_capacity(sequence) {
                 continue;
             }
@@ -419,7 +446,7 @@ impl RetainedTransactions {
                 let hash = self.entries[&sequence].hash;
                 warn!(?origin, ?hash, CAPACITY_BYTES, "evicting the oldest retained transaction");
             }
-            self.remove_entry(sequence);
+            self.discard_entry(sequence);
         }
         true
     }
@@ -490,7 +517,7 @@ impl RetainedTransactions {
         let conflicts = self.list_conflicts(transaction);
         let is_newest =
             conflicts.iter().all(|it| self.entries[it].update_sequence < request_sequence);
-        is_newest.then(|| conflicts.into_iter().filter_map(|it| self.remove_entry(it)).count())
+        is_newest.then(|| conflicts.into_iter().filter_map(|it| self.discard_entry(it)).count())
     }
 
     pub(super) fn add_client_transaction(
@@ -540,7 +567,10 @@ impl RetainedTransactions {
         let entry = self.entries.get_mut(&sequence)?;
         (entry.answer, entry.update_sequence) = (Answer::Accepted, self.next_sequence);
         entry.accepted_loss_count = self.request_state.mempool_loss_count;
-        if conflict_count > 0 {
+        if conflict_count > 0
+            || (entry.replacement_sequence.is_none()
+                && self.discarded_spends.may_contain_any(&entry.spent_outputs))
+        {
             entry.replacement_sequence = Some(self.next_sequence);
         }
         self.next_sequence += 1;
@@ -608,6 +638,7 @@ impl RetainedTransactions {
     ) -> StoreResult<TransactionQueue> {
         if self.cursor.is_none() && context.now.as_secs() > self.scan_start.as_secs() {
             (self.cursor, self.scan_start) = (Some(0), context.now);
+            self.release_former_ancestors();
             if self.tip.is_none() {
                 for entry in self.entries.values_mut().filter(|it| it.origin == Origin::OtherNode) {
                     entry.retry_at = context.now + REPLACEMENT_READ_DELAY;
@@ -637,10 +668,10 @@ impl RetainedTransactions {
             if block.is_some() {
                 continue;
             }
-            if entry.hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))?
-                || self.is_expired(sequence, context.get_unix_time())
-            {
+            if entry.hash.map_or(Ok(false), |hash| is_mined(mirror, &hash))? {
                 self.remove_entry(sequence);
+            } else if self.is_expired(sequence, context.get_unix_time()) {
+                self.discard_entry(sequence);
             } else if let Some(entry) = self.entries.get_mut(&sequence)
                 && entry.is_due(now, state)
             {
@@ -655,7 +686,7 @@ impl RetainedTransactions {
     /// Neither a client's transaction nor its ancestors expire.
     fn is_expired(&self, sequence: u64, unix_time: Duration) -> bool {
         unix_time.as_secs() >= self.entries[&sequence].expiry_time_s
-            && self.list_client_descendants(sequence).is_empty()
+            && !self.is_required_by_client(sequence)
     }
 
     fn load_transaction(&mut self, sequence: u64) -> StoreResult<RawTransaction> {

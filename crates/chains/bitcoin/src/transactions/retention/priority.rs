@@ -71,6 +71,12 @@ impl RetainedTransactions {
         sequences.into_iter().filter(|it| self.entries[it].origin == Origin::Client).collect()
     }
 
+    /// Returns whether the entry `sequence` is a client's transaction or an ancestor of one.
+    pub(super) fn is_required_by_client(&self, sequence: u64) -> bool {
+        self.list_children(sequence).any(|it| self.entries[&it].charged_origin == Origin::Client)
+            || !self.list_client_descendants(sequence).is_empty()
+    }
+
     /// An acceptance removes all conflicts, so the node has never accepted the newer of two entries.
     fn has_older_conflict(&self, sequence: u64) -> bool {
         let entry = &self.entries[&sequence];
@@ -412,6 +418,91 @@ mod tests {
             retained.remove_entry(child_sequence);
             assert_eq!(retained.is_expired(0, Duration::ZERO), origin != Origin::Client);
         }
+    }
+
+    /// Returns a model with a chain of `ancestor_count` transactions and an acknowledged descendant.
+    fn create_acknowledged_chain(ancestor_count: usize) -> (Model, Queued) {
+        let (mut model, mut payment) = (Model::new(), create_payment(None, 1));
+        for _ in 0..ancestor_count {
+            model.store_transaction(Origin::DeadBlock, &payment);
+            payment = create_payment(Some(&payment), 1);
+        }
+        model.store_transaction(Origin::Client, &payment);
+        (model, payment)
+    }
+
+    #[test]
+    fn ancestors_use_the_client_capacity_only_while_their_descendant_is_retained() {
+        let (Model { mut retained, .. }, payment) = create_acknowledged_chain(200);
+        retained.charge_stored_ancestors();
+        retained.release_former_ancestors();
+        assert_eq!(retained.usage[&Origin::Client].sequences.len(), 201);
+        retained.remove_entry(retained.sequences[&payment.digest]);
+        retained.release_former_ancestors();
+        assert_eq!(retained.usage[&Origin::Client].byte_count, 0);
+        assert_eq!(retained.usage[&Origin::DeadBlock].sequences.len(), 200);
+    }
+
+    #[test]
+    fn distant_ancestor_in_the_client_capacity_does_not_expire() {
+        let (mut model, _) = create_acknowledged_chain(MAX_CHECKED_TRANSACTIONS);
+        model.restart_processes();
+        assert!(!model.retained.is_expired(0, Duration::MAX));
+    }
+
+    #[test]
+    #[ignore = "only a start charges the clients for an ancestor that was not in the mempool"]
+    fn open_defect_distant_ancestor_from_a_displaced_block_does_not_expire() {
+        let (model, _) = create_acknowledged_chain(MAX_CHECKED_TRANSACTIONS);
+        assert!(!model.retained.is_expired(0, Duration::MAX));
+    }
+
+    /// Returns whether the acknowledgement of `payment` calls `savemempool`.
+    fn requires_mempool_save(model: &mut Model, payment: &Queued) -> bool {
+        model.submit_transaction(Origin::Client, payment);
+        let retained = &model.retained;
+        let sequence = retained.sequences[&payment.digest];
+        (retained.list_parents(sequence).chain([sequence]))
+            .any(|it| retained.entries[&it].replacement_sequence.is_some())
+    }
+
+    /// Returns a model that has evicted a payment, and the replacement of that payment.
+    fn create_evicted_original() -> (Model, Queued) {
+        let mut model = Model::new();
+        model.store_transaction(Origin::Mempool, &create_payment(None, 1));
+        assert!(model.retained.reserve_capacity(Origin::Mempool, CAPACITY_BYTES));
+        (model, create_payment(None, 2))
+    }
+
+    #[test]
+    fn replacement_of_an_evicted_entry_requires_a_mempool_save() {
+        let (mut model, replacement) = create_evicted_original();
+        assert!(requires_mempool_save(&mut model, &replacement));
+        assert!(!requires_mempool_save(&mut Model::new(), &replacement));
+    }
+
+    #[test]
+    fn replacement_requires_a_mempool_save_if_an_earlier_call_removed_its_conflict() {
+        let (mut model, replacement) = (Model::new(), create_payment(None, 2));
+        model.store_transaction(Origin::Client, &create_payment(None, 1));
+        model.retained.remove_conflicts(&replacement.transaction, u64::MAX);
+        assert!(requires_mempool_save(&mut model, &replacement));
+    }
+
+    #[test]
+    #[ignore = "discarded_spends is only in memory"]
+    fn open_defect_replacement_of_an_entry_evicted_before_a_restart_requires_a_mempool_save() {
+        let (mut model, replacement) = create_evicted_original();
+        model.restart_processes();
+        assert!(requires_mempool_save(&mut model, &replacement));
+    }
+
+    #[test]
+    #[ignore = "a row does not record whether its transaction is a replacement"]
+    fn open_defect_child_of_a_payment_stored_before_a_restart_requires_no_mempool_save() {
+        let (mut model, _, parent) = create_acknowledged_child(Origin::Client);
+        model.restart_processes();
+        assert!(!requires_mempool_save(&mut model, &create_payment(Some(&parent), 1)));
     }
 
     #[test]
