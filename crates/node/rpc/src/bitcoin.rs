@@ -509,6 +509,7 @@ impl MempoolNode {
         let transaction = ClientTransaction {
             transaction: RawTransaction(bytes.into()),
             is_in_mempool: true,
+            is_mined: true,
             ancestors: Vec::new(),
             request_sequence,
         };
@@ -696,6 +697,7 @@ async fn attempt_submission(
             let transaction = ClientTransaction {
                 transaction: RawTransaction(bytes.into()),
                 is_in_mempool: node_digits.is_some(),
+                is_mined: false,
                 ancestors,
                 request_sequence,
             };

@@ -39,6 +39,9 @@ pub(crate) struct DisplacedTransactions {
     /// The checkpoint's height at the start, until the node has listed its tips from that height on.
     /// A crash loses `unlisted_roots`, and can lose the newest `pending_branches`.
     unlisted_height: Option<u64>,
+    /// Whether the store had no `retained_tips` at the start. The branches that are already inactive are
+    /// then not read, because their payments may have been abandoned.
+    is_first_start: bool,
     /// The tips, from the checkpoint's height on, of the branches whose transactions have been retained.
     /// A second read could restore a transaction that has been replaced since.
     retained_tips: BTreeSet<BlockId>,
@@ -72,9 +75,18 @@ impl DisplacedTransactions {
         let store = &*mirror.store;
         let pending_branches =
             store.load(Table::Metadata, PENDING_BRANCHES_KEY)?.unwrap_or_default();
-        let retained_tips = store.load(Table::Metadata, RETAINED_TIPS_KEY)?.unwrap_or_default();
+        let stored_tips: Option<BTreeSet<BlockId>> =
+            store.load(Table::Metadata, RETAINED_TIPS_KEY)?;
+        let (is_first_start, retained_tips) =
+            (stored_tips.is_none(), stored_tips.unwrap_or_default());
         let unlisted_height = Some(mirror.tree.get_checkpoint().height);
-        Ok(Self { pending_branches, retained_tips, unlisted_height, ..Self::default() })
+        Ok(Self {
+            pending_branches,
+            retained_tips,
+            unlisted_height,
+            is_first_start,
+            ..Self::default()
+        })
     }
 
     /// A read without a session returns no block, and so has ended its branch.
@@ -128,8 +140,23 @@ impl DisplacedTransactions {
         }))
     }
 
+    /// Records `branches` as retained if this is the store's first listing, and returns whether it is.
+    fn skip_initial_branches(&mut self, branches: &[Branch]) -> bool {
+        if !mem::take(&mut self.is_first_start) {
+            return false;
+        }
+        let skipped = branches.iter().filter(|it| !self.unlisted_roots.contains(&it.root));
+        self.retained_tips.extend(skipped.map(|it| it.tip));
+        self.has_unwritten_changes = true;
+        self.unlisted_height = None;
+        true
+    }
+
     /// Takes the result of [`Self::request_branches`].
     pub fn add_listed_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
+        if self.skip_initial_branches(branches) {
+            return Ok(());
+        }
         let roots = match self.unlisted_height.take() {
             Some(_) => branches.iter().map(|it| it.root).collect(),
             None => mem::take(&mut self.unlisted_roots),
@@ -237,6 +264,20 @@ impl DisplacedTransactions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn first_start_records_inactive_branches_without_reading_them() {
+        let tip = BlockId { height: 1, hash: Hash([1; 32]) };
+        let branches = [Branch { root: tip, tip, hashes: Default::default() }];
+        let mut displaced = DisplacedTransactions {
+            is_first_start: true,
+            unlisted_height: Some(0),
+            ..Default::default()
+        };
+        assert!(displaced.skip_initial_branches(&branches));
+        assert!(displaced.retained_tips.contains(&tip) && !displaced.is_reading());
+        assert!(!displaced.skip_initial_branches(&branches));
+    }
 
     #[test]
     fn unlisted_root_counts_as_an_unread_branch() {

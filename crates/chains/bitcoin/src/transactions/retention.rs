@@ -85,6 +85,8 @@ pub struct ClientTransaction {
     pub transaction: RawTransaction,
     /// Also true if `transaction` is the copy in an unfinalized pivot block.
     pub is_in_mempool: bool,
+    /// Whether `transaction` is the copy in an unfinalized pivot block.
+    pub is_mined: bool,
     /// Its ancestors in the mempool, parents before their children.
     pub ancestors: Vec<RawTransaction>,
     /// [`crate::BitcoinBackend::get_retention_sequence`] before the node was called.
@@ -203,6 +205,7 @@ pub(crate) struct RetainedTransactions {
     /// Each of [`Entry::mweb_outputs`] with the entry's sequence number.
     creators: BTreeSet<(Hash, u64)>,
     /// The outputs spent by replaced, evicted and expired entries, which `mempool.dat` may still have.
+    /// It also has the hashes of those entries.
     discarded_spends: OutputFilter,
     usage: BTreeMap<Origin, OriginUsage>,
     next_sequence: u64,
@@ -359,6 +362,7 @@ impl RetainedTransactions {
     fn discard_entry(&mut self, sequence: u64) -> Option<Entry> {
         let entry = self.remove_entry(sequence)?;
         self.discarded_spends.insert_outputs(&entry.spent_outputs);
+        self.discarded_spends.insert_outputs(entry.hash.as_slice());
         Some(entry)
     }
 
@@ -520,11 +524,29 @@ impl RetainedTransactions {
         is_newest.then(|| conflicts.into_iter().filter_map(|it| self.discard_entry(it)).count())
     }
 
+    /// Returns false for a coinbase, which no other block can have, and for a transaction that a client's
+    /// entry has replaced since the start.
+    fn may_retain_mined_copy(&self, transaction: &RawTransaction) -> bool {
+        let is_discarded = (transaction.compute_node_hash())
+            .is_some_and(|(hash, _)| self.discarded_spends.may_contain_any(&[hash]));
+        let is_replaced = is_discarded
+            && self.list_conflicts(transaction).iter().any(|sequence| {
+                let entry = &self.entries[sequence];
+                entry.origin == Origin::Client && entry.replacement_sequence > Some(*sequence)
+            });
+        !is_replaced && !transaction.decode_parts().is_some_and(|(body, _)| body.is_coinbase())
+    }
+
     pub(super) fn add_client_transaction(
         &mut self,
         context: &Context,
-        ClientTransaction { transaction, is_in_mempool, ancestors, request_sequence }: ClientTransaction,
+        request: ClientTransaction,
     ) -> RetentionResult {
+        if request.is_mined && !self.may_retain_mined_copy(&request.transaction) {
+            return RetentionResult::Stored { replacement_sequence: None };
+        }
+        let ClientTransaction { transaction, is_in_mempool, ancestors, request_sequence, .. } =
+            request;
         if !is_in_mempool {
             let is_replaced = self.list_conflicts(&transaction).iter().any(|sequence| {
                 let entry = &self.entries[sequence];

@@ -506,6 +506,39 @@ mod tests {
     }
 
     #[test]
+    fn mined_copy_is_not_retained_if_it_is_a_coinbase_or_a_replaced_payment() {
+        let mut model = Model::new();
+        let [original, replacement, newest] = [1, 2, 3].map(|it| create_payment(None, it));
+        model.store_transaction(Origin::Client, &original);
+        model.mempool.push(replacement.clone());
+        model.submit_transaction(Origin::Client, &replacement);
+        assert!(!model.retained.may_retain_mined_copy(&original.transaction));
+        assert!(model.retained.may_retain_mined_copy(&replacement.transaction));
+        assert!(model.retained.may_retain_mined_copy(&newest.transaction));
+        let (mut coinbase, _) = newest.transaction.decode_parts().unwrap();
+        coinbase.input[0].previous_output = OutPoint::null();
+        assert!(
+            !model.retained.may_retain_mined_copy(&RawTransaction(serialize(&coinbase).into()))
+        );
+    }
+
+    #[test]
+    #[ignore = "a mined transaction is retained without its mined ancestors"]
+    fn open_defect_child_acknowledged_in_a_block_survives_the_conflict_of_its_parent() {
+        let (mut model, [original, parent]) =
+            (Model::new(), [1, 2].map(|it| create_payment(None, it)));
+        let child = create_payment(Some(&parent), 1);
+        model.submit_transaction(Origin::Client, &original);
+        // The node has mined `parent`, which pawl has not retained.
+        model.mempool = vec![parent.clone()];
+        model.submit_transaction(Origin::Client, &child);
+        model.lose_mempool();
+        model.submit_transaction(Origin::DeadBlock, &parent);
+        model.submit_transaction(Origin::Client, &child);
+        assert!(model.is_in_mempool(child.digest));
+    }
+
+    #[test]
     fn parent_moves_to_the_client_capacity_and_keeps_its_origin() {
         for origin in ORIGINS.into_iter().filter(|it| *it != Origin::Client) {
             let (mut model, ..) = create_acknowledged_child(origin);
