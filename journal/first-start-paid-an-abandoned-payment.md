@@ -2,12 +2,10 @@
 
 **Found by** an independent tester (a model), before a release. 0.3.0 dropped a displaced payment, and its owner paid again with another coin. After the upgrade, or a start with an empty data directory, both became final.
 
-**Cause.** An absent `bitcoin/retained-tips` row counted as empty, so the start read every inactive branch again.
+**Cause.** To recover from a crash before an invalidation's sync, each start read the node's inactive branches that the store had not recorded.
 
-**Fix.** Without that row, the first listing records the tips and reads none of them.
+**Fix.** That read is removed. Skipping it only at a store's first start was built, and passed the tester's cases. But a restored backup cannot be distinguished from such a crash, and would still read old branches.
 
-**Cost.** A branch that was invalidated just before the upgrade is not read.
+**Cost.** `open_defect_invalidated_branch_is_read_after_a_crash_before_its_sync` stays open.
 
-**Not examined.** A restored backup can read a branch again that was displaced after the backup.
-
-**Test.** `first_start_records_inactive_branches_without_reading_them`.
+**Test.** That test restores an earlier copy of the store, so `.ci/open-defects` fails if a start reads old branches again. No test upgrades from 0.3.0 with such a branch.

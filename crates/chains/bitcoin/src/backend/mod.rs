@@ -95,7 +95,7 @@ impl BitcoinBackend {
                 stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
                 enforcer: Enforcer::open(&mirror, config.may_probe, now)?,
-                displaced: DisplacedTransactions::open(&mirror)?,
+                displaced: DisplacedTransactions::open(&*store)?,
                 mirror,
                 parameters: genesis.parameters,
                 execution: None,

@@ -19,7 +19,7 @@ const RECIPIENT: Recipient = Recipient::Node(NodeRole::Enforcing);
 /// Above this size, the transactions of the newest blocks of invalidated branches are dropped.
 const MAX_BUFFERED_BYTES: usize = 8 << 20;
 const PENDING_BRANCHES_KEY: &[u8] = b"bitcoin/displaced-branches";
-const RETAINED_TIPS_KEY: &[u8] = b"bitcoin/retained-tips";
+const UNLISTED_ROOTS_KEY: &[u8] = b"bitcoin/unlisted-roots";
 
 #[derive(Default)]
 pub(crate) struct DisplacedTransactions {
@@ -36,15 +36,6 @@ pub(crate) struct DisplacedTransactions {
     /// Possible roots of invalidated branches whose tips have yet to be listed. The node may have mined
     /// on a branch between pawl's last read of its tip and the invalidation.
     unlisted_roots: BTreeSet<BlockId>,
-    /// The checkpoint's height at the start, until the node has listed its tips from that height on.
-    /// A crash loses `unlisted_roots`, and can lose the newest `pending_branches`.
-    unlisted_height: Option<u64>,
-    /// Whether the store had no `retained_tips` at the start. The branches that are already inactive are
-    /// then not read, because their payments may have been abandoned.
-    is_first_start: bool,
-    /// The tips, from the checkpoint's height on, of the branches whose transactions have been retained.
-    /// A second read could restore a transaction that has been replaced since.
-    retained_tips: BTreeSet<BlockId>,
 }
 
 fn count_bytes(transactions: &[RawTransaction]) -> usize {
@@ -71,22 +62,11 @@ fn list_unmined(
 }
 
 impl DisplacedTransactions {
-    pub fn open(mirror: &Mirror) -> StoreResult<Self> {
-        let store = &*mirror.store;
+    pub fn open(store: &dyn Store) -> StoreResult<Self> {
         let pending_branches =
             store.load(Table::Metadata, PENDING_BRANCHES_KEY)?.unwrap_or_default();
-        let stored_tips: Option<BTreeSet<BlockId>> =
-            store.load(Table::Metadata, RETAINED_TIPS_KEY)?;
-        let (is_first_start, retained_tips) =
-            (stored_tips.is_none(), stored_tips.unwrap_or_default());
-        let unlisted_height = Some(mirror.tree.get_checkpoint().height);
-        Ok(Self {
-            pending_branches,
-            retained_tips,
-            unlisted_height,
-            is_first_start,
-            ..Self::default()
-        })
+        let unlisted_roots = store.load(Table::Metadata, UNLISTED_ROOTS_KEY)?.unwrap_or_default();
+        Ok(Self { pending_branches, unlisted_roots, ..Self::default() })
     }
 
     /// A read without a session returns no block, and so has ended its branch.
@@ -100,7 +80,7 @@ impl DisplacedTransactions {
         }
         let mut batch = Batch::default();
         batch.put(Table::Metadata, PENDING_BRANCHES_KEY, &self.pending_branches);
-        batch.put(Table::Metadata, RETAINED_TIPS_KEY, &self.retained_tips);
+        batch.put(Table::Metadata, UNLISTED_ROOTS_KEY, &self.unlisted_roots);
         store.write(batch)
     }
 
@@ -117,20 +97,16 @@ impl DisplacedTransactions {
     /// Schedules a listing of the inactive branches that start with any of `roots`.
     pub fn add_unlisted_roots(&mut self, roots: impl IntoIterator<Item = BlockId>) {
         self.unlisted_roots.extend(roots);
+        self.has_unwritten_changes = true;
     }
 
     /// Returns the request for the tips of `unlisted_roots`, except those of the final or pivot chain.
-    /// The first request is for all tips from `unlisted_height` on.
     pub fn request_branches(&mut self, mirror: &Mirror) -> StoreResult<Option<NodeRequest>> {
-        if let Some(min_tip_height) = self.unlisted_height {
-            return Ok(Some(NodeRequest::ListBranches {
-                min_tip_height,
-                root_heights: 1..u64::MAX,
-            }));
-        }
         for root in mem::take(&mut self.unlisted_roots) {
             if mirror.get_chain_hash(root.height)? != Some(root.hash) {
                 self.unlisted_roots.insert(root);
+            } else {
+                self.has_unwritten_changes = true;
             }
         }
         let heights = self.unlisted_roots.iter().map(|root| root.height);
@@ -140,33 +116,13 @@ impl DisplacedTransactions {
         }))
     }
 
-    /// Records `branches` as retained if this is the store's first listing, and returns whether it is.
-    fn skip_initial_branches(&mut self, branches: &[Branch]) -> bool {
-        if !mem::take(&mut self.is_first_start) {
-            return false;
-        }
-        let skipped = branches.iter().filter(|it| !self.unlisted_roots.contains(&it.root));
-        self.retained_tips.extend(skipped.map(|it| it.tip));
-        self.has_unwritten_changes = true;
-        self.unlisted_height = None;
-        true
-    }
-
     /// Takes the result of [`Self::request_branches`].
     pub fn add_listed_branches(&mut self, mirror: &Mirror, branches: &[Branch]) -> StoreResult<()> {
-        if self.skip_initial_branches(branches) {
-            return Ok(());
-        }
-        let roots = match self.unlisted_height.take() {
-            Some(_) => branches.iter().map(|it| it.root).collect(),
-            None => mem::take(&mut self.unlisted_roots),
-        };
+        let roots = mem::take(&mut self.unlisted_roots);
+        self.has_unwritten_changes = true;
         for Branch { root, tip, .. } in branches.iter().filter(|it| roots.contains(&it.root)) {
             let is_pending = self.pending_branches.iter().any(|(pending, _)| pending == tip);
-            if !is_pending
-                && !self.retained_tips.contains(tip)
-                && mirror.get_body(&tip.hash)?.is_none()
-            {
+            if !is_pending && mirror.get_body(&tip.hash)?.is_none() {
                 self.add_branch(*tip, root.height - 1);
             }
         }
@@ -175,11 +131,7 @@ impl DisplacedTransactions {
 
     /// Returns whether an invalidated branch may have transactions that have yet to be retained.
     pub fn is_reading(&self) -> bool {
-        self.is_listing_due() || !self.pending_branches.is_empty()
-    }
-
-    fn is_listing_due(&self) -> bool {
-        self.unlisted_height.is_some() || !self.unlisted_roots.is_empty()
+        !self.pending_branches.is_empty() || !self.unlisted_roots.is_empty()
     }
 
     pub fn request_block(
@@ -226,12 +178,6 @@ impl DisplacedTransactions {
         Ok(())
     }
 
-    fn record_retained_tip(&mut self, mirror: &Mirror, tip: BlockId) {
-        self.retained_tips.insert(tip);
-        self.retained_tips.retain(|it| it.height >= mirror.tree.get_checkpoint().height);
-        self.has_unwritten_changes = true;
-    }
-
     /// Passes the unmined transactions of the oldest displaced block to `retain_transactions`, and then
     /// deletes or forgets that block. Returns whether there was one.
     pub fn take_block(
@@ -239,21 +185,15 @@ impl DisplacedTransactions {
         mirror: &mut Mirror,
         retain_transactions: impl FnOnce(Vec<RawTransaction>) -> StoreResult<()>,
     ) -> StoreResult<bool> {
-        if self.is_restart_due || !self.branches.is_empty() || self.is_listing_due() {
+        if self.is_restart_due || !self.branches.is_empty() || !self.unlisted_roots.is_empty() {
             return Ok(false);
         }
-        if let Some(block @ BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {
+        if let Some(BlockId { hash, .. }) = mirror.tree.get_oldest_dead_block() {
             retain_transactions(list_unmined(mirror, &mirror.load_transactions(&hash)?)?)?;
-            let parent_hash = mirror.load_body(&hash)?.get_header().map(|it| it.get_parent_hash());
-            self.retained_tips.retain(|it| Some(it.hash) != parent_hash);
-            self.record_retained_tip(mirror, block);
-            self.write_changes(&*mirror.store)?;
             return mirror.delete_dead_block().map(|_| true);
         }
         let Some(transactions) = self.buffered.pop_back() else {
-            for (tip, _) in mem::take(&mut self.pending_branches) {
-                self.record_retained_tip(mirror, tip);
-            }
+            self.has_unwritten_changes |= !mem::take(&mut self.pending_branches).is_empty();
             return self.write_changes(&*mirror.store).map(|()| false);
         };
         self.buffered_bytes -= count_bytes(&transactions);
@@ -263,27 +203,18 @@ impl DisplacedTransactions {
 
 #[cfg(test)]
 mod tests {
+    use pawl_store::MemoryStore;
+
     use super::*;
 
     #[test]
-    fn first_start_records_inactive_branches_without_reading_them() {
-        let tip = BlockId { height: 1, hash: Hash([1; 32]) };
-        let branches = [Branch { root: tip, tip, hashes: Default::default() }];
-        let mut displaced = DisplacedTransactions {
-            is_first_start: true,
-            unlisted_height: Some(0),
-            ..Default::default()
-        };
-        assert!(displaced.skip_initial_branches(&branches));
-        assert!(displaced.retained_tips.contains(&tip) && !displaced.is_reading());
-        assert!(!displaced.skip_initial_branches(&branches));
-    }
-
-    #[test]
     fn unlisted_root_counts_as_an_unread_branch() {
-        let mut displaced = DisplacedTransactions::default();
+        let store = MemoryStore::default();
+        let mut displaced = DisplacedTransactions::open(&store).unwrap();
         assert!(!displaced.is_reading());
         displaced.add_unlisted_roots([BlockId { height: 1, hash: Hash([1; 32]) }]);
         assert!(displaced.is_reading());
+        displaced.write_changes(&store).unwrap();
+        assert!(DisplacedTransactions::open(&store).unwrap().is_reading());
     }
 }

@@ -395,8 +395,8 @@ fn retained_branch_is_not_read_again_after_a_restart() {
 }
 
 #[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn invalidated_branch_is_read_after_a_crash_before_its_sync() {
+#[ignore = "an invalidation does not wait for the sync of the branch's tip"]
+fn open_defect_invalidated_branch_is_read_after_a_crash_before_its_sync() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));

@@ -417,6 +417,8 @@ mod tests {
             assert!(!retained.is_expired(0, Duration::MAX));
             retained.remove_entry(child_sequence);
             assert_eq!(retained.is_expired(0, Duration::ZERO), origin != Origin::Client);
+            retained.entries.get_mut(&0).unwrap().expiry_time_s = 1;
+            assert!(!retained.is_expired(0, Duration::ZERO));
         }
     }
 
