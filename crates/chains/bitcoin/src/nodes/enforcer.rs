@@ -133,7 +133,12 @@ impl Enforcer {
             true => Some(block),
             false => tree.find_block(&block.hash).map(|it| tree.list_side_path(it.hash).0),
         };
+        // A miner's block may have caused a reorg. In a catch-up, announcements are continuous and delay nothing.
+        let may_have_reorganized = self.state.locator.is_tip_stale()
+            && self.state.submission.is_none()
+            && self.state.common == self.get_node_tip();
         self.state.common.and_then(find_fork).is_some_and(|fork| fork.height >= height)
+            && !may_have_reorganized
             && !self.prober.is_probing()
             && !self.state.is_marking
             && matches!(self.state.submission, None | Some(Submission::Certified(_)))

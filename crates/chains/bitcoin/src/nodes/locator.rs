@@ -28,6 +28,8 @@ pub(super) struct Locator {
     tip: Option<BlockId>,
     /// The newest [`crate::NodeReport::BlockAnnounced`] since `tip` was requested.
     announcement: Option<Option<Hash>>,
+    /// Whether the outstanding request reads the tip because the node has announced another hash.
+    is_reading_announced_tip: bool,
     /// Blocks of the active chain, by height.
     samples: BTreeMap<u64, Hash>,
 }
@@ -41,8 +43,15 @@ impl Locator {
         self.announcement = Some(hash);
     }
 
+    /// Returns whether the node has announced a hash other than that of `tip`, and has yet to return its tip.
+    pub fn is_tip_stale(&self) -> bool {
+        self.is_reading_announced_tip
+            || self.announcement.flatten().zip(self.tip).is_some_and(|(hash, tip)| hash != tip.hash)
+    }
+
     /// Returns a request for the tip after an announcement, unless that names the known tip.
     pub fn request_stale_tip(&mut self) -> Option<NodeRequest> {
+        self.is_reading_announced_tip = self.is_tip_stale();
         let hash = self.announcement.take()?;
         self.tip.is_none_or(|tip| hash != Some(tip.hash)).then_some(NodeRequest::GetTip)
     }
@@ -54,6 +63,7 @@ impl Locator {
 
     /// Takes what `response` tells of the active chain. Returns whether the tip has changed.
     pub fn add_response(&mut self, request: &NodeRequest, response: &NodeResponse) -> bool {
+        self.is_reading_announced_tip = false;
         let old_tip = self.tip;
         match (request, response) {
             (

@@ -323,3 +323,24 @@ fn open_defect_defense_with_150_second_blocks_starts_within_270_minutes_for_ever
     let late_seed = (0..64).find(is_defense_late);
     assert_eq!(late_seed, None, "defense has not started after 270 minutes with this seed");
 }
+
+/// Rule B6. A miner's `submitblock` reorganizes the node, and certificates arrive before it answers `GetTip`.
+#[test]
+fn announced_tip_delays_the_execution_of_checkpoints() {
+    let mut config = create_config(seconds(18), 1);
+    config.base.nodes[4].block_rate = 0.0;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(40));
+    let (machine, role) = (4, NodeRole::Enforcing);
+    let executed = simulation.get_gadget(machine).unwrap().get_checkpoints().get_executed();
+    let (executed_height, mut fork_tip) = (executed.height, executed.get_pivot());
+    while simulation.get_node(machine, role).get_tip() != fork_tip {
+        fork_tip = simulation.submit_block(machine, fork_tip, Vec::new());
+    }
+    simulation.apply_action(BitcoinAction::PauseNode { machine, role, duration: seconds(8) });
+    simulation.run_for(seconds(7));
+    let checkpoints = simulation.get_gadget(machine).unwrap().get_checkpoints();
+    assert!(checkpoints.get_certified_height() > executed_height);
+    assert_eq!(checkpoints.get_executed().height, executed_height);
+    finish_run(simulation);
+}
