@@ -2,8 +2,10 @@
 
 **Found by** an independent tester (a model), before any release had it. A customer's wallet was listed during downtime. The operator pruned it as the error advised, and that run credited the wallet's earlier income.
 
-**Cause.** [A pruning no longer cancels an automatic rescan](pruning-skipped-final-deposits.md) unless `--external-senders` names the address. The error and the manual's table still omitted that option.
+**Cause.** To [skip no deposit](pruning-skipped-final-deposits.md), a pending automatic rescan covered a pruned address. The stored data cannot distinguish a foreign address from an own one that is added and retired.
 
-**Fix.** Both include it. The stored data cannot distinguish this address from an own one that is added and retired, so a pruning without the option still credits its earlier deposits.
+**Fix.** A pruning cancels that rescan again. A first attempt added `--external-senders` to the error's advice instead. A second tester showed that it still credited a second foreign wallet.
+
+**Cost.** An own address that is pruned so early lacks its earlier deposits until it is listed again. A warning names it.
 
 **Test.** `remedy_for_a_listed_foreign_sender_does_not_credit_its_earlier_income`.

@@ -165,15 +165,6 @@ impl Scan<'_> {
         list.contains(address) && (self.kind == ScanKind::First || !list.awaits_removal(address))
     }
 
-    /// Returns whether this is the automatic rescan for the recipient. A pruning does not cancel it,
-    /// unless the recipient is in `--external-senders`.
-    fn is_recipient_added(&self, transfer: &Deposit, change_ids: ChangeIds) -> bool {
-        let (recipient, height) = (&transfer.receipt.recipient, transfer.checkpoint_height);
-        self.first_change_id.zip(self.watch_list).is_some_and(|(change_id, list)| {
-            list.was_added_since(recipient, change_id, LogPosition { change_ids, height })
-        }) && !self.config.external_senders.contains(recipient)
-    }
-
     fn covers_recipient(&self, transfer: &Deposit, list: &WatchList, state: &State) -> bool {
         let (recipient, position) =
             (&transfer.receipt.recipient, self.get_position(transfer, state));
@@ -184,7 +175,6 @@ impl Scan<'_> {
             || is_added(recipient)
             || has_sender(transfer, is_added);
         (is_in_scope && self.is_listed(recipient, list))
-            || self.is_recipient_added(transfer, position.change_ids)
             || (self.kind == ScanKind::Repair
                 && list.find_first_coverage(recipient, position, state).is_some())
     }
@@ -396,8 +386,7 @@ impl Scan<'_> {
             "transaction {transaction_hash} in checkpoint {height} is from {sender}, which has no earlier deposit and is \
              not known to have been watched then, so it may have been a credit before a restore or failover. To credit \
              it, remove its sender from the file, and run with --prune-addresses --until-height {}, then with only \
-             --until-height {height}. Give both runs --external-senders {sender}, and keep that option unless the address \
-             is yours. If your books have a credit for none of the following transfers, keep any earlier \
+             --until-height {height}. If your books have a credit for none of the following transfers, keep any earlier \
              values, and add --accept-internal-transfers {keys}",
             height - 1
         )

@@ -14,8 +14,6 @@ use crate::first_column::{FirstColumn, create_ambiguity_error};
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
 const MIN_ADDRESS_LENGTH: usize = 20;
-/// The limit of Bech32, which has the longest addresses.
-const MAX_ADDRESS_LENGTH: usize = 90;
 /// The first characters of Base58 addresses.
 const BASE58_INITIALS: &[u8] = b"123LMQmn";
 /// The total length of the two words into which a wrong character splits an address.
@@ -119,19 +117,6 @@ fn has_misdecoded_address(field: &[u8]) -> bool {
             let mut words = bytes.split(|byte| !byte.is_ascii_alphanumeric());
             words.any(|it| it.len() >= MIN_ADDRESS_LENGTH && parse_address(trim_field(it)).is_ok())
         })
-}
-
-/// Returns whether a word of `field` is other text that an address follows without a separator.
-fn has_joined_address(field: &[u8]) -> bool {
-    // Hexadecimal digits without `0x` may be the end of a key or a hash.
-    let is_address = |text: &[u8]| {
-        !text.iter().all(u8::is_ascii_hexdigit) && parse_address(trim_field(text)).is_ok()
-    };
-    let words = field.split(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric());
-    words.filter(|word| word.len() > MIN_ADDRESS_LENGTH && !is_address(word)).any(|word| {
-        (MIN_ADDRESS_LENGTH..word.len().min(MAX_ADDRESS_LENGTH + 1))
-            .any(|length| is_address(&word[word.len() - length..]))
-    })
 }
 
 /// Returns whether `record` is the row of totals below a table.
@@ -306,7 +291,7 @@ impl Layout {
     ) -> Result<()> {
         let (start, mut record) = (*self, ByteRecord::new());
         let mut reader = create_reader(&bytes[start.offset..], start.delimiter);
-        let mut line_number = start.line_number;
+        let (mut line_number, mut has_warned) = (start.line_number, false);
         while reader.read_byte_record(&mut record)? {
             let offset =
                 start.offset + record.position().expect("the reader sets it").byte() as usize;
@@ -326,10 +311,13 @@ impl Layout {
                 !record.iter().any(hides_rows),
                 "line {line_number}: a quote is not closed before the next address"
             );
-            ensure!(
-                !self.has_joined_row(&record),
-                "line {line_number}: a second row follows without a line break"
-            );
+            if !has_warned && self.may_have_joined_row(&record) {
+                has_warned = true;
+                tracing::warn!(
+                    line_number,
+                    "the fields beyond the last column are skipped; if they are a second row, insert a line break"
+                );
+            }
             ensure!(
                 !record.iter().any(has_misdecoded_address),
                 "line {line_number}: UTF-8 text was appended to a UTF-16 file"
@@ -346,20 +334,13 @@ impl Layout {
         self.address_index > 0 && has_valid_address(record)
     }
 
-    /// Returns whether `record` consists of two rows, the second with an address.
-    fn has_joined_row(&self, record: &ByteRecord) -> bool {
-        let mut ignored_texts = record.iter().enumerate().map(|(index, field)| {
-            &field[if index == self.address_index { remove_comment(field).len() } else { 0 }..]
-        });
-        let second_index = self.column_count - 1 + self.address_index;
-        let is_address = |field| parse_address(trim_field(field)).is_ok();
-        let has_complete_row = self.column_count > 1
+    /// Returns whether `record` has the fields of two rows, the second with an address. A valid row with
+    /// unnamed columns can have them too.
+    fn may_have_joined_row(&self, record: &ByteRecord) -> bool {
+        self.column_count > 1
             && record.len() >= 2 * self.column_count - 1
-            && resembles_address(&record[second_index]);
-        let has_extra_address =
-            self.address_index > 0 && record.iter().skip(second_index).any(is_address);
-        ignored_texts.any(has_joined_address)
-            || ((has_complete_row || has_extra_address) && is_address(&record[self.address_index]))
+            && resembles_address(&record[self.column_count - 1 + self.address_index])
+            && parse_address(trim_field(&record[self.address_index])).is_ok()
     }
 
     /// Returns false for a comment, and fails if `record` may be a comment or data. `is_quoted` refers to

@@ -256,7 +256,7 @@ impl Startup<'_> {
             Some(list) => {
                 update_watch_list(config, store, list, &mut state, is_version_1)?;
                 if let Some(height) = self.pruning_height {
-                    list.schedule_pruning(height);
+                    list.schedule_pruning(height, &state);
                 }
                 list.report_unlisted_addresses();
             }

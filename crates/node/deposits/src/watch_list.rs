@@ -106,18 +106,6 @@ impl WatchList {
         self.addresses.get(address).is_some_and(|addition| addition.id >= change_id)
     }
 
-    /// As [`Self::is_added_since`], also if a removal applies only after `position`.
-    pub fn was_added_since(
-        &self,
-        address: &Address,
-        change_id: i64,
-        position: LogPosition,
-    ) -> bool {
-        self.iter_periods(address).any(|(addition, removal)| {
-            addition.id >= change_id && removal.is_none_or(|it| !it.applies_at(position))
-        })
-    }
-
     /// Yields each addition of `address` and the removal that followed it, oldest first.
     fn iter_periods(
         &self,
@@ -343,8 +331,22 @@ impl WatchList {
     }
 
     /// Schedules the removal of the addresses that the file lacks, after the checkpoint at `last_height`.
-    pub fn schedule_pruning(&mut self, last_height: u64) {
+    pub fn schedule_pruning(&mut self, last_height: u64, state: &State) {
         let unlisted = self.addresses.keys().filter(|address| !self.file.contains(address));
+        let change_ids = [
+            state.rescan.and_then(|it| it.first_change_id),
+            state.first_unscanned_change_id,
+            state.first_deferred_change_id,
+        ];
+        if let Some(change_id) = change_ids.into_iter().flatten().min() {
+            for address in unlisted.clone().filter(|it| self.is_added_since(it, change_id)) {
+                tracing::warn!(
+                    %address,
+                    "--prune-addresses cancels the pending automatic rescan of this address; if it is yours, list it \
+                     again to credit its earlier deposits"
+                );
+            }
+        }
         let (addresses, time_ms) = (unlisted.copied().collect(), get_unix_time_ms());
         self.pending_pruning = Some(PendingPruning { addresses, last_height, time_ms })
             .filter(|it| !it.addresses.is_empty());

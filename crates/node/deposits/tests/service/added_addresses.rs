@@ -238,7 +238,8 @@ fn suspension_of_a_requested_rescan_needs_no_decision() {
 }
 
 #[test]
-fn pruning_does_not_cancel_the_automatic_rescan_of_an_address() {
+#[ignore = "the database cannot distinguish a retired address from one that was listed by mistake"]
+fn open_defect_pruning_does_not_cancel_the_automatic_rescan_of_an_address() {
     let (setup, database) =
         (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
     setup.watch_recipients(&[9]);
@@ -276,8 +277,8 @@ fn assert_complete_credits_after_pruning(configure_node: fn(&MockNode)) {
     assert_eq!(database.read_credits(), setup.list_receipts(9));
 }
 
-#[test]
-fn remedy_for_a_listed_foreign_sender_does_not_credit_its_earlier_income() {
+/// Lists a foreign sender that has earlier income, and prunes it as the error advises. Returns its deposit.
+fn prune_foreign_sender() -> (Setup, TestDatabase, Receipt) {
     let sender = Address([9; 32]);
     let deposit = Receipt { sender, ..create_receipt(2) };
     let mut chain = TestChain::create_sample(0);
@@ -286,13 +287,31 @@ fn remedy_for_a_listed_foreign_sender_does_not_credit_its_earlier_income() {
     let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
     setup.run_until(&database, 1).unwrap();
     setup.watch_recipients(&[0, 1, 2, 3, 9]);
-    let expected = format!("Give both runs --external-senders {sender},");
-    assert_error(setup.run_until(&database, 2), &expected);
+    assert_error(setup.run_until(&database, 2), "--prune-addresses --until-height 1,");
     setup.watch_recipients(&[0, 1, 2, 3]);
     for (should_prune_addresses, height) in [(true, 1), (false, 2)] {
-        let (external_senders, config) = (vec![sender], setup.create_config(&database, height));
-        run_with(ServiceConfig { should_prune_addresses, external_senders, ..config }, |_| {})
-            .unwrap();
+        let config = setup.create_config(&database, height);
+        run_with(ServiceConfig { should_prune_addresses, ..config }, |_| {}).unwrap();
     }
+    (setup, database, deposit)
+}
+
+#[test]
+#[ignore = "the address log does not record that a pruning has cancelled a rescan"]
+fn open_defect_repair_does_not_credit_the_earlier_income_of_a_pruned_address() {
+    let (setup, database, deposit) = prune_foreign_sender();
+    database.execute_sql("DELETE FROM pawl_credits");
+    let config = ServiceConfig {
+        rescan: Some(RescanRequest::Complete),
+        external_senders: vec![deposit.sender],
+        ..setup.create_config(&database, 2)
+    };
+    run_with(config, |_| {}).unwrap();
+    assert_eq!(database.read_credits(), [deposit]);
+}
+
+#[test]
+fn remedy_for_a_listed_foreign_sender_does_not_credit_its_earlier_income() {
+    let (_setup, database, deposit) = prune_foreign_sender();
     assert_eq!(database.read_credits(), [deposit]);
 }
