@@ -9,7 +9,8 @@ The certificate was valid, and pawl went on to invalidate the new branch (rule B
 **Fix.** Rule B6 also waits from the announcement of a hash other than the tip's until the node has returned its tip.
 It does not wait for that while pawl submits certified blocks or reads a node that is ahead. Announcements are continuous then, and would delay a catch-up.
 
-**Limit.** pawl cannot lock the node's chain. A miner's block whose announcement has yet to arrive can still displace a checkpoint, until rule B5 restores it.
+**Limit.** pawl cannot lock the node's chain. A miner's block whose announcement has yet to arrive can still displace a checkpoint, until rule B5 restores it. By reading, so can one whose announcement a periodic one replaces during another call.
+`open_defect_reorg_whose_announcement_is_delayed_stops_the_execution_of_checkpoints` shows the first.
 
 **Cost.** A checkpoint can wait for the outstanding call and one read of the tip.
 
