@@ -247,7 +247,15 @@ impl Demo<'_> {
         let outputs = json!({ address: format!("{:.8}", value - 0.001) });
         let unsigned: String =
             self.customer.call("createrawtransaction", (inputs, outputs)).await?;
-        let signed: Value = self.customer.call("signrawtransactionwithwallet", [unsigned]).await?;
+        // The customer's node no longer has the coin once the payment is mined.
+        let spent_outputs = json!([{
+            "txid": input["txid"],
+            "vout": input["vout"],
+            "scriptPubKey": coin["scriptPubKey"]["hex"],
+            "amount": format!("{value:.8}"),
+        }]);
+        let signed: Value =
+            self.customer.call("signrawtransactionwithwallet", (unsigned, spent_outputs)).await?;
         signed["hex"].as_str().map(Into::into).context("the wallet did not sign the double spend")
     }
 
