@@ -20,8 +20,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(9);
 const MAX_BATCH_COUNT: usize = 2;
 /// A batch on a broken RPC connection keeps its permit, so the node may never list one for each permit.
 const BATCH_START_TIMEOUT: Duration = Duration::from_secs(3);
-/// Exceeds `CONNECTION_LIFETIME_S`, and is below the node's default `-peertimeout` of 60 s.
-const PERMIT_TIMEOUT: Duration = Duration::from_secs(20);
+/// Together with `BATCH_START_TIMEOUT`, it ends before the previous connection expires.
+const PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 const BATCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct ConnectionExpiry {
@@ -81,7 +81,9 @@ mod tests {
         for peer_id in 0..MAX_BATCH_COUNT as u64 {
             expiry.schedule_disconnection(&client, peer_id).await;
         }
-        let result = timeout(2 * PERMIT_TIMEOUT, expiry.schedule_disconnection(&client, 9)).await;
-        assert!(result.expect("the wait exceeds PERMIT_TIMEOUT") <= Instant::now());
+        let remaining_lifetime =
+            Duration::from_secs(CONNECTION_LIFETIME_S as u64) - RENEWAL_INTERVAL;
+        let result = timeout(remaining_lifetime, expiry.schedule_disconnection(&client, 9)).await;
+        assert!(result.expect("the wait outlasts the previous connection") <= Instant::now());
     }
 }

@@ -485,6 +485,10 @@ impl MempoolNode {
         hash: Hash,
         request_sequence: u64,
     ) -> Result<bool, RpcError> {
+        let read_position = move |view: &NodeView| Ok(load_position(&*view.snapshot, &hash)?);
+        if matches!(handle.read_view(read_position).await, Ok(Some(_))) {
+            return Ok(true);
+        }
         let tip = self.run_calls(get_tip(&self.client)).await.map_err(report_unavailable)?;
         let find_block = move |gadget: &BitcoinGadget, _: &Status| {
             let backend = gadget.get_backend();
@@ -676,8 +680,8 @@ async fn send_transaction(
             return Ok(SentTransaction { transaction_hash });
         }
     }
-    let message = "the enforcing node's mempool changed during each submission; send the same \
-                   transaction again";
+    let message = "the enforcing node's mempool or tip changed during each submission; send the \
+                   same transaction again";
     Err(RpcError::new(ErrorCode::Syncing, message))
 }
 

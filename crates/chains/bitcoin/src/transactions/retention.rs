@@ -532,7 +532,8 @@ impl RetainedTransactions {
         let is_replaced = is_discarded
             && self.list_conflicts(transaction).iter().any(|sequence| {
                 let entry = &self.entries[sequence];
-                entry.origin == Origin::Client && entry.replacement_sequence > Some(*sequence)
+                entry.replacement_sequence > Some(*sequence)
+                    && self.is_required_by_client(*sequence)
             });
         !is_replaced && !transaction.decode_parts().is_some_and(|(body, _)| body.is_coinbase())
     }

@@ -936,3 +936,27 @@ pub fn assert_within_timeout(description: &str, mut is_true: impl FnMut() -> boo
     wait_until(description, || is_true() || Instant::now() >= deadline);
     assert!(is_true(), "timeout while waiting until {description}");
 }
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_payment_is_acknowledged_while_the_nodes_tip_is_unread() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (node_address, read_lock) = (node.get_rpc_address().to_string(), Arc::new(Mutex::new(())));
+    let proxy_lock = read_lock.clone();
+    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
+        if request.contains("\"getblock\"") {
+            drop(proxy_lock.lock());
+        }
+    });
+    configure_proxy(&cluster, &node_address, &proxy_address);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let payment = create_payment(node);
+    let hashes = [send_through_pawl(&cluster, payment.as_str().unwrap())];
+    mine_until_final(&cluster, &hashes);
+    let _guard = read_lock.lock().unwrap();
+    mine_blocks(node, 1);
+    assert_eq!(send_through_pawl(&cluster, payment.as_str().unwrap()), hashes[0]);
+}

@@ -525,6 +525,17 @@ mod tests {
     }
 
     #[test]
+    fn mined_copy_does_not_remove_a_replacement_with_an_acknowledged_child() {
+        let (mut model, [original, replacement]) =
+            (Model::new(), [1, 2].map(|it| create_payment(None, it)));
+        model.store_transaction(Origin::Client, &original);
+        model.mempool.push(replacement.clone());
+        model.submit_transaction(Origin::OtherNode, &replacement);
+        model.submit_transaction(Origin::Client, &create_payment(Some(&replacement), 1));
+        assert!(!model.retained.may_retain_mined_copy(&original.transaction));
+    }
+
+    #[test]
     #[ignore = "a mined transaction is retained without its mined ancestors"]
     fn open_defect_child_acknowledged_in_a_block_survives_the_conflict_of_its_parent() {
         let (mut model, [original, parent]) =
