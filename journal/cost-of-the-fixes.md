@@ -11,13 +11,15 @@ The third run of f9e6360 failed its limit on the wait. The host was contended du
 
 ## The three failures at 300 seats
 
-One run each of 12c1ae6, built without link-time optimization, with 300 signers and 100 relays on 22 cores of a busy machine. Every deposit was credited.
+One run each of a release build of 478252f, with 300 signers and 100 relays, on 32 cores that also ran builds and tests. Every deposit was credited, and no promise was broken.
 
-| Scenario | Wait, p99 (s) | Expectations |
+| Scenario | Wait, p99 (s) | Targets |
 |---|---|---|
-| `split-votes` | 27.6 | Met |
-| `handoff-reorg` | 49.7 | Met |
-| `deep-fork` | 7.4 | The restored node peaked at 42 MiB, against a target of 32 |
+| `split-votes` | 29.2 | With late votes the p99 was 30.9 s, against 30 |
+| `handoff-reorg` | 63.8 | Met |
+| `deep-fork` | 6.8 | Met |
+| `quorum-loss` | 596.6, with the pause of 600 s | The backlog waited 11.0 s, against 10 |
+| `signer-faults` | 9.7 | Met |
 
-Most of that memory is the larger binary. With 30 signers and 42 relays, that build peaked at 42.1 MiB, f9e6360 at 29.9, and two later release builds at 33.5 and 30.6.
+The memory target of `deep-fork`, 32 MiB, depends on the binary's size. With 30 signers and 42 relays, a build without link-time optimization peaked at 42.1 MiB, f9e6360 at 29.9, and two later release builds at 33.5 and 30.6.
 The list that orders functions was stale, and its script failed in the workspace. With a new list, one run peaked at 29.8 MiB.
