@@ -3,13 +3,14 @@
 use std::{fmt, ops::Range, sync::Arc};
 
 use bitcoin::{
-    Script, Transaction, TxIn, VarInt,
+    Transaction, TxIn, VarInt,
     absolute::LockTime,
     consensus::{Decodable, encode},
-    hashes::{Hash as BitcoinHash, sha256, sha256d},
+    hashes::{Hash as _, sha256, sha256d},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Address, Hash};
+use pawl_bitcoin_types::convert_hash;
+use pawl_certificate::Hash;
 
 use crate::mweb::{
     find_first_kernel_hash, list_created_outputs, list_kernel_hashes, list_spent_outputs,
@@ -26,24 +27,6 @@ const EXTENSION_PREFIX: &[u8] = &[1];
 const WITNESS_COMMITMENT_PREFIX: &[u8] = &[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
 /// The start of the integrating transaction's output that commits to the extension block.
 const EXTENSION_COMMITMENT_PREFIX: &[u8] = &[0x58, 0x20];
-
-/// Converts a block or transaction hash to the byte order in which a node displays it.
-pub fn convert_hash(hash: impl BitcoinHash<Bytes = [u8; 32]>) -> Hash {
-    let mut bytes = hash.to_byte_array();
-    bytes.reverse();
-    Hash(bytes)
-}
-
-/// The inverse of [`convert_hash`].
-pub fn to_node_hash<H: BitcoinHash<Bytes = [u8; 32]>>(mut hash: Hash) -> H {
-    hash.0.reverse();
-    H::from_byte_array(hash.0)
-}
-
-/// Returns the `recipient` of a receipt for an output with `script`: the script's SHA-256 digest.
-pub fn map_script(script: &Script) -> Address {
-    Address(sha256::Hash::hash(script.as_bytes()).to_byte_array())
-}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RawHeader(pub [u8; HEADER_BYTES]);

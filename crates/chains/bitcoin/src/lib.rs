@@ -2,7 +2,6 @@
 //! `docs/protocol/bitcoin.md`. This crate has no sockets, disk or clock: a driver executes its
 //! [`NodeCommand`]s and reports [`NodeEvent`]s.
 
-mod address;
 mod backend;
 mod block;
 mod candidates;
@@ -15,29 +14,23 @@ mod ledger;
 mod links;
 mod mirror;
 mod mweb;
-mod network;
 mod nodes;
 mod stake_proofs;
 mod stake_script;
 mod transactions;
 mod work_chain;
 
-pub use address::{AddressError, parse_recipient};
 pub use backend::{BitcoinBackend, BitcoinConfig};
-pub use block::{
-    BlockTransaction, RawBlock, RawHeader, RawTransaction, convert_hash, map_script, to_node_hash,
-};
+pub use block::{BlockTransaction, RawBlock, RawHeader, RawTransaction};
 pub use driver_interface::{
     Branch, Lane, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,
     SubmitResult, Template,
 };
 pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};
-pub use ledger::{
-    COINBASE_MATURITY, StakeOutput, create_receipts, find_spent_output, list_senders, map_outpoint,
-};
+pub use ledger::{COINBASE_MATURITY, StakeOutput, create_receipts};
 pub use links::{BitcoinMessage, Request, Response};
 pub use mirror::{BlockInfo, FinalBlockReader, read_body};
-pub use network::Network;
+pub use pawl_bitcoin_types::{AddressError, Network, convert_hash, map_script, to_node_hash};
 pub use stake_proofs::StakeProof;
 pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
 pub use transactions::{AncestorSearch, ClientTransaction, RequiredOutputs, RetentionResult};

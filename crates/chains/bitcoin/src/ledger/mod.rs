@@ -1,13 +1,11 @@
 //! Derives receipts and stake from the blocks that a checkpoint finalizes (rules B9 and B10).
 
-mod origin;
 mod sender;
 mod stakes;
 
 use std::collections::BTreeMap;
 
 use bitcoin::Script;
-pub use origin::{find_spent_output, list_senders};
 use pawl_certificate::{Address, Amount, BlockId, Hash, Parameters, Receipt};
 use pawl_finality::{
     ExecutionResult,
@@ -15,7 +13,6 @@ use pawl_finality::{
 };
 use pawl_store::{Batch, StoreResult, Table};
 use sender::OutputRecipients;
-pub use sender::map_outpoint;
 pub use stakes::StakeOutput;
 pub(crate) use stakes::{StakeEvent, Stakes};
 

@@ -7,19 +7,12 @@ use bitcoin::{
     script::Instruction,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Address, Hash, Receipt, hash_value};
+use pawl_bitcoin_types::{KeyHash, Origin, list_key_addresses, map_outpoint};
+use pawl_certificate::{Address, Hash, Receipt};
 use pawl_store::{Batch, StoreReader, StoreResult, Table};
 
-use super::{
-    is_address_script,
-    origin::{KeyHash, Origin, list_key_addresses},
-};
+use super::is_address_script;
 use crate::{BlockTransaction, convert_hash, map_script};
-
-/// Returns the `sender` of a payment from an output that has no receipt, if its input shows no script.
-pub fn map_outpoint(transaction_hash: Hash, output_index: u32) -> Address {
-    Address(hash_value("pawl/outpoint", &(transaction_hash, output_index)).0)
-}
 
 fn create_key(transaction_hash: Hash, output_index: u32) -> Vec<u8> {
     [&transaction_hash.0[..], &output_index.to_be_bytes()].concat()
@@ -180,11 +173,12 @@ mod tests {
         opcodes::all::{OP_CHECKSIG, OP_DROP},
         transaction::Version,
     };
+    use pawl_bitcoin_types::list_senders;
     use pawl_certificate::Amount;
     use pawl_store::{MemoryStore, Store};
 
     use super::*;
-    use crate::{create_receipts, list_senders, to_node_hash};
+    use crate::{create_receipts, to_node_hash};
 
     const KEY: [u8; 33] = [2; 33];
     const SIGNATURE: [u8; 71] = [0x30; 71];

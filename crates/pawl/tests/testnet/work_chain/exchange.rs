@@ -84,7 +84,7 @@ fn mweb_transactions_are_relayed_and_only_a_peg_out_is_a_deposit() {
             call_node(sender, "getrawmempool", json!([])) == json!([])
         });
     }
-    let recipient = pawl_bitcoin::parse_recipient(deposit_address.as_str().unwrap()).unwrap();
+    let recipient = pawl_bitcoin_types::parse_recipient(deposit_address.as_str().unwrap()).unwrap();
     let mut deposits = Vec::new();
     wait_until("the peg-out is final", || {
         let page = call_pawl(
@@ -235,8 +235,9 @@ fn open_defect_sweep_of_unlisted_change_is_no_credit() {
     call_node(exchange, "createwallet", json!(["exchange"]));
     let create_address = |node| call_node(node, "getnewaddress", json!(["", "bech32"]));
     let listed = [(); 2].map(|()| create_address(exchange));
-    let watched =
-        listed.each_ref().map(|it| pawl_bitcoin::parse_recipient(it.as_str().unwrap()).unwrap());
+    let watched = listed
+        .each_ref()
+        .map(|it| pawl_bitcoin_types::parse_recipient(it.as_str().unwrap()).unwrap());
     let get_balance = || call_node(exchange, "getbalance", json!([]));
     call_node(customer, "sendtoaddress", json!([listed[0], 5]));
     wait_until("the exchange has coins", || get_balance() == 5.0);
@@ -249,6 +250,6 @@ fn open_defect_sweep_of_unlisted_change_is_no_credit() {
         sweep = deposits.find(|deposit| deposit.receipt.recipient == watched[1]);
         sweep.is_some()
     });
-    let senders = pawl_bitcoin::list_senders(&sweep.unwrap().receipt);
+    let senders = pawl_bitcoin_types::list_senders(&sweep.unwrap().receipt);
     assert!(senders.iter().any(|sender| watched.contains(sender)), "the sweep is a credit");
 }

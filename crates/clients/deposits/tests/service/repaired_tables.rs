@@ -376,7 +376,7 @@ fn create_taproot_sweep_scenario(height: u64) -> (Scenario, Address) {
     assert_eq!(scenario.run_with_lists(&[&[1, 2]]).unwrap(), ONE_CREDIT);
     let hash = create_receipt(1).transaction_hash;
     let (sender, memo) =
-        (pawl_bitcoin::map_outpoint(hash, 0), format!("{}:0", const_hex::encode(hash.0)));
+        (pawl_bitcoin_types::map_outpoint(hash, 0), format!("{}:0", const_hex::encode(hash.0)));
     let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
     chain.append_checkpoint(Vec::new());
     chain.append_checkpoint(vec![Receipt {

@@ -8,7 +8,7 @@ use pawl_api::{
     methods::{GetCheckpoints, GetRecovery, GetStatus, Method},
     work_chain::{GetWorkChain, WorkChainInfo},
 };
-use pawl_bitcoin::Network;
+use pawl_bitcoin_types::Network;
 use pawl_certificate::{Bls, Committee, HandoffProof, Hash};
 use pawl_client::{
     Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_earlier_cursor,

@@ -1,7 +1,7 @@
 //! Refuses the addresses of another network. A committee record does not name its network, so the nodes do.
 
 use anyhow::{Context, Result, anyhow};
-use pawl_bitcoin::Network;
+use pawl_bitcoin_types::Network;
 
 use crate::{nodes::Nodes, spreadsheet::parse_outpoint};
 

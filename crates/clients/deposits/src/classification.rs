@@ -198,16 +198,17 @@ impl Scan<'_> {
         let (height, time_ms) =
             (transfer.checkpoint_height, transfer.certified_time_ms.unwrap_or(0));
         let position = self.get_position(transfer, state);
-        let mut senders = pawl_bitcoin::list_senders(&transfer.receipt);
+        let mut senders = pawl_bitcoin_types::list_senders(&transfer.receipt);
         // A recovered network has no record of the outputs before its anchor.
         if state.has_previous_network()
-            && let Some((hash, output_index)) = pawl_bitcoin::find_spent_output(&transfer.receipt)
+            && let Some((hash, output_index)) =
+                pawl_bitcoin_types::find_spent_output(&transfer.receipt)
         {
             let owner = store.find_recipient(hash, output_index)?;
             senders.extend(owner);
             // If the input shows no address, only a missing row may have identified the sender.
             if owner.is_none()
-                && sender == pawl_bitcoin::map_outpoint(hash, output_index)
+                && sender == pawl_bitcoin_types::map_outpoint(hash, output_index)
                 && !senders.iter().any(|it| list.was_watched_at(it, position))
                 && !self.config.external_senders.contains(&sender)
             {

@@ -1,6 +1,6 @@
 //! A list yields every address in it and none of a comment, or an error that names the line.
 
-use pawl_bitcoin::Network;
+use pawl_bitcoin_types::Network;
 use pawl_certificate::{Address, Amount, hash_value};
 use pawl_deposits::{read_address_list, read_balance_list};
 use tempfile::NamedTempFile;

@@ -17,7 +17,7 @@ use crate::{
 
 /// Returns whether any entry that stands for the sender of `transfer` satisfies `predicate`.
 pub(crate) fn has_sender(transfer: &Deposit, predicate: impl Fn(&Address) -> bool) -> bool {
-    pawl_bitcoin::list_senders(&transfer.receipt).iter().any(predicate)
+    pawl_bitcoin_types::list_senders(&transfer.receipt).iter().any(predicate)
 }
 
 /// Adds `address` to the set with `digest`, or removes it.

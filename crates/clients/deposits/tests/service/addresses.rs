@@ -204,7 +204,7 @@ fn an_address_of_the_nodes_network_is_stored_and_reported_as_it_is_listed(databa
     let texts =
         ["1BgGZ9tcN4rm9KBzDn7KprQz87SZ26SAMH", "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4"];
     let create_output = |(id, text)| Receipt {
-        recipient: pawl_bitcoin::parse_recipient(text).unwrap(),
+        recipient: pawl_bitcoin_types::parse_recipient(text).unwrap(),
         ..create_receipt(id)
     };
     let mut chain = TestChain::create_sample(0);
@@ -328,7 +328,7 @@ fn a_rescan_forgets_no_address_whose_row_is_lost(database: TestDatabase) {
 
 fn a_credit_has_the_text_of_any_file_that_listed_its_address(database: TestDatabase) {
     let text = "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4";
-    let recipient = pawl_bitcoin::parse_recipient(text).unwrap();
+    let recipient = pawl_bitcoin_types::parse_recipient(text).unwrap();
     let mut chain = TestChain::create_sample(2);
     chain.append_checkpoint(vec![Receipt {
         recipient,
@@ -372,7 +372,8 @@ fn payment_from_a_listed_output_or_key_is_internal() {
     chain.append_checkpoint(receipts.clone());
     let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
     setup.node.set_network("bitcoin");
-    let key_address = pawl_bitcoin::parse_recipient("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4");
+    let key_address =
+        pawl_bitcoin_types::parse_recipient("bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4");
     let lines = format!("{}\n{hash}:1\n{}\n", Address([1; 32]), key_address.unwrap());
     std::fs::write(&setup.address_file, lines).unwrap();
     assert_eq!(setup.run_until(&database, 1).unwrap(), receipts[2..]);

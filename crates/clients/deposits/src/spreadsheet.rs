@@ -69,7 +69,7 @@ fn is_encoded_data(word: &[u8]) -> bool {
         || (word[2..5].contains(&b'1')
             && word[0].is_ascii_lowercase()
             && !word.iter().any(u8::is_ascii_uppercase))
-        || pawl_bitcoin::parse_recipient(trim_field(word)).is_ok()
+        || pawl_bitcoin_types::parse_recipient(trim_field(word)).is_ok()
 }
 
 fn is_comment(text: &[u8]) -> bool {
@@ -131,7 +131,7 @@ pub type ListedAddress = (Address, Option<Box<str>>);
 /// Reads an output of a Bitcoin-family chain, `TXID:INDEX`, as the sender that stands for it.
 pub(crate) fn parse_outpoint(text: &str) -> Option<Address> {
     let (hash, index) = text.split_once(':')?;
-    Some(pawl_bitcoin::map_outpoint(hash.parse().ok()?, index.parse().ok()?))
+    Some(pawl_bitcoin_types::map_outpoint(hash.parse().ok()?, index.parse().ok()?))
 }
 
 fn parse_address(text: &str) -> Result<ListedAddress> {
@@ -150,7 +150,7 @@ fn parse_address(text: &str) -> Result<ListedAddress> {
             None,
         ));
     }
-    let result = pawl_bitcoin::parse_recipient(text);
+    let result = pawl_bitcoin_types::parse_recipient(text);
     ensure!(result.is_ok() || resembles_address(text.as_bytes()), "expected an address");
     Ok((result.context("expected an address")?, Some(text.into())))
 }

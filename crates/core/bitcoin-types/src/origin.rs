@@ -5,14 +5,13 @@ use std::fmt;
 use bitcoin::{PubkeyHash, ScriptBuf, WPubkeyHash, hashes::Hash as _};
 use pawl_certificate::{Address, Hash, Receipt};
 
-use super::map_outpoint;
-use crate::map_script;
+use crate::{map_outpoint, map_script};
 
 /// The HASH160 of a public key.
-pub(super) type KeyHash = [u8; 20];
+pub type KeyHash = [u8; 20];
 
 /// The output that the first input of a payment spends.
-pub(super) struct Origin {
+pub struct Origin {
     pub transaction_hash: Hash,
     pub output_index: u32,
     /// Set if the output belongs to a single key.
@@ -43,7 +42,7 @@ impl fmt::Display for Origin {
 }
 
 /// Returns the P2PKH, P2WPKH and P2SH-P2WPKH addresses of a key. A node's wallet spends from all three.
-pub(super) fn list_key_addresses(key_hash: KeyHash) -> [Address; 3] {
+pub fn list_key_addresses(key_hash: KeyHash) -> [Address; 3] {
     let p2pkh = ScriptBuf::new_p2pkh(&PubkeyHash::from_byte_array(key_hash));
     let p2wpkh = ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(key_hash));
     [map_script(&p2pkh), map_script(&p2wpkh), map_script(&p2wpkh.to_p2sh())]

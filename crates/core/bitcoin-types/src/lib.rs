@@ -1,0 +1,12 @@
+//! What a node and an exchange both need to know about the Bitcoin Core family: its networks, its
+//! addresses, and how they appear in receipts (rule B9).
+
+mod address;
+mod hashes;
+mod network;
+mod origin;
+
+pub use address::{AddressError, parse_recipient};
+pub use hashes::{convert_hash, map_outpoint, map_script, to_node_hash};
+pub use network::Network;
+pub use origin::{KeyHash, Origin, find_spent_output, list_key_addresses, list_senders};
