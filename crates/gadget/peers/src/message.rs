@@ -8,7 +8,7 @@ use pawl_certificate::{BlockId, Hash, PublicKey};
 use crate::{SignedAddressRecord, decode_list, lease::LeaseMessage};
 
 /// Version of all peer-to-peer messages.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 /// Upper bound on the addresses of one message.
 pub const MAX_ADDRESSES: usize = 16;
 /// Upper bound on the address records of one message; each can cost the receiver a pairing.
