@@ -21,8 +21,8 @@ pub(crate) struct Candidates {
     last_source: Option<Source>,
     /// The blocks of the last [`Self::take_chain`], until [`Self::finish_chain`].
     submitted_hashes: Vec<Hash>,
-    /// The sources of rejected blocks, since [`Self::take_failed_sources`].
-    failed_sources: Vec<Source>,
+    /// The sources of rejected blocks and the node's reasons, since [`Self::take_failed_sources`].
+    failed_sources: Vec<(Source, String)>,
 }
 
 impl Candidates {
@@ -51,12 +51,12 @@ impl Candidates {
     }
 
     /// Drops the blocks of `source`, one of whose blocks the node has rejected.
-    pub fn record_rejection(&mut self, source: Source) {
+    pub fn record_rejection(&mut self, source: Source, reason: &str) {
         self.remove_source(source);
-        self.failed_sources.push(source);
+        self.failed_sources.push((source, reason.into()));
     }
 
-    pub fn take_failed_sources(&mut self) -> Vec<Source> {
+    pub fn take_failed_sources(&mut self) -> Vec<(Source, String)> {
         std::mem::take(&mut self.failed_sources)
     }
 

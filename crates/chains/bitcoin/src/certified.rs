@@ -101,6 +101,11 @@ impl CertifiedBlocks {
         });
     }
 
+    /// Returns whether this node may lack certificates, after a start, a pause or a lag.
+    pub fn is_catching_up(&self) -> bool {
+        self.catch_up_deadline.is_some()
+    }
+
     /// Returns whether the enforcing node may receive blocks that no certificate covers (rule B3).
     pub fn admits_uncertified(&self, context: &Context) -> bool {
         let checkpoints = &context.checkpoints;

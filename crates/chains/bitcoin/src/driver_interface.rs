@@ -27,6 +27,8 @@ pub enum Lane {
     History,
     Transactions,
     Flush,
+    /// Takes the blocks of the gateway's miners to the border node.
+    MinedBlocks,
 }
 
 /// The driver answers with one [`NodeReport::Response`], or ends the session. It discards a command

@@ -101,7 +101,8 @@ impl<'a> LocalNetwork<'a> {
             let network = work_chain.work_chain.get_network();
             for (node, rate) in self.node_indexes.iter().map(|&it| &work_chain.enforcing_nodes[it])
             {
-                self.miners.spawn(run_miner(node.create_client(), network, *rate, |_| Ok(())));
+                let client = node.create_gateway_client();
+                self.miners.spawn(run_miner(client, network, *rate, |_| Ok(())));
             }
         }
         let executable = std::env::current_exe()?;

@@ -26,7 +26,9 @@ use crate::{
     files::{copy_directory, create_directory, write_bytes, write_json},
     hosts::{Hosts, get_listen_address},
     manifest::{MANIFEST_FILE, MANIFEST_VERSION, Manifest, ManifestNode},
-    work_chain::{HISTORY_DIRECTORY, WorkChainLayout, count_work_chain_ports},
+    work_chain::{
+        HISTORY_DIRECTORY, MINING_PASSWORD_FILE, WorkChainLayout, count_work_chain_ports,
+    },
 };
 
 /// The genesis balance of each funded account.
@@ -172,6 +174,8 @@ impl Layout {
             rpc_url: format!("http://{rpc_address}"),
             work_chain_rpc_url: (self.work_chain.as_ref())
                 .map(|_| self.create_enforcing_node(node_index).get_rpc_url()),
+            mining_rpc_url: (self.work_chain.as_ref())
+                .map(|_| self.create_enforcing_node(node_index).get_gateway_url()),
         }
     }
 
@@ -205,6 +209,8 @@ impl Layout {
         let hash_rate = node.blocks_per_s * self.parameters.difficulty as f64;
         config.work_chain =
             self.work_chain.as_ref().map(|_| self.create_work_chain_config(node_index));
+        config.mining = (self.work_chain.as_ref())
+            .map(|_| self.create_enforcing_node(node_index).create_mining_config());
         config.miner =
             (hash_rate > 0.0 && self.work_chain.is_none()).then_some(MinerConfig { hash_rate });
         config.rpc = Some(RpcConfig {
@@ -234,6 +240,10 @@ impl Layout {
         // The genesis is derived here, so no node needs to verify its registrations.
         let config = NodeConfig { chain_id: Some(chain_id), ..self.create_config(node_index) };
         write_bytes(&directory.join(CONFIG_FILE), config.to_toml()?)?;
+        if self.work_chain.is_some() {
+            let password = self.create_enforcing_node(node_index).rpc_password;
+            write_private_file(&directory.join(MINING_PASSWORD_FILE), password.as_bytes())?;
+        }
         if self.nodes[node_index].stake.is_some() {
             write_private_file(&directory.join("password.txt"), KEYSTORE_PASSWORD.as_bytes())?;
             let key = derive_signing_key(self.seed, node_index);

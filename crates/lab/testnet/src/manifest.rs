@@ -43,6 +43,9 @@ pub struct ManifestNode {
     /// That of its enforcing node, with the credentials.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub work_chain_rpc_url: Option<String>,
+    /// That of its mining gateway, with the credentials.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mining_rpc_url: Option<String>,
 }
 
 impl Manifest {

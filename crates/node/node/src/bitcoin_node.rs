@@ -11,11 +11,13 @@ use pawl_bitcoin_driver::{Driver, SetupError};
 use pawl_certificate::Bls;
 use pawl_disk::DiskStore;
 use pawl_gadget::{EngineError, Gadget, Input, Output};
+use pawl_mining_gateway::{GatewayRequest, MiningGateway};
 use pawl_rpc::RpcServer;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     NodeConfig,
+    config::MiningConfig,
     event_loop::{EventLoop, Signals},
     genesis_check::verify_once,
     hosted_chain::HostedChain,
@@ -42,11 +44,13 @@ type RetentionRequest = (ClientTransaction, oneshot::Sender<RetentionResult>);
 pub(crate) enum BitcoinEvent {
     Node(Result<NodeEvent, SetupError>),
     Retention(RetentionRequest),
+    Gateway(GatewayRequest),
 }
 
 pub(crate) struct BitcoinNode {
     gadget: Gadget<BitcoinBackend>,
     driver: Driver,
+    gateway: Option<MiningGateway>,
     retention_requests: mpsc::Receiver<RetentionRequest>,
     monitor: Option<Box<dyn NodeMonitor>>,
 }
@@ -89,10 +93,13 @@ pub(crate) async fn start_bitcoin_node(
     let gadget_config = node.engine_config.clone().into_gadget_config(chain_id, &node.resources);
     let gadget =
         BitcoinBackend::open_gadget(gadget_config, &genesis, backend_config, Duration::ZERO)?;
+    let start_gateway =
+        |it: &MiningConfig| it.start_gateway(work_chain.enforcing_node.create_client()?);
+    let gateway = node.config.mining.as_ref().map(start_gateway).transpose()?;
     let driver = Driver::start(genesis.work_chain, genesis.anchor, work_chain.create_endpoints()?);
     node.into_event_loop(
         &genesis.name,
-        BitcoinNode { gadget, driver, retention_requests, monitor },
+        BitcoinNode { gadget, driver, gateway, retention_requests, monitor },
         rpc,
     )
 }
@@ -124,6 +131,9 @@ impl HostedChain for BitcoinNode {
             self.driver.send_command(command);
         }
         self.driver.admit_miners(self.gadget.get_backend().may_serve_miners());
+        if let Some(gateway) = &mut self.gateway {
+            gateway.publish_state(self.gadget.get_backend_mut());
+        }
         let output = self.gadget.poll_output();
         match (&mut self.monitor, &output) {
             (Some(monitor), Some(output)) => monitor.observe_output(output),
@@ -138,8 +148,10 @@ impl HostedChain for BitcoinNode {
     }
 
     async fn wait_for_driver_event(&mut self) -> Self::DriverEvent {
+        let wait_for_miner = async { Some(self.gateway.as_mut()?.wait_for_request().await) };
         tokio::select! {
             event = self.driver.wait_for_event() => BitcoinEvent::Node(event),
+            Some(request) = wait_for_miner => BitcoinEvent::Gateway(request),
             Some(request) = self.retention_requests.recv() => BitcoinEvent::Retention(request),
         }
     }
@@ -150,6 +162,10 @@ impl HostedChain for BitcoinNode {
                 let event =
                     event.map_err(|error| anyhow!("{}: {error}", get_section_name(error.role)))?;
                 self.gadget.handle_event(now, event)?;
+            }
+            BitcoinEvent::Gateway(request) => {
+                let gateway = self.gateway.as_mut().expect("only a gateway has requests");
+                gateway.handle_request(&mut self.gadget, now, request)?;
             }
             BitcoinEvent::Retention((transaction, reply)) => {
                 let result = self.gadget.call_backend(now, |backend, context| {

@@ -14,6 +14,7 @@ use pawl_rpc::{AllowedHost, AllowedOrigin};
 use pawl_text_file::{expand_path, get_base_directory};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub use crate::mining_config::MiningConfig;
 pub use crate::work_chain_config::{WorkChainConfig, WorkNodeConfig};
 use crate::{BootstrapAddress, bootstrap::is_dialable, json_file::read_text_file};
 
@@ -28,7 +29,7 @@ const MIN_PEER_BYTES_PER_SECOND: u32 = 1 << 20;
 /// Against 750 ms, at 2 blocks/s: a fifth less CPU time for 0.3 s of median wait (journal/bitcoin-backend.md).
 const WORK_CHAIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(1250);
 
-const fn get_loopback_address(port: u16) -> SocketAddr {
+pub(crate) const fn get_loopback_address(port: u16) -> SocketAddr {
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), port)
 }
 
@@ -52,6 +53,8 @@ pub struct NodeConfig {
     pub network: NetworkConfig,
     /// Present if the genesis is that of a Bitcoin-family chain.
     pub work_chain: Option<WorkChainConfig>,
+    /// The gateway for the miners of `work_chain`.
+    pub mining: Option<MiningConfig>,
     pub miner: Option<MinerConfig>,
     pub signer: Option<SignerConfig>,
     pub rpc: Option<RpcConfig>,
@@ -260,6 +263,7 @@ impl NodeConfig {
             history: None,
             network: NetworkConfig::default(),
             work_chain: None,
+            mining: None,
             miner: None,
             signer: None,
             rpc: None,
@@ -358,11 +362,15 @@ impl NodeConfig {
         if let Some(work_chain) = &self.work_chain {
             ensure!(
                 self.miner.is_none(),
-                "miner mines only the built-in chain; beside a work_chain, miners use its enforcing node"
+                "miner mines only the built-in chain; beside a work_chain, pools use the section mining"
             );
             ensure!(self.history.is_none(), "history.retention exists only on the built-in chain");
             work_chain.create_endpoints()?;
         }
+        ensure!(
+            self.mining.is_none() || self.work_chain.is_some(),
+            "mining serves the pools of a work_chain; the built-in chain is mined by the section miner"
+        );
         let hash_rate = self.get_hash_rate();
         ensure!(
             hash_rate.is_finite() && hash_rate >= 0.0,
@@ -397,6 +405,8 @@ impl NodeConfig {
         }
         let credential_paths = self.work_chain.iter_mut().flat_map(WorkChainConfig::iter_paths_mut);
         paths.extend(credential_paths.map(|path| ("a file of work_chain", path)));
+        paths
+            .extend(self.mining.as_mut().map(|it| ("mining.password_file", &mut it.password_file)));
         for (field, path) in paths {
             *path = resolve_setting(base_directory, field, path)?;
             ensure!(

@@ -19,6 +19,7 @@ mod line_writer;
 mod logging;
 mod metrics;
 mod migration;
+mod mining_config;
 pub mod recovery;
 mod remote_signer;
 pub mod signer_files;

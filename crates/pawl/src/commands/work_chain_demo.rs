@@ -23,7 +23,7 @@ use pawl_testnet::{
     runner::{PROOF_COMMITTEE_FILE, PROOF_FILE},
     scenario::Chain,
     work_chain::{
-        GATEWAY_INDEX, HISTORY_DIRECTORY, WorkChain, WorkChainManifest, miner::MiningClock,
+        BORDER_OWNER_INDEX, HISTORY_DIRECTORY, WorkChain, WorkChainManifest, miner::MiningClock,
         stock_pool::StockPool,
     },
 };
@@ -95,12 +95,12 @@ pub fn run_demo(
         directory,
         manifest,
         work_chain,
-        customer: work_chain.enforcing_nodes[GATEWAY_INDEX].0.create_client(),
+        customer: work_chain.enforcing_nodes[BORDER_OWNER_INDEX].0.create_client(),
         exchange: work_chain.final_only_node.create_client(),
-        pawl: Client::new(&manifest.nodes[GATEWAY_INDEX].rpc_url)?,
+        pawl: Client::new(&manifest.nodes[BORDER_OWNER_INDEX].rpc_url)?,
     };
     println!(
-        "Starting {NODE_COUNT} pawl nodes, each with an unmodified node and a miner, and a border node, a \
+        "Starting {NODE_COUNT} pawl nodes, each with an unmodified node and a miner at its gateway, and a border node, a \
          final-only node and a pool's node, in {}",
         directory.display()
     );

@@ -1,5 +1,6 @@
 //! Dispatches the gadget's inputs and the driver's events to the parts of the backend.
 
+mod mining;
 mod slice;
 
 use std::{collections::VecDeque, time::Duration};
@@ -24,7 +25,8 @@ use crate::{
     links::{BlockRelay, Downloader},
     mirror::Mirror,
     nodes::{
-        Enforcer, Feeder, HistoryReader, KernelBackfill, MinerAdmission, Sessions, StallDetector,
+        Enforcer, Feeder, HistoryReader, KernelBackfill, MinedBlocks, MinerAdmission, Sessions,
+        StallDetector,
     },
     stake_proofs::StakeProofs,
     transactions::{DisplacedTransactions, RetainedTransactions, TransactionRelay},
@@ -62,6 +64,7 @@ pub struct BitcoinBackend {
     kernel_backfill: KernelBackfill,
     stall_detector: StallDetector,
     miner_admission: MinerAdmission,
+    mined_blocks: MinedBlocks,
     certified: CertifiedBlocks,
     candidates: Candidates,
     downloader: Downloader,
@@ -110,6 +113,7 @@ impl BitcoinBackend {
                 kernel_backfill: KernelBackfill::open(&*store)?,
                 stall_detector: StallDetector::default(),
                 miner_admission: MinerAdmission::new(now),
+                mined_blocks: MinedBlocks::default(),
                 certified: CertifiedBlocks::new(now),
                 candidates: Candidates::default(),
                 downloader: Downloader::default(),
@@ -197,11 +201,6 @@ impl BitcoinBackend {
         self.transactions.retained.list_required_outputs(&self.mirror, search)
     }
 
-    /// Returns whether the enforcing node may give miners a template (rule B19).
-    pub fn may_serve_miners(&self) -> bool {
-        self.miner_admission.is_admitted()
-    }
-
     /// Returns whether the final-only node is connected and has caught up, and its tip is final.
     pub fn is_final_only_ready(&self) -> StoreResult<bool> {
         self.final_only.get_resolved_tip().map_or(Ok(false), |tip| self.is_final(&tip.hash))
@@ -248,6 +247,7 @@ impl BitcoinBackend {
             NodeRole::Enforcing => {
                 self.enforcer.reset_session(&mut self.mirror);
                 self.miner_admission.reset_session();
+                self.mined_blocks.reset_session();
                 self.displaced.reset_session();
             }
             NodeRole::Border => self.border = Feeder::new(role),

@@ -10,7 +10,7 @@ use super::BitcoinBackend;
 use crate::{
     BitcoinMessage, Context, NodeRole, Source,
     links::{answer_request, send_blocks},
-    nodes::{Recipient, Step},
+    nodes::{MINER_SOURCE, Recipient, Step},
     stake_proofs::VERIFICATION_COST,
 };
 
@@ -31,6 +31,7 @@ macro_rules! create_step {
         }
     };
 }
+pub(super) use create_step;
 
 impl BitcoinBackend {
     pub(super) fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
@@ -113,14 +114,17 @@ impl BitcoinBackend {
         // The border node's step precedes the enforcer's to supply blocks, and follows it to receive them.
         self.border.run_step(step, &mut self.history)?;
         step.certified.update_base(step.context, step.mirror)?;
+        self.mined_blocks.run_step(step)?;
         self.enforcer.run_step(step)?;
-        for source in step.candidates.take_failed_sources() {
+        for (source, reason) in step.candidates.take_failed_sources() {
             match source {
+                MINER_SOURCE => self.mined_blocks.record_rejection(reason),
                 Source::Peer(connection) if step.context.peers.get(connection).is_none() => {}
                 Source::Peer(connection) => self.downloader.record_rejection(now, connection),
                 Source::Node(_) => self.border.record_rejection(now),
             }
         }
+        self.is_slice_due |= self.mined_blocks.run_step(step)?;
         self.border.run_step(step, &mut self.history)?;
         self.final_only.run_step(step, &mut self.history)?;
         if context.checkpoints.is_behind() {

@@ -261,7 +261,7 @@ impl Enforcer {
                 debug!(%hash, reason, ?source, "the enforcing node rejected a block");
             }
             if let Some(source) = source {
-                candidates.record_rejection(source);
+                candidates.record_rejection(source, reason);
                 source.charge_quota(
                     context,
                     Quota::Announcements,

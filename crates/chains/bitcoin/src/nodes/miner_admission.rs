@@ -1,48 +1,99 @@
-//! Decides when the enforcing node may give miners a template (rule B19).
+//! Decides when miners may get a template, and on which block (rules B19 and B21).
 
-use std::time::Duration;
+use std::{mem, time::Duration};
+
+use pawl_certificate::BlockId;
 
 use super::Step;
+use crate::NodeRole;
 
 /// A lease needs over a third of the seats, and mining must continue without them.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The block that a template must extend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TemplateGrant {
+    pub parent: BlockId,
+}
+
+/// Why miners get no template at present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TemplateRefusal {
+    #[error("a certificate names a block that the enforcing node lacks")]
+    MissingCertifiedBlock,
+    #[error("the enforcing node is not connected, or is not on pawl's tip")]
+    NodeNotSynchronized,
+    #[error("pawl is waiting for its peers to confirm that it has the newest certificate")]
+    NotCurrent,
+    #[error("pawl has no peer and no border node, so it would hear of no other miner's block")]
+    Isolated,
+}
 
 pub(crate) struct MinerAdmission {
     is_admitted: bool,
     /// Until this time, admission requires a lease.
     lease_deadline: Duration,
+    grant: Result<TemplateGrant, TemplateRefusal>,
 }
 
 impl MinerAdmission {
     pub fn new(now: Duration) -> Self {
-        Self { is_admitted: false, lease_deadline: now + LEASE_TIMEOUT }
+        let grant = Err(TemplateRefusal::NodeNotSynchronized);
+        Self { is_admitted: false, lease_deadline: now + LEASE_TIMEOUT, grant }
     }
 
+    /// Unlike a grant, an admission lasts while the node switches to a new tip.
     pub fn is_admitted(&self) -> bool {
         self.is_admitted
     }
 
+    pub fn get_grant(&self) -> Result<TemplateGrant, TemplateRefusal> {
+        self.grant
+    }
+
     pub fn reset_session(&mut self) {
-        self.is_admitted = false;
+        (self.is_admitted, self.grant) = (false, Err(TemplateRefusal::NodeNotSynchronized));
     }
 
     /// `is_synchronized` tells whether the node's tip is the mirror's.
-    pub fn run_step(
+    pub fn run_step(&mut self, step: &Step, is_synchronized: bool) {
+        self.grant = self.decide_grant(step, is_synchronized);
+    }
+
+    fn decide_grant(
         &mut self,
-        Step { context, mirror, certified, .. }: &Step,
+        Step { context, mirror, certified, sessions, .. }: &Step,
         is_synchronized: bool,
-    ) {
+    ) -> Result<TemplateGrant, TemplateRefusal> {
         let (checkpoints, peers) = (&context.checkpoints, &context.peers);
+        // After a pause, pawl knows as little as after a start.
+        if certified.is_catching_up() && mem::take(&mut self.is_admitted) {
+            self.lease_deadline = context.now + LEASE_TIMEOUT;
+        }
         if certified.get_max_height() > Some(mirror.tree.get_base().height) {
             self.is_admitted = false;
-        } else if !self.is_admitted && is_synchronized && certified.admits_uncertified(context) {
+            return Err(TemplateRefusal::MissingCertifiedBlock);
+        }
+        if !is_synchronized {
+            return Err(TemplateRefusal::NodeNotSynchronized);
+        }
+        let has_lease = peers.get_leases().is_valid(context.lease_time);
+        if !self.is_admitted && certified.admits_uncertified(context) {
             let height = checkpoints.get_certified_height();
             self.is_admitted = checkpoints.is_halted()
-                || peers.get_leases().is_valid(context.lease_time)
+                || has_lease
                 || context.now >= self.lease_deadline
                     && !peers
                         .iter()
                         .any(|(id, it)| it.certified_height > height && peers.is_trusted(id));
         }
+        if !self.is_admitted {
+            return Err(TemplateRefusal::NotCurrent);
+        }
+        let has_block_source = has_lease
+            || peers.get_leases().has_contact(context.lease_time)
+            || sessions.is_connected(NodeRole::Border);
+        let grant = TemplateGrant { parent: mirror.tree.get_tip() };
+        has_block_source.then_some(grant).ok_or(TemplateRefusal::Isolated)
     }
 }

@@ -205,6 +205,7 @@ impl BitcoinSimulation {
         while let Some(command) = self.get_process(index).gadget.poll_command() {
             self.send_command(index, command);
         }
+        self.collect_mined_block_results(index);
         let (now, process) = (self.now, self.get_process(index));
         let deadline = process.gadget.get_deadline().max(now);
         if process.timer_at.is_none_or(|time| deadline < time) {

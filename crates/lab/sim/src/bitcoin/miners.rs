@@ -6,13 +6,13 @@ use std::{
 };
 
 use bitcoin::Transaction;
-use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock};
+use pawl_bitcoin::{BitcoinMessage, MinedBlockResult, NodeRole, RawBlock};
 use pawl_bitcoin_model::{BlockBuilder, EXTENSION_MARKER};
 use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::Input;
 use rand::RngExt;
 
-use super::{BitcoinSimulation, MachineKind, ProcessStep, Task};
+use super::{BitcoinSimulation, MachineConfig, MachineKind, ProcessStep, Task};
 
 const MAX_BLOCK_TRANSACTIONS: usize = 4000;
 /// Keeps a pushed block below the size from which it would be announced.
@@ -24,6 +24,8 @@ pub(super) struct Miners {
     /// Each censor's newest block.
     censor_tips: BTreeMap<usize, BlockId>,
     released_hashes: BTreeSet<Hash>,
+    /// Each machine's newest result of a submission to its gateway.
+    pub last_results: BTreeMap<usize, MinedBlockResult>,
 }
 
 impl BitcoinSimulation {
@@ -114,6 +116,11 @@ impl BitcoinSimulation {
             return;
         }
         self.schedule_block(machine);
+        let MachineConfig { kind, bypasses_gateway, .. } = self.config.machines[machine];
+        let uses_gateway = kind == MachineKind::Honest && !bypasses_gateway;
+        if uses_gateway && self.request_template(machine).is_none() {
+            return self.outcome.coverage.increment("templates_refused");
+        }
         let node = &self.machines[machine].nodes[&NodeRole::Enforcing];
         // A node without its one peer gives no template.
         let Some(gadget) = self.get_gadget(machine).filter(|_| node.is_responsive(self.now)) else {
@@ -124,7 +131,6 @@ impl BitcoinSimulation {
         if parent.height < self.genesis.anchor.height {
             return;
         }
-        let kind = self.config.machines[machine].kind;
         let is_censor = matches!(kind, MachineKind::Censor | MachineKind::RacingCensor);
         if is_censor {
             let context = gadget.get_checkpoints().get_election().get_context();
@@ -148,6 +154,9 @@ impl BitcoinSimulation {
         }
         if !is_censor {
             self.release_withheld_blocks(id.height);
+        }
+        if uses_gateway {
+            return self.submit_to_gateway(machine, block);
         }
         self.call_node(machine, NodeRole::Enforcing, |node| node.submit_block(&block));
     }

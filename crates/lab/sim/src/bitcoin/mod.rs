@@ -5,6 +5,7 @@
 
 mod checker;
 mod driver;
+mod gateway;
 mod host;
 mod miners;
 mod scenario;

@@ -60,6 +60,7 @@ fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> BitcoinConfig {
     config.machines[rng.random_range(0..=signer_count)].has_border_node = true;
     config.machines[signer_count + 2].kind = MachineKind::Nonenforcing;
     config.machines[signer_count + 3].kind = MachineKind::Censor;
+    config.machines[1].bypasses_gateway = seed.is_multiple_of(3);
     config.machines[0].lock_end = rng.random_bool(0.3).then_some(Duration::from_secs(100));
     config
 }

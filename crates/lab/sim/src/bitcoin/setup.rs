@@ -36,6 +36,8 @@ pub struct MachineConfig {
     pub kind: MachineKind,
     /// Whether a signer does without probes.
     pub serves_miners: bool,
+    /// Whether its miner calls the enforcing node instead of the gateway.
+    pub bypasses_gateway: bool,
     pub has_border_node: bool,
     /// That node starts without the existing chain.
     pub has_final_only_node: bool,

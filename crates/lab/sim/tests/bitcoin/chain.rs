@@ -76,7 +76,7 @@ fn heavier_fork_above_the_checkpoint_is_followed() {
 #[test]
 fn certificate_displaces_a_heavier_branch_and_its_deposits_are_mined_again() {
     let mut config = create_config(seconds(3), 1);
-    config.base.nodes[4].block_rate = 6.0;
+    (config.base.nodes[4].block_rate, config.machines[4].bypasses_gateway) = (6.0, true);
     config.base.traffic.deposits_per_second = 5.0;
     for is_paused in [false, true] {
         let mut simulation = BitcoinSimulation::new(config.clone());

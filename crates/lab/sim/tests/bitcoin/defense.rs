@@ -344,30 +344,3 @@ fn announced_tip_delays_the_execution_of_checkpoints() {
     assert_eq!(checkpoints.get_executed().height, executed_height);
     finish_run(simulation);
 }
-
-#[test]
-#[ignore = "pawl learns of a miner's reorg only from the node's announcement"]
-fn open_defect_reorg_whose_announcement_is_delayed_stops_the_execution_of_checkpoints() {
-    let config = create_config(seconds(18), 1);
-    let machine_count = config.base.nodes.len();
-    let mut simulation = BitcoinSimulation::new(config);
-    simulation.run_for(seconds(40));
-    // The answer to the submission of a new block would reveal the reorg too.
-    for machine in 0..machine_count {
-        simulation.apply_action(BitcoinAction::SetBlockRate { machine, block_rate: 0.0 });
-    }
-    simulation.run_for(seconds(1));
-    let (machine, role) = (4, NodeRole::Enforcing);
-    let executed = simulation.get_gadget(machine).unwrap().get_checkpoints().get_executed();
-    let (executed_height, mut fork_tip) = (executed.height, executed.get_pivot());
-    while simulation.get_node(machine, role).get_tip() != fork_tip {
-        let (id, block) = simulation.create_block(fork_tip, Vec::new());
-        simulation
-            .call_node(machine, role, |node| (node.submit_block(&block), node.take_reports()));
-        fork_tip = id;
-    }
-    simulation.apply_action(BitcoinAction::PauseNode { machine, role, duration: seconds(8) });
-    simulation.run_for(seconds(7));
-    let checkpoints = simulation.get_gadget(machine).unwrap().get_checkpoints();
-    assert_eq!(checkpoints.get_executed().height, executed_height);
-}

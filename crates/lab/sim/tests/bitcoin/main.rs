@@ -6,6 +6,7 @@ mod chain;
 mod defense;
 mod exclusion;
 mod faults;
+mod gateway;
 mod peers;
 mod relay_slots;
 mod side_branches;

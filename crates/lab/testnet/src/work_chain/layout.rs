@@ -26,7 +26,7 @@ use super::{
 use crate::layout::{Layout, derive_signing_key, format_node_name, get_node_directory};
 
 /// The pawl node beside which the border node and the final-only node run, and the wallet.
-pub const GATEWAY_INDEX: usize = 0;
+pub const BORDER_OWNER_INDEX: usize = 0;
 /// The scenario of several hosts may start later than they create its genesis.
 const GENESIS_AGE: Duration = Duration::from_secs(3600);
 /// How long stake is locked beyond the least time that makes it eligible.
@@ -201,7 +201,12 @@ impl Layout {
     fn create_extra_nodes(&self) -> [WorkNode; 3] {
         std::array::from_fn(|index| {
             let name = EXTRA_NODE_NAMES[index];
-            self.create_work_node(format!("the {name} node"), name.into(), GATEWAY_INDEX, index)
+            self.create_work_node(
+                format!("the {name} node"),
+                name.into(),
+                BORDER_OWNER_INDEX,
+                index,
+            )
         })
     }
 
@@ -229,10 +234,10 @@ impl Layout {
     pub(crate) fn create_work_chain_config(&self, node_index: usize) -> WorkChainConfig {
         let network_directory = Path::new("../..");
         let [border_node, final_only_node, _] = self.create_extra_nodes().map(|node| {
-            (node_index == GATEWAY_INDEX).then(|| node.create_config(network_directory))
+            (node_index == BORDER_OWNER_INDEX).then(|| node.create_config(network_directory))
         });
         WorkChainConfig {
-            // A signer that also mines must still validate the branches that defense selects.
+            // Its miner uses the gateway.
             serves_miners: false,
             enforcing_node: self.create_enforcing_node(node_index).create_config(network_directory),
             border_node,

@@ -17,7 +17,7 @@ use pawl_certificate::{BlockId, Hash};
 use rand::RngExt;
 use serde::Deserialize;
 use serde_json::json;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::coins::{create_input, create_miner_witness_script, create_transaction};
 use crate::clock::get_unix_time;
@@ -160,7 +160,7 @@ impl MinedBlock {
     }
 }
 
-/// Mines on the node's tip, and skips a block while the node gives no template. `observe_block` is
+/// Mines at a gateway or a node, and skips a block while that gives no template. `observe_block` is
 /// called before the block is submitted. Returns only with an error.
 pub async fn run_miner(
     client: RpcClient,
@@ -171,7 +171,10 @@ pub async fn run_miner(
     let mut clock = MiningClock::new(blocks_per_s);
     loop {
         clock.wait_for_block().await;
-        if let Ok(template) = BlockTemplate::request(&client, network).await {
+        // A gateway holds the call while it has no template, and all miners would then find a block at once.
+        if let Ok(Ok(template)) =
+            timeout(MAX_LATENESS, BlockTemplate::request(&client, network)).await
+        {
             let block = template.solve_block(network)?;
             observe_block(&block)?;
             // The block is lost if it is stale, or if the node has stopped.

@@ -14,7 +14,8 @@ use std::{
 };
 
 pub use history::{ChainHistory, HISTORY_DIRECTORY};
-pub use layout::{GATEWAY_INDEX, WorkChainLayout, WorkChainManifest, count_work_chain_ports};
+pub use layout::{BORDER_OWNER_INDEX, WorkChainLayout, WorkChainManifest, count_work_chain_ports};
+pub(crate) use node::MINING_PASSWORD_FILE;
 pub use node::{NodeLauncher, PORTS_PER_WORK_NODE, WorkNode, ensure_wallet};
 use pawl_bitcoin::Network;
 use serde::{Deserialize, Serialize};

@@ -15,7 +15,7 @@ use bitcoin::{
 };
 use pawl_bitcoin_driver::{CallError, RpcClient};
 use pawl_certificate::hash_value;
-use pawl_node::config::WorkNodeConfig;
+use pawl_node::config::{MiningConfig, WorkNodeConfig};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 use serde_json::json;
 
@@ -25,9 +25,10 @@ use crate::{
     process::{Process, read_last_error},
 };
 
-/// For peers, for RPC, and for the Tor listener, which would otherwise bind a fixed port.
+/// For peers, for RPC, and for the mining gateway of its pawl node.
 pub const PORTS_PER_WORK_NODE: usize = 3;
 const RPC_USER: &str = "pawl";
+pub(crate) const MINING_PASSWORD_FILE: &str = "mining-password.txt";
 const RPC_SALT: &str = "regtest";
 const WALLET_NAME: &str = "test";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -109,6 +110,34 @@ impl WorkNode {
         RpcClient::new(&self.get_rpc_url(), None).expect("the URL has a host and a password")
     }
 
+    fn get_gateway_address(&self) -> SocketAddr {
+        (self.ip_address, self.first_port + 2).into()
+    }
+
+    /// Returns the URL of the mining gateway in front of this enforcing node, with the credentials.
+    pub fn get_gateway_url(&self) -> String {
+        format!("http://{RPC_USER}:{}@{}", self.rpc_password, self.get_gateway_address())
+    }
+
+    pub fn create_gateway_client(&self) -> RpcClient {
+        RpcClient::new(&self.get_gateway_url(), None).expect("the URL has a host and a password")
+    }
+
+    pub(crate) fn create_mining_config(&self) -> MiningConfig {
+        MiningConfig {
+            listen_address: self.get_gateway_address(),
+            rpc_user: RPC_USER.into(),
+            password_file: MINING_PASSWORD_FILE.into(),
+        }
+    }
+
+    /// Without an address, the node's Tor listener binds a fixed port. This one has the peer port, on
+    /// another loopback address.
+    fn get_tor_address(&self) -> SocketAddr {
+        let IpAddr::V4(address) = self.ip_address else { unreachable!("nodes listen on IPv4") };
+        (Ipv4Addr::from_bits(address.to_bits() ^ 0x0080_0000), self.first_port).into()
+    }
+
     /// Returns the settings with which a pawl node reaches this one, by its cookie file.
     pub fn create_config(&self, network_directory: &Path) -> WorkNodeConfig {
         WorkNodeConfig {
@@ -161,7 +190,7 @@ impl NodeLauncher {
             format!("-datadir={}", directory.display()),
             format!("-debuglogfile={}", self.get_log_path(node).display()),
             format!("-bind={}", node.get_peer_address()),
-            format!("-bind={}:{}=onion", node.ip_address, node.first_port + 2),
+            format!("-bind={}=onion", node.get_tor_address()),
             format!("-rpcbind={}", node.ip_address),
             format!("-rpcport={}", node.get_rpc_address().port()),
             format!("-rpcauth={RPC_USER}:{RPC_SALT}${}", Hmac::from_engine(engine)),

@@ -4,14 +4,16 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 
-use super::{GATEWAY_INDEX, WorkChainManifest, WorkNode, coins::derive_wallet_key, ensure_wallet};
+use super::{
+    BORDER_OWNER_INDEX, WorkChainManifest, WorkNode, coins::derive_wallet_key, ensure_wallet,
+};
 use crate::process::Process;
 
 impl WorkChainManifest {
     /// Returns the nodes beside the pawl nodes `node_indexes`: first their enforcing nodes, in order.
     pub fn list_nodes(&self, node_indexes: &[usize]) -> Vec<&WorkNode> {
-        let has_gateway = node_indexes.contains(&GATEWAY_INDEX);
-        let extra_nodes = has_gateway.then_some([&self.border_node, &self.final_only_node]);
+        let has_border = node_indexes.contains(&BORDER_OWNER_INDEX);
+        let extra_nodes = has_border.then_some([&self.border_node, &self.final_only_node]);
         let enforcing_nodes = node_indexes.iter().map(|&index| &self.enforcing_nodes[index].0);
         enforcing_nodes.chain(extra_nodes.into_iter().flatten()).collect()
     }
@@ -23,7 +25,7 @@ impl WorkChainManifest {
         let mut processes = processes.collect::<Result<Vec<_>>>()?;
         let prepare_node = async |(node, process): (&&WorkNode, &mut Process)| {
             launcher.wait_for_height(node, process, self.anchor_height).await?;
-            let is_funded = node.name == self.enforcing_nodes[GATEWAY_INDEX].0.name;
+            let is_funded = node.name == self.enforcing_nodes[BORDER_OWNER_INDEX].0.name;
             if is_funded || node.name == self.final_only_node.name {
                 let key = is_funded.then(|| derive_wallet_key(self.seed));
                 let result = ensure_wallet(&node.create_client(), key).await;

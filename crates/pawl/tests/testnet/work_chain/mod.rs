@@ -7,6 +7,7 @@ mod enforcement;
 mod exchange;
 mod final_only;
 mod fixture;
+mod mining;
 mod mweb;
 mod node_checks;
 mod operator;

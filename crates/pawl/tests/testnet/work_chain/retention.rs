@@ -845,62 +845,6 @@ fn open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_min
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn miners_get_no_template_while_pawl_is_paused() {
-    let cluster = Cluster::create_files();
-    let node = cluster.get_enforcing_node(0);
-    let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
-    mine_blocks(node, 1);
-    wait_until("the node gives a template", || cluster.get_template(node).is_some());
-    // The timeout includes the wait for the countdown. The next test pauses pawl before that has started.
-    let mut is_paused = false;
-    assert_within_timeout("the node gives no template", || {
-        let active_calls = call_node(node, "getrpcinfo", json!([])).to_string();
-        if !is_paused && active_calls.contains("waitforblockheight") {
-            signer.pause().unwrap();
-            is_paused = true;
-        }
-        is_paused && cluster.get_template(node).is_none()
-    });
-}
-
-#[test]
-#[ignore = "pawl learns the id of a connection, and schedules its end, only after the handshake"]
-fn open_defect_miners_get_no_template_if_pawl_is_paused_while_it_connects() {
-    let cluster = Cluster::create_files();
-    let node = cluster.get_enforcing_node(0);
-    let (node_address, (sender, receiver)) = (node.get_rpc_address().to_string(), mpsc::channel());
-    // The request never arrives, as if pawl had stopped just before it.
-    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
-        if request.contains("\"waitforblockheight\"") {
-            _ = sender.send(());
-            thread::sleep(Duration::MAX);
-        }
-    });
-    configure_proxy(&cluster, &node_address, &proxy_address);
-    let (_process, mut signer) = (cluster.start_node(node), cluster.start_pawl(0));
-    mine_blocks(node, 1);
-    wait_until("pawl schedules the end of its connection", || receiver.try_recv().is_ok());
-    signer.pause().unwrap();
-    assert_within_timeout("the node gives no template", || cluster.get_template(node).is_none());
-}
-
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn miners_get_templates_beyond_the_lifetime_of_a_connection() {
-    let cluster = Cluster::create_files();
-    let node = cluster.get_enforcing_node(0);
-    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
-    let count_peers = || call_node(node, "getconnectioncount", json!([])).as_u64().unwrap();
-    wait_until("pawl is the node's peer", || count_peers() > 0);
-    let deadline = Instant::now() + Duration::from_secs(17);
-    while Instant::now() < deadline {
-        assert!(count_peers() > 0);
-        thread::sleep(Duration::from_millis(20));
-    }
-}
-
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
 fn slow_status_queries_do_not_delay_a_payment() {
     let cluster = Cluster::create_files();
     let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];

@@ -1,4 +1,4 @@
-//! The miner of each enforcing node, which is honest unless it censors.
+//! The miner at each gateway, which is honest unless it censors.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -27,8 +27,10 @@ pub(super) fn describe_block(node_index: usize, block: BlockId, parent_hash: &Ha
 pub(super) async fn mine_blocks(shared: Arc<Shared>, node_index: usize) -> Result<()> {
     let (plan, work_chain) = (&shared.plan, shared.get_work_chain());
     let (node, blocks_per_s) = &work_chain.enforcing_nodes[node_index];
-    let (client, network) =
-        (node.create_client().with_timeout(STATUS_TIMEOUT), work_chain.work_chain.get_network());
+    let (client, network) = (
+        node.create_gateway_client().with_timeout(STATUS_TIMEOUT),
+        work_chain.work_chain.get_network(),
+    );
     let record_block = |block: &MinedBlock| {
         shared.journal.record_event(describe_block(node_index, block.id, &block.parent_hash))
     };

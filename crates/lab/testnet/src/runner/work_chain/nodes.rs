@@ -22,7 +22,7 @@ use crate::{
     recorder::{MEASUREMENTS_FILE, read_records},
     runner::{CATCH_UP_TIMEOUT, POLL_INTERVAL, STATUS_TIMEOUT, Shared, injector::StepKind},
     scenario::{Action, NodeDisk, Restart},
-    work_chain::{GATEWAY_INDEX, HISTORY_DIRECTORY, NodeLauncher, WorkNode},
+    work_chain::{BORDER_OWNER_INDEX, HISTORY_DIRECTORY, NodeLauncher, WorkNode},
 };
 
 /// What a node logs when it tries to connect a block of [`Action::EmptyBlocks`]'s invalid ones.
@@ -46,7 +46,7 @@ impl WorkNodes {
     ) -> Result<Self> {
         let (work_chain, node_indexes) =
             (shared.get_work_chain(), shared.list_local_nodes(host_index));
-        let has_pool = node_indexes.contains(&GATEWAY_INDEX)
+        let has_pool = node_indexes.contains(&BORDER_OWNER_INDEX)
             && shared
                 .plan
                 .faults
@@ -186,7 +186,7 @@ impl WorkNodes {
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         for &node_index in self.node_indexes.iter().filter(|&&index| !plan.is_malicious(index)) {
             let final_only_node =
-                (node_index == GATEWAY_INDEX).then_some(&work_chain.final_only_node);
+                (node_index == BORDER_OWNER_INDEX).then_some(&work_chain.final_only_node);
             for node in
                 [&work_chain.enforcing_nodes[node_index].0].into_iter().chain(final_only_node)
             {

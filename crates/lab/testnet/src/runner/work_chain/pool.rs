@@ -22,7 +22,7 @@ use crate::{
     runner::{CLIENT_HOST_INDEX, Shared},
     scenario::{Action, CoinSpend, StockFork, compute_transaction_hash},
     work_chain::{
-        GATEWAY_INDEX,
+        BORDER_OWNER_INDEX,
         miner::{BlockTemplate, MiningClock},
         stock_pool::StockPool,
     },
@@ -42,7 +42,7 @@ struct Attack<'a> {
     shared: &'a Shared,
     pool: &'a StockPool,
     /// The enforcing node beside the border node.
-    gateway: RpcClient,
+    enforcing_node: RpcClient,
     fault_index: usize,
     fork_point: BlockId,
     block_hashes: Vec<Hash>,
@@ -58,12 +58,18 @@ pub(super) async fn mine_forks(shared: &Shared, spends: &[CoinSpend]) -> Result<
         };
         sleep_until(interval.start.saturating_sub(PREPARATION_TIME)).await;
         let pool = &StockPool::connect(work_chain).await?;
-        let gateway = work_chain.enforcing_nodes[GATEWAY_INDEX].0.create_client();
-        pool.copy_chain(&gateway).await?;
+        let enforcing_node = work_chain.enforcing_nodes[BORDER_OWNER_INDEX].0.create_client();
+        pool.copy_chain(&enforcing_node).await?;
         sleep_until(interval.start).await;
-        let fork_point = pool.copy_chain(&gateway).await?;
-        let mut attack =
-            Attack { shared, pool, gateway, fault_index, fork_point, block_hashes: Vec::new() };
+        let fork_point = pool.copy_chain(&enforcing_node).await?;
+        let mut attack = Attack {
+            shared,
+            pool,
+            enforcing_node,
+            fault_index,
+            fork_point,
+            block_hashes: Vec::new(),
+        };
         let spends =
             Vec::from_iter(spends.iter().filter(|spend| spend.fork_index == Some(fault_index)));
         let run_attack = async {
@@ -120,7 +126,7 @@ impl Attack<'_> {
     }
 
     async fn measure_public_depth(&self) -> Result<u64> {
-        Ok(get_tip(&self.gateway).await?.height.saturating_sub(self.fork_point.height))
+        Ok(get_tip(&self.enforcing_node).await?.height.saturating_sub(self.fork_point.height))
     }
 
     async fn mine_fork(&mut self, fork: StockFork, end_time: Duration) -> Result<()> {
@@ -152,7 +158,7 @@ impl Attack<'_> {
         let first_hash = *self.block_hashes.first().context("the pool mined no block")?;
         let first_block = BlockId { height: self.fork_point.height + 1, hash: first_hash };
         let finalized_height =
-            wait_for_status(self.shared.get_url(GATEWAY_INDEX)).await?.finalized_height;
+            wait_for_status(self.shared.get_url(BORDER_OWNER_INDEX)).await?.finalized_height;
         let (public_depth, time) = (self.measure_public_depth().await?, get_unix_time());
         let is_live = finalized_height <= self.fork_point.height;
         journal.record_events(
@@ -173,7 +179,7 @@ impl Attack<'_> {
             }
             sleep(POLL_INTERVAL).await;
         }
-        let is_adopted = has_active_block(&self.gateway, first_block).await?;
+        let is_adopted = has_active_block(&self.enforcing_node, first_block).await?;
         let block_count = self.block_hashes.len() as u64;
         let release = Release {
             fork_point: self.fork_point,
@@ -217,7 +223,7 @@ impl Attack<'_> {
         for spend in spends.iter().filter(|spend| spend.node_index.is_none()) {
             let hash = compute_transaction_hash(spend.get_subject());
             let WalletTransaction { confirmations } =
-                self.gateway.call("gettransaction", [NodeHash(hash)]).await?;
+                self.enforcing_node.call("gettransaction", [NodeHash(hash)]).await?;
             ensure!(
                 confirmations > 0,
                 "the wallet shows {confirmations} confirmations of deposit {hash}"

@@ -1,0 +1,110 @@
+//! The methods that the gateway serves. It refuses all others.
+
+use std::time::Duration;
+
+use pawl_bitcoin::{MinedBlockResult, RawBlock};
+use pawl_bitcoin_driver::RpcClient;
+use serde_json::{Value, json};
+use tokio::{sync::Semaphore, time::timeout};
+use tracing::{debug, warn};
+
+use crate::{
+    backend_handle::BackendHandle,
+    json_rpc::{Call, RpcError, RpcResult, code, encode_result},
+    templates::TemplateSource,
+};
+
+/// What pool software reads. None changes the node or touches a wallet.
+const READ_ONLY_METHODS: [&str; 18] = [
+    "decoderawtransaction",
+    "decodescript",
+    "getbestblockhash",
+    "getblock",
+    "getblockchaininfo",
+    "getblockcount",
+    "getblockhash",
+    "getblockheader",
+    "getconnectioncount",
+    "getdifficulty",
+    "getmempoolinfo",
+    "getmininginfo",
+    "getnetworkhashps",
+    "getnetworkinfo",
+    "getpeerinfo",
+    "getrawtransaction",
+    "uptime",
+    "validateaddress",
+];
+/// Each call to the node occupies one of its `-rpcthreads`, which pawl's own calls need too.
+const MAX_FORWARDED_CALLS: usize = 2;
+/// A block without a result by then stays queued.
+const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Methods {
+    backend: BackendHandle,
+    node_client: RpcClient,
+    forwarding_permits: Semaphore,
+    pub templates: TemplateSource,
+}
+
+impl Methods {
+    pub fn new(backend: BackendHandle, node_client: RpcClient) -> Self {
+        let templates = TemplateSource::new(backend.clone(), node_client.clone());
+        let forwarding_permits = Semaphore::new(MAX_FORWARDED_CALLS);
+        Self { backend, node_client, forwarding_permits, templates }
+    }
+
+    pub async fn execute_call(&self, mut call: Call) -> RpcResult {
+        match call.method.as_str() {
+            "getblocktemplate" => match call.take_first_parameter("template_request") {
+                // A proposal is only validated, and the node does not store it.
+                Some(request) if request["mode"] == "proposal" => {
+                    self.forward_call(&call.method, json!([request])).await
+                }
+                request => self.templates.get_template(request.unwrap_or_default()).await,
+            },
+            "submitblock" => self.submit_block(call.take_first_parameter("hexdata")).await,
+            method if READ_ONLY_METHODS.contains(&method) => {
+                self.forward_call(method, call.params).await
+            }
+            // Pool software compares this message.
+            _ => Err(RpcError::new(code::METHOD_NOT_FOUND, "Method not found")),
+        }
+    }
+
+    async fn forward_call(&self, method: &str, parameters: Value) -> RpcResult {
+        let _permit = self.forwarding_permits.acquire().await;
+        Ok(self.node_client.call(method, parameters).await?)
+    }
+
+    /// Rule B22.
+    async fn submit_block(&self, hex_data: Option<Value>) -> RpcResult {
+        let Some(Value::String(hex_data)) = hex_data else {
+            let usage = "submitblock \"hexdata\": expected a block in hexadecimal";
+            return Err(RpcError::new(code::MISC_ERROR, usage));
+        };
+        let refuse = |cause: String| {
+            RpcError::new(code::DESERIALIZATION_ERROR, format!("Block decode failed: {cause}"))
+        };
+        let bytes = const_hex::decode(hex_data).map_err(|error| refuse(error.to_string()))?;
+        let block = RawBlock(bytes.into());
+        block.decode_transactions().map_err(|error| refuse(error.to_string()))?;
+        let hash = block.compute_hash().expect("a block that decodes has a header");
+        let result = timeout(SUBMISSION_TIMEOUT, self.backend.submit_block(block)).await;
+        let reason = match result.unwrap_or(Ok(MinedBlockResult::Inconclusive))? {
+            MinedBlockResult::Accepted => None,
+            MinedBlockResult::Duplicate => Some("duplicate"),
+            MinedBlockResult::Inconclusive => Some("inconclusive"),
+            MinedBlockResult::Rejected(reason) => {
+                warn!(%hash, reason, "a miner's block was rejected");
+                return Ok(encode_result(&reason));
+            }
+            MinedBlockResult::QueueFull => {
+                let reason = "too many blocks wait for the enforcing node; submit this one again";
+                return Err(RpcError::unavailable(reason));
+            }
+        };
+        debug!(%hash, result = reason, "a miner has submitted a block");
+        Ok(encode_result(&reason))
+    }
+}

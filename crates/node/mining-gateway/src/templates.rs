@@ -1,0 +1,144 @@
+//! `getblocktemplate`: holds a call until the backend grants the node's template (rule B21).
+//!
+//! A long poll waits here, because at the node it would occupy a thread that no client can free.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pawl_bitcoin_driver::{NodeHash, RpcClient};
+use pawl_certificate::Hash;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, value::RawValue};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tracing::warn;
+
+use crate::{
+    backend_handle::BackendHandle,
+    json_rpc::{RpcError, RpcResult, code, encode_result},
+};
+
+/// A call fails once no template has been granted for this long. That exceeds a reorg or a probe, so a
+/// pool fails over only for an outage.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// As at a node, new transactions end a long poll only after this time, and are then checked periodically.
+const TRANSACTION_REFRESH_DELAY: Duration = Duration::from_secs(60);
+const TRANSACTION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_NODE_CALLS: usize = 2;
+/// A readiness check waits this long for a grant, so that the switch to a new tip does not fail it.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The node's result. Fields that the gateway does not read pass unchanged.
+struct Template {
+    parent_hash: Hash,
+    fields: BTreeMap<String, Box<RawValue>>,
+}
+
+impl Template {
+    fn parse_field<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
+        serde_json::from_str(self.fields.get(name)?.get()).ok()
+    }
+}
+
+pub(crate) struct TemplateSource {
+    backend: BackendHandle,
+    node_client: RpcClient,
+    node_permits: Semaphore,
+}
+
+impl TemplateSource {
+    pub fn new(backend: BackendHandle, node_client: RpcClient) -> Self {
+        Self { backend, node_client, node_permits: Semaphore::new(MAX_NODE_CALLS) }
+    }
+
+    /// `request` is the template request of BIP 22.
+    pub async fn get_template(&self, mut request: Value) -> RpcResult {
+        let long_poll_id = request.as_object_mut().and_then(|it| it.remove("longpollid"));
+        let template = match long_poll_id.filter(|id| !id.is_null()) {
+            Some(id) => self.wait_for_new_work(&request, &id).await?,
+            None => self.wait_for_template(&request).await?,
+        };
+        Ok(encode_result(&template.fields))
+    }
+
+    /// Succeeds as soon as the backend grants a template.
+    pub async fn check_readiness(&self) -> Result<(), RpcError> {
+        let mut error = RpcError::unavailable("pawl does not answer");
+        let wait_for_grant = async {
+            while let Err(refusal) = self.backend.decide_grant().await {
+                error = refusal;
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        timeout(READINESS_TIMEOUT, wait_for_grant).await.map_err(|_| error)
+    }
+
+    /// A node's `long_poll_id` is the hash of the template's parent, followed by a counter of its mempool.
+    async fn wait_for_new_work(
+        &self,
+        request: &Value,
+        long_poll_id: &Value,
+    ) -> Result<Template, RpcError> {
+        let digits = long_poll_id.as_str().and_then(|id| id.get(..64));
+        let Some(parent_hash) = digits.and_then(|it| const_hex::decode_to_array(it).ok()).map(Hash)
+        else {
+            let reason = "longpollid must be that of an earlier template";
+            return Err(RpcError::new(code::INVALID_PARAMETER, reason));
+        };
+        let mut refresh_time = Instant::now() + TRANSACTION_REFRESH_DELAY;
+        loop {
+            let wait_for_change = self
+                .backend
+                .wait_for_grant(|grant| !grant.is_ok_and(|it| it.parent.hash == parent_hash));
+            let is_refresh_due = timeout_at(refresh_time, wait_for_change).await.is_err();
+            let template = self.wait_for_template(request).await?;
+            if template.parent_hash != parent_hash
+                || is_refresh_due
+                    && template.parse_field("longpollid").as_ref() != Some(long_poll_id)
+            {
+                return Ok(template);
+            }
+            if is_refresh_due {
+                refresh_time = Instant::now() + TRANSACTION_CHECK_INTERVAL;
+            }
+        }
+    }
+
+    async fn wait_for_template(&self, request: &Value) -> Result<Template, RpcError> {
+        let mut error = RpcError::unavailable("pawl or the enforcing node does not answer");
+        let retry_reads = async {
+            loop {
+                let last_grant = self.backend.get_last_grant();
+                match self.read_template(request).await {
+                    Err(refusal) if refusal.is_temporary() => error = refusal,
+                    result => return result,
+                }
+                let wait_for_change = self.backend.wait_for_grant(|grant| *grant != last_grant);
+                _ = timeout(RETRY_INTERVAL, wait_for_change).await;
+            }
+        };
+        timeout(HOLD_TIMEOUT, retry_reads).await.unwrap_or_else(|_| {
+            warn!(reason = error.message, "a miner gets no template");
+            Err(RpcError::unavailable(error.message))
+        })
+    }
+
+    async fn read_template(&self, request: &Value) -> Result<Template, RpcError> {
+        // This only spares the node a template that would be discarded.
+        self.backend.get_last_grant().map_err(RpcError::unavailable)?;
+        let fields = {
+            let _permit = self.node_permits.acquire().await;
+            self.node_client.call("getblocktemplate", [request]).await?
+        };
+        let grant = self.backend.decide_grant().await?;
+        let template = Template { parent_hash: grant.parent.hash, fields };
+        if template.parse_field("previousblockhash") != Some(NodeHash(grant.parent.hash)) {
+            return Err(RpcError::unavailable(
+                "the enforcing node's template is not on pawl's tip",
+            ));
+        }
+        Ok(template)
+    }
+}
