@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import random
 import re
 import signal
@@ -17,6 +16,13 @@ from .run import Run
 WITHDRAWAL_ACCOUNT_INDEX = 99
 WITHDRAWAL_RECIPIENT = "0x" + "ab" * 32
 WALLET_TIMEOUT_MARGIN_S = 2
+CANCELLATION_SHARE = 0.2
+OUTCOMES = {
+    ("send", 0): "paid",
+    ("send", 5): "cancelled",
+    ("cancel", 0): "cancelled",
+    ("cancel", 8): "paid",
+}
 SERVICE_LIFETIME_S = 7
 CREDIT_COLUMNS = "transaction_hash sender recipient amount memo checkpoint_height".split()
 
@@ -38,7 +44,6 @@ class Commands:
             *arguments,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
-            env=os.environ | {"XDG_DATA_HOME": str(self.run.network_directory)},
         )
         communication = asyncio.create_task(process.communicate())
         try:
@@ -58,48 +63,35 @@ class Commands:
         """Use two random nodes, and a timeout that most faults exceed."""
         timeout_s = self.run.scenario.confirmation_delay_s + WALLET_TIMEOUT_MARGIN_S
         urls = ",".join(self.random.sample(self.rpc_urls, 2))
-        options = f"--rpc-url={urls}", f"--timeout={timeout_s}s"
+        options = [f"--rpc-url={urls}", f"--timeout={timeout_s}s"]
+        if self.random.random() < 0.5:
+            options.append(f"--committee={self.run.network_directory / 'committee.json'}")
         return await self.run_command("wallet", *arguments, *options) | {"timeout_s": timeout_s}
 
-    async def pay_withdrawal(self, memo: str) -> None:
-        """Repeat `pawl wallet send` as the table "After exit status 1" says, until it is paid."""
-        payment = (
-            f"--test-account={WITHDRAWAL_ACCOUNT_INDEX} --to={WITHDRAWAL_RECIPIENT} --amount=1"
+    async def pay_withdrawal(self, nonce: int) -> None:
+        """Repeat `pawl wallet send`, and sometimes `cancel`, until an exit status decides it."""
+        memo = f"withdrawal {nonce}"
+        options = (
+            *(f"--test-account={WITHDRAWAL_ACCOUNT_INDEX}", f"--to={WITHDRAWAL_RECIPIENT}"),
+            *("--amount=1", f"--memo={memo}", f"--idempotency-key={memo}", f"--nonce={nonce}"),
         )
-        nonce_options: list[str] = []
-        attempt_hashes: set[str] = set()
         while True:
-            attempt = await self.run_wallet(
-                "send", *payment.split(), f"--memo={memo}", *nonce_options
-            )
+            command = "cancel" if self.random.random() < CANCELLATION_SHARE else "send"
+            attempt = await self.run_wallet(command, *options)
+            outcome = OUTCOMES.get((command, attempt["exit_code"]))
             hashes = re.findall(r"Sending transaction (\w+)", attempt["stderr"])
-            self.write_event(attempt | {"type": "withdrawal", "memo": memo, "hashes": hashes})
-            error = attempt["stderr"].partition("error: ")[2]
-            if attempt["exit_code"] == 0:
+            self.write_event(
+                attempt | {"type": "withdrawal", "memo": memo, "hashes": hashes, "outcome": outcome}
+            )
+            if outcome:
                 return
-            if "a final one has its nonce" in error or "cannot tell" in error:
-                # Each memo is unique, so only an earlier attempt can have made an equal payment.
-                for item in re.findall(r"cannot tell whether transaction (\w+)", error):
-                    if item not in attempt_hashes:
-                        message = f"{memo}: transaction {item} is of no earlier attempt: {error}"
-                        self.write_event({"type": "client_error", "message": message})
-                tracks = [await self.run_wallet("track", item) for item in sorted(attempt_hashes)]
-                if any(track["exit_code"] == 0 for track in tracks):
-                    return
-                if all(re.search("is unknown|has no effect", track["stderr"]) for track in tracks):
-                    nonce_options = []
-            elif "failed and has no effect" in error:
-                nonce_options = []
-            elif match := re.search(r"may still take effect.*?`--nonce (\d+)`", error):
-                nonce_options = [f"--nonce={match[1]}"]
-            attempt_hashes.update(hashes)
             await asyncio.sleep(0.2)
 
     async def pay_withdrawals(self) -> None:
         """Pay one withdrawal after another until the load ends."""
         while time.time() < self.run.start_time + self.run.scenario.duration_s:
             self.withdrawal_count += 1
-            await self.pay_withdrawal(f"withdrawal {self.withdrawal_count}")
+            await self.pay_withdrawal(self.withdrawal_count - 1)
 
     async def run_service(self, *options: str, timeout_s: float | None = None) -> None:
         result = await self.run_command(

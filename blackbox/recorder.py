@@ -5,7 +5,6 @@ import dataclasses
 import gzip
 import itertools
 import json
-import os
 import random
 import subprocess
 import time
@@ -77,8 +76,7 @@ class Recorder:
             process = await asyncio.create_subprocess_exec(
                 *(self.run.binary, "wallet", "send", f"--rpc-url={node['rpc_url']}"),
                 *(f"--test-account={test_account_index}", f"--to={account.address}"),
-                *(f"--amount={FUNDING_AMOUNT}", "--nonce=0"),
-                env=os.environ | {"XDG_DATA_HOME": str(self.run.network_directory)},
+                *(f"--amount={FUNDING_AMOUNT}", "--nonce=0", "--idempotency-key=funding"),
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.DEVNULL,
             )

@@ -1,6 +1,5 @@
 """The promises of `pawl wallet` and `pawl deposits`."""
 
-import re
 from collections import Counter
 from collections.abc import Iterator
 
@@ -8,26 +7,24 @@ from ..commands import CREDIT_COLUMNS
 from .record import Record
 
 EXIT_MARGIN_S = 5  # below the 12 s without a quorum in the shortest scenario
-NO_EFFECT_PATTERN = "nothing was sent|failed and has no effect|the node refused transaction"
-OUTCOME_PATTERN = f"error: .*({NO_EFFECT_PATTERN}|may still take effect)"
+UNDECIDED_EXIT_CODES = (1, 3, 4)
 
 
 def check_withdrawals(record: Record) -> Iterator[str]:
-    """Each withdrawal is paid once, and each command's result is true and within its timeout."""
+    """Each withdrawal is paid once or cancelled, and each result is true and within its timeout."""
     payment_counts = Counter(deposit["memo"] for deposit in record.ledger)
-    for memo in sorted({attempt["memo"] for attempt in record.events["withdrawal"]}):
-        if payment_counts[memo] != 1:
-            yield f"{memo} was paid {payment_counts[memo]} times"
-    for attempt in record.events["withdrawal"]:
+    attempts = record.events["withdrawal"]
+    decided_memos = {attempt["memo"] for attempt in attempts if attempt["outcome"]}
+    for memo in sorted({attempt["memo"] for attempt in attempts} - decided_memos):
+        yield f"{memo} is undecided"
+    for attempt in attempts:
         name, stderr = f"{attempt['memo']} at {attempt['start']:.3f}", attempt["stderr"]
-        is_paid = any(item in record.deposits for item in attempt["hashes"])
-        if attempt["exit_code"] == 0:
-            if not is_paid or not stderr.rstrip().endswith("is final."):
-                yield f"{name}: exit status 0 without a final payment: {stderr}"
-        elif attempt["exit_code"] != 1 or not re.search(OUTCOME_PATTERN, stderr):
-            yield f"{name}: exit status {attempt['exit_code']} names no outcome: {stderr}"
-        elif is_paid and re.search(NO_EFFECT_PATTERN, stderr) and "earlier attempt" not in stderr:
-            yield f"{name}: a final payment was reported to have no effect: {stderr}"
+        payment_count = payment_counts[attempt["memo"]]
+        if attempt["outcome"]:
+            if payment_count != (attempt["outcome"] == "paid"):
+                yield f"{name}: reported as {attempt['outcome']}, and paid {payment_count} times"
+        elif attempt["exit_code"] not in UNDECIDED_EXIT_CODES:
+            yield f"{name}: exit status {attempt['exit_code']}: {stderr}"
         if attempt["end"] - attempt["start"] > attempt["timeout_s"] + EXIT_MARGIN_S:
             yield f"{name}: the command outlasted --timeout"
 

@@ -65,7 +65,7 @@ def find_receipts(record):
 
 
 def find_paid_withdrawal(record):
-    return next(attempt for attempt in record.events["withdrawal"] if attempt["exit_code"] == 0)
+    return next(attempt for attempt in record.events["withdrawal"] if attempt["outcome"] == "paid")
 
 
 def list_fault_statuses(record, index):
@@ -342,24 +342,29 @@ def change_balance(record):
     find_last(record, "getAccount")["result"]["balance"] += "0"
 
 
-@rejected_by("withdrawals", "was paid 2 times")
+@rejected_by("withdrawals", "and paid 2 times")
 def pay_withdrawal_twice(record):
     find_receipts(record)[-1]["memo"] = find_paid_withdrawal(record)["memo"]
 
 
-@rejected_by("withdrawals", "without a final payment")
+@rejected_by("withdrawals", "reported as paid, and paid 0 times")
 def report_success_without_payment(record):
-    find_paid_withdrawal(record)["hashes"] = [OTHER_HASH]
+    find_paid_withdrawal(record)["memo"] = "unpaid"
 
 
-@rejected_by("withdrawals", "reported to have no effect")
+@rejected_by("withdrawals", "reported as cancelled, and paid 1 times")
 def deny_final_payment(record):
-    find_paid_withdrawal(record).update(exit_code=1, stderr="error: nothing was sent")
+    find_paid_withdrawal(record)["outcome"] = "cancelled"
 
 
-@rejected_by("withdrawals", "names no outcome")
-def fail_without_outcome(record):
-    find_paid_withdrawal(record).update(exit_code=1, stderr="error: connection reset")
+@rejected_by("withdrawals", "is undecided")
+def leave_withdrawal_undecided(record):
+    find_paid_withdrawal(record).update(exit_code=1, outcome=None, memo="undecided")
+
+
+@rejected_by("withdrawals", "exit status 6")
+def report_unrelated_transaction(record):
+    find_paid_withdrawal(record).update(exit_code=6, outcome=None)
 
 
 @rejected_by("withdrawals", "outlasted --timeout")

@@ -103,7 +103,7 @@ fn main() -> ExitCode {
     };
     let exit_code = result.unwrap_or_else(|error| {
         report_error(&error);
-        ExitCode::FAILURE
+        account::Failure::get_exit_code(&error)
     });
     STANDARD_ERROR.flush_lines(EXIT_FLUSH_TIMEOUT);
     exit_code

@@ -1,17 +1,17 @@
-//! Makes the concurrent commands of one account read their nonces one after another.
+//! Makes an account's concurrent commands without `--nonce` read their nonces one after another.
 //!
-//! The lock is the file with the highest of consecutive generation numbers. If its holder stalls, the
-//! waiting commands create the next one, and so still exclude each other. Generation 0 is the salt log,
-//! which is also the lock of release 0.3.0.
+//! The lock is the empty file with the highest of consecutive generation numbers. If its holder stalls, the
+//! waiting commands create the next one, and so still exclude each other.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     io,
     os::unix::fs::OpenOptionsExt,
     path::Path,
     time::{Duration, SystemTime},
 };
 
+use pawl_certificate::{Address, Hash};
 use tokio::time::{Instant, sleep};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -24,12 +24,16 @@ const MAX_STALL_COUNT: usize = 2;
 pub struct AccountLock(File);
 
 impl AccountLock {
-    /// The lock files are named after `log_path`. Returns `None` after [`MAX_STALL_COUNT`] stalls.
-    pub async fn acquire(log_path: &Path) -> io::Result<Option<Self>> {
-        let get_path = |generation: u64| match generation {
-            0 => log_path.to_owned(),
-            _ => log_path.with_extension(format!("lock-{generation}")),
-        };
+    /// Returns `None` after [`MAX_STALL_COUNT`] stalls, or without a writable home directory.
+    /// Concurrent commands can then take one nonce, and all but one fail.
+    pub async fn acquire(chain_id: Hash, address: Address) -> Option<Self> {
+        let directory = dirs::data_local_dir()?.join(format!("pawl/locks/{chain_id}/{address}"));
+        Self::acquire_in_directory(&directory).await.ok()?
+    }
+
+    async fn acquire_in_directory(directory: &Path) -> io::Result<Option<Self>> {
+        fs::create_dir_all(directory)?;
+        let get_path = |generation: u64| directory.join(generation.to_string());
         let mut generation = 0;
         for _ in 0..MAX_STALL_COUNT {
             while get_path(generation + 1).exists() {

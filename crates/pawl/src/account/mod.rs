@@ -1,33 +1,35 @@
 //! What the `wallet`, `stake` and `genesis` commands share: account keys and transaction submission.
 
 mod account_lock;
-mod attempt;
 mod balances;
-mod cross_check;
+mod deadline;
+mod failure;
 mod key_file;
+mod node_poller;
 mod node_pool;
-mod report_marker;
-mod retry_search;
-mod salt_log;
+mod payment;
 mod signed_file;
-mod signing;
 mod submission;
 mod tracking;
+#[cfg(test)]
+#[path = "../../tests/withdrawal_model/mod.rs"]
+mod withdrawal_model;
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
 pub use balances::print_balances;
+pub use deadline::TimeoutOptions;
+pub use failure::{Failure, NOT_SENT};
 pub use key_file::KeySource;
 pub use node_pool::NodeOptions;
 use pawl_certificate::{Address, Bls, StakeRegistration};
 use pawl_node::read_json_file;
+pub use payment::{IdempotencyKey, Intent, Payment};
 pub use signed_file::SignedFile;
 pub use submission::{
-    SendOptions, WaitOptions, find_unlocked_key, send_action, send_signed_transaction,
-    track_transaction, wait_for_relayed_transaction,
+    ProofOptions, SendOptions, Sender, WaitOptions, wait_for_relayed_transaction,
 };
-pub use tracking::TimeoutOptions;
 
 /// The file that `pawl key register` writes.
 #[derive(serde::Serialize, serde::Deserialize)]

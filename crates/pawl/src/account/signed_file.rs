@@ -3,11 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::{FORMAT_VERSION, Hash, encode};
-use pawl_chain::{AccountKey, Action, Transaction, TransactionBody};
+use pawl_certificate::{Hash, encode};
+use pawl_chain::Transaction;
 use pawl_node::read_json_file;
-
-use super::signing::sign_body;
 
 #[derive(serde::Serialize, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,15 +18,11 @@ pub struct SignedFile {
 }
 
 impl SignedFile {
-    /// Each call gives another hash, so that two equal payments with one nonce are never reported as one.
-    pub fn sign_action(key: &AccountKey, chain_id: Hash, nonce: u64, action: Action) -> Self {
-        let body =
-            TransactionBody { version: FORMAT_VERSION, sender: key.get_address(), nonce, action };
-        let transaction = sign_body(key, &chain_id, body, Some(Hash(rand::random())));
+    pub fn new(chain_id: Hash, transaction: &Transaction) -> Self {
         Self {
             chain_id,
             transaction_hash: transaction.get_hash(),
-            transaction: const_hex::encode_prefixed(encode(&transaction)),
+            transaction: const_hex::encode_prefixed(encode(transaction)),
         }
     }
 

@@ -1,34 +1,29 @@
-//! Sends a transaction until a node has it, and polls for its status.
+//! Decides a transaction's outcome from the reports of all listed nodes.
+//!
+//! A verified proof decides by itself. Any other claim needs the agreement of every available node.
 
-use std::time::Duration;
+use std::{cell::Cell, pin::pin, time::Duration};
 
-use anyhow::Result;
-use pawl_api::{
-    ErrorCode, TransactionInfo, TransactionStatus,
-    methods::{GetTransaction, SendTransaction},
-};
-use pawl_certificate::{Hash, encode};
+use futures::{StreamExt, channel::mpsc, future::join_all};
+use pawl_api::{ErrorCode, TransactionInfo, TransactionStatus};
+use pawl_certificate::{Committee, Hash};
 use pawl_chain::Transaction;
-use pawl_client::ClientError;
-use pawl_node::{STANDARD_ERROR, format_state};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use pawl_node::format_state;
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep_until, timeout},
+};
 
 use super::{
-    cross_check::{OutcomeClaim, is_stored_elsewhere},
-    node_pool::{CallFailure, NodePool, is_answer},
+    deadline::Deadline,
+    failure::{Failure, FailureKind},
+    node_poller::{NodePoller, Report},
+    node_pool::{FAILOVER_DELAY, NodePool, Transport},
+    payment::{Intent, Payment},
 };
 
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The pivot blocks above a mined transaction after which concurrent blocks are ordered.
-const CONFIRMATION_DEPTH: u64 = 2;
-/// The default timeout exceeds the chain's confirmation delay by this much.
-const DEFAULT_TIMEOUT_MARGIN: Duration = Duration::from_secs(600);
-/// Without `--timeout`, the wait also ends once no node has had the transaction for this long.
-const CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
-/// Larger values of `--timeout` would overflow a clock reading.
-const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
+/// A current node's answer reflects every checkpoint that was final 5 s earlier. This adds a margin.
+const MAX_STALENESS: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum WaitLevel {
@@ -40,293 +35,190 @@ pub enum WaitLevel {
     Accepted,
 }
 
-#[derive(clap::Args)]
-pub struct TimeoutOptions {
-    /// Exit with status 1 after this time, such as 90s. By default 10 minutes after the confirmation
-    /// delay, or once no node has answered for 30 s
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
-    timeout: Option<Duration>,
+/// The transaction that a command follows.
+pub struct Subject<'a> {
+    pub hash: Hash,
+    /// Sent to each node that lacks it.
+    pub transaction: Option<Transaction>,
+    /// Gives the other transactions that earlier commands may have sent for it.
+    pub payment: Option<&'a Payment<'a>>,
+    pub intent: Intent,
 }
 
-/// When a command ends without a result.
-#[derive(Clone, Copy)]
-pub struct Deadline {
-    time: Instant,
-    is_default: bool,
-}
+impl<'a> Subject<'a> {
+    pub fn from_hash(hash: Hash) -> Self {
+        Self { hash, transaction: None, payment: None, intent: Intent::Pay }
+    }
 
-impl TimeoutOptions {
-    pub fn start_timer(&self) -> Deadline {
-        let timeout = self.timeout.unwrap_or(DEFAULT_TIMEOUT_MARGIN).min(MAX_TIMEOUT);
-        Deadline { time: Instant::now() + timeout, is_default: self.timeout.is_none() }
+    pub fn from_transaction(transaction: Transaction) -> Self {
+        let hash = transaction.get_hash();
+        Self { transaction: Some(transaction), ..Self::from_hash(hash) }
+    }
+
+    pub fn from_payment(payment: &'a Payment, intent: Intent, chain_id: &Hash) -> Self {
+        let transaction = payment.sign_transaction(intent, chain_id);
+        Self { payment: Some(payment), intent, ..Self::from_transaction(transaction) }
     }
 }
 
-impl Deadline {
-    pub fn add_confirmation_delay(&mut self, delay_ms: u64) {
-        if self.is_default {
-            self.time += Duration::from_millis(delay_ms).min(MAX_TIMEOUT);
+pub struct Tracker<'a, C> {
+    pub pool: &'a NodePool<C>,
+    pub subject: Subject<'a>,
+    pub level: WaitLevel,
+    /// With it, success needs a verified proof.
+    pub committee: Option<&'a Committee>,
+}
+
+/// The status is `None` if the transaction has only been accepted.
+pub type TrackingResult = Result<Option<TransactionInfo>, Failure>;
+
+/// The report with the highest rank describes the transaction.
+fn rank_report(report: &Report) -> u8 {
+    match report {
+        Report::Inconclusive(_) => 0,
+        Report::Unavailable { .. } => 1,
+        Report::Unknown(_) => 2,
+        Report::Refused(_) => 3,
+        Report::Deferred(_) => 4,
+        Report::Accepted | Report::Unfinalized(TransactionStatus::Pending) => 5,
+        Report::Unfinalized(_) | Report::Confirmed(_) => 6,
+        Report::Failed => 7,
+        Report::Final(..) => 8,
+    }
+}
+
+/// Returns whether two current and honest nodes cannot keep reporting `claim` and `other`.
+fn is_contradiction(claim: &Report, other: &Report) -> bool {
+    match (claim, other) {
+        (_, Report::Unavailable { .. } | Report::Inconclusive(_)) => false,
+        (Report::Final(_, first), Report::Final(_, second)) => {
+            first.transaction_hash != second.transaction_hash
         }
-    }
-
-    pub fn get_remaining_time(self) -> Duration {
-        self.time.saturating_duration_since(Instant::now())
-    }
-
-    pub async fn run_step<T>(self, step: impl Future<Output = Result<T>>) -> Result<T> {
-        timeout_at(self.time, step).await.map_err(|_| anyhow::anyhow!("--timeout has passed"))?
+        // A node may never have received a failed transaction.
+        (Report::Failed, Report::Failed | Report::Unknown(_)) => false,
+        (claim, _) => matches!(claim, Report::Final(..) | Report::Failed),
     }
 }
 
-/// Why a transaction has not reached a [`WaitLevel`].
-pub enum WaitError {
-    /// No node has stored it during this command.
-    Refused(ClientError),
-    /// Another final transaction has its nonce.
-    Failed,
-    /// It may still take effect.
-    Unknown(String),
-}
-
-/// Reports each change of a transaction's status on standard error.
-pub struct TransactionTracker<'a> {
-    pool: &'a NodePool,
-    hash: Hash,
-    /// Sent whenever the nodes lack it.
-    transaction: Option<&'a Transaction>,
-    /// Whether a node may have stored it during this command.
-    may_be_stored: bool,
-    /// Whether the last failed send was refused, and not only deferred.
-    is_refused: bool,
-    /// The earliest time of the next send.
-    next_send_time: Instant,
-    last_progress: String,
-    /// When a node last had the transaction, or said why it cannot tell.
-    contact_time: Instant,
-    /// The block that holds the transaction, and the tip height when that was first seen.
-    mined_position: Option<(Hash, u64)>,
-}
-
-impl<'a> TransactionTracker<'a> {
-    pub fn new(pool: &'a NodePool, hash: Hash, transaction: Option<&'a Transaction>) -> Self {
-        let (last_progress, contact_time) = ("No node has answered.".into(), Instant::now());
-        Self {
-            pool,
-            hash,
-            transaction,
-            may_be_stored: false,
-            is_refused: false,
-            next_send_time: contact_time,
-            last_progress,
-            contact_time,
-            mined_position: None,
-        }
-    }
-
-    /// Returns once a node has stored the transaction. Passes each other answer to `on_answer`:
-    /// true for a refusal, false for a deferral.
-    pub async fn wait_for_acceptance(
-        &mut self,
+impl<C: Transport> Tracker<'_, C> {
+    /// Returns once the transaction is at `self.level`. Passes each node's reports to `on_report`, and
+    /// each change of the transaction's state to `on_progress`.
+    pub async fn wait_for_outcome(
+        &self,
         deadline: Deadline,
-        mut on_answer: impl FnMut(bool),
-    ) -> Result<(), WaitError> {
-        let mut contact_time = self.contact_time;
-        loop {
-            match self.run_step(deadline, Self::send_transaction).await {
-                Ok(false) => {}
-                Err(refusal @ WaitError::Refused(_)) => {
-                    let lookup = async |tracker: &mut Self| {
-                        Ok(is_stored_elsewhere(tracker.pool, tracker.hash).await)
-                    };
-                    if !self.run_step(deadline, lookup).await? {
-                        return Err(refusal);
-                    }
-                    // A node has a relayed transaction only in memory until a client sends it.
-                    self.may_be_stored = true;
-                    self.pool.prefer_next_node();
-                }
-                result => return result.map(drop),
+        mut on_report: impl FnMut(&Report),
+        mut on_progress: impl FnMut(&str),
+    ) -> TrackingResult {
+        let ((sender, mut receiver), first_report) = (mpsc::unbounded(), SetOnce::new());
+        let publish_report = |index, report| {
+            let _ = (first_report.set(()), sender.unbounded_send((index, report)));
+        };
+        let unrefused_send_count = Cell::new(0);
+        let run_poller = async |(position, index)| {
+            // The node that gave the nonce gets the transaction first, for the next command's nonce.
+            if position > 0 {
+                drop(timeout(FAILOVER_DELAY, first_report.wait()).await);
             }
-            if std::mem::replace(&mut contact_time, self.contact_time) != self.contact_time {
-                on_answer(self.is_refused);
-            }
-        }
-    }
-
-    /// Returns once the transaction is final, or at `level` if that is [`WaitLevel::Mined`].
-    pub async fn wait_for_level(
-        &mut self,
-        level: WaitLevel,
-        deadline: Deadline,
-    ) -> Result<TransactionInfo, WaitError> {
-        let start_time = Instant::now();
+            NodePoller::new(self, index, &publish_report, &unrefused_send_count)
+                .poll_repeatedly()
+                .await
+        };
+        let mut pollers = pin!(join_all(self.pool.iter_indexes().enumerate().map(run_poller)));
+        let mut reports = Vec::from_iter(self.pool.iter_indexes().map(|_| None));
+        let (mut contact_time, mut agreement_time) = (Instant::now(), Instant::now());
+        let mut progress = String::from("No node has answered.");
         loop {
-            let poll = async |tracker: &mut Self| {
-                let info = tracker.poll_status(level).await?;
-                if info.as_ref().is_some_and(|info| info.status == TransactionStatus::Final) {
-                    tracker.cross_check_status(TransactionStatus::Final).await?;
-                    tracker.report_status(TransactionStatus::Final);
+            let (index, report) = tokio::select! {
+                biased;
+                () = sleep_until(deadline.compute_end_time(contact_time)) => {
+                    return Err(Failure::new(FailureKind::Undecided, format!("the wait has timed out. {progress}")));
                 }
-                if info.is_none() {
-                    sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
-                        .await;
-                }
-                Ok(info)
+                Some(entry) = receiver.next() => entry,
+                _ = &mut pollers => unreachable!("a poller never returns"),
             };
-            if let Some(info) = self.run_step(deadline, poll).await? {
-                return Ok(info);
+            on_report(&report);
+            if !matches!(report, Report::Unavailable { has_answered: false, .. }) {
+                contact_time = Instant::now();
             }
-        }
-    }
-
-    async fn run_step<T>(
-        &mut self,
-        Deadline { time, is_default }: Deadline,
-        step: impl AsyncFnOnce(&mut Self) -> Result<T, WaitError>,
-    ) -> Result<T, WaitError> {
-        let end_time =
-            if is_default { time.min(self.contact_time + CONTACT_TIMEOUT) } else { time };
-        let checked_step = async {
-            let result = step(self).await;
-            if matches!(result, Err(WaitError::Failed)) {
-                self.cross_check_status(TransactionStatus::Failed).await?;
-            }
-            result
-        };
-        match timeout_at(end_time, checked_step).await {
-            Ok(result) => result,
-            Err(_) => {
-                Err(WaitError::Unknown(format!("the wait has timed out. {}", self.last_progress)))
-            }
-        }
-    }
-
-    /// Fails if another node contradicts the one that has just reported `status`.
-    async fn cross_check_status(&self, status: TransactionStatus) -> Result<(), WaitError> {
-        let body = self.transaction.map(Transaction::get_body);
-        let claim = OutcomeClaim { transaction_hash: self.hash, body, status };
-        claim.wait_for_agreement(self.pool).await.map_err(WaitError::Unknown)
-    }
-
-    /// Returns whether a node has stored the transaction. Otherwise the next call starts with the
-    /// retry delay, so that the caller can release the account lock before it.
-    async fn send_transaction(&mut self) -> Result<bool, WaitError> {
-        sleep_until(self.next_send_time).await;
-        let transaction = const_hex::encode_prefixed(encode(
-            self.transaction.expect("the caller has checked it"),
-        ));
-        let Err(CallFailure { error, is_uncertain }) =
-            self.pool.try_call(SendTransaction { transaction }).await
-        else {
-            (self.may_be_stored, self.contact_time) = (true, Instant::now());
-            return Ok(true);
-        };
-        self.may_be_stored |= is_uncertain;
-        if error.has_code(ErrorCode::InapplicableTransaction) {
-            return Err(WaitError::Failed);
-        }
-        let refusals = [
-            ErrorCode::InvalidParams,
-            ErrorCode::InvalidTransaction,
-            ErrorCode::DeclinedTransaction,
-        ];
-        self.is_refused = refusals.into_iter().any(|code| error.has_code(code));
-        if !self.may_be_stored && self.is_refused {
-            return Err(WaitError::Refused(error));
-        }
-        if error.has_code(ErrorCode::InvalidTransaction) {
-            return Err(WaitError::Unknown(format!(
-                "a node now refuses it, as after a recovery of the chain: {error}"
-            )));
-        }
-        // A final transaction has the nonce, and no repetition makes these nodes know which one.
-        let history_codes = [ErrorCode::MissingRecoveryHistory, ErrorCode::Pruned];
-        if !is_uncertain && history_codes.into_iter().any(|code| error.has_code(code)) {
-            return Err(WaitError::Unknown(error.to_string()));
-        }
-        if self.is_refused {
-            self.pool.prefer_next_node();
-        }
-        self.report_error(&error);
-        // The jitter spreads the retries of clients that were refused together.
-        let delay = error
-            .get_retry_delay()
-            .unwrap_or(MAX_POLL_INTERVAL)
-            .clamp(MIN_RETRY_DELAY, CONTACT_TIMEOUT / 3);
-        self.next_send_time = Instant::now() + delay.mul_f64(rand::random_range(1.0..1.5));
-        Ok(false)
-    }
-
-    /// Returns the status if it is at `level`.
-    async fn poll_status(
-        &mut self,
-        level: WaitLevel,
-    ) -> Result<Option<TransactionInfo>, WaitError> {
-        let info = match self.pool.try_call(GetTransaction { transaction_hash: self.hash }).await {
-            Ok(info) => info,
-            Err(CallFailure { error, .. }) => {
-                let codes =
-                    [ErrorCode::NotFound, ErrorCode::MissingRecoveryHistory, ErrorCode::Pruned];
-                match (codes.into_iter().any(|code| error.has_code(code)), self.transaction) {
-                    // The node that accepted it may be lost, or may be isolated and accept it again.
-                    (true, Some(_)) => {
-                        self.pool.prefer_next_node();
-                        self.send_transaction().await?;
-                    }
-                    (true, None) => return Err(WaitError::Refused(error)),
-                    (false, _) => self.report_error(&error),
+            match &report {
+                Report::Accepted if self.level == WaitLevel::Accepted => return Ok(None),
+                Report::Confirmed(info) => return Ok(Some(info.clone())),
+                Report::Final(intent, info) if self.committee.is_some() => {
+                    return self.interpret_final(*intent, info);
                 }
-                return Ok(None);
+                _ => reports[index] = Some(report),
             }
+            let claim =
+                reports.iter().flatten().max_by_key(|it| rank_report(it)).expect("one is set");
+            let is_opposed = |other: &Option<Report>| {
+                other.as_ref().is_some_and(|it| is_contradiction(claim, it))
+            };
+            if let Some(index) = reports.iter().position(is_opposed) {
+                if agreement_time.elapsed() < MAX_STALENESS {
+                    continue;
+                }
+                let (url, claim) = (
+                    self.pool.get_client(index).get_url(),
+                    if matches!(claim, Report::Failed) { "failed" } else { "final" },
+                );
+                let reason = format!("the nodes disagree: one says `{claim}`, and {url} does not");
+                return Err(Failure::new(FailureKind::Undecided, reason));
+            }
+            agreement_time = Instant::now();
+            if reports.iter().all(Option::is_some)
+                && let Some(result) = self.decide_outcome(claim, unrefused_send_count.get() > 0)
+            {
+                return result;
+            }
+            if let Some(text) = self.describe_progress(claim).filter(|text| *text != progress) {
+                on_progress(&text);
+                progress = text;
+            }
+        }
+    }
+
+    /// Returns the outcome if no node contradicts `claim`, or `None` if it can still change.
+    fn decide_outcome(&self, claim: &Report, may_be_stored: bool) -> Option<TrackingResult> {
+        let (kind, reason) = match claim {
+            Report::Final(intent, info) => return Some(self.interpret_final(*intent, info)),
+            Report::Failed => (FailureKind::Failed, "a conflicting transaction is final".into()),
+            Report::Refused(error) if !may_be_stored => (FailureKind::Refused, error.to_string()),
+            Report::Refused(error) if error.has_code(ErrorCode::InvalidTransaction) => (
+                FailureKind::Undecided,
+                format!("a node now refuses it, as after a recovery of the chain: {error}"),
+            ),
+            Report::Unknown(reason) => (FailureKind::Refused, reason.clone()),
+            Report::Inconclusive(reason) => (FailureKind::Unresolved, reason.clone()),
+            _ => return None,
         };
-        self.contact_time = Instant::now();
-        if info.status == TransactionStatus::Failed {
-            return Err(WaitError::Failed);
-        }
-        if info.status != TransactionStatus::Final {
-            self.report_status(info.status);
-        }
-        let is_reached = info.status == TransactionStatus::Final
-            || (level == WaitLevel::Mined && self.is_confirmed(&info).await);
-        Ok(is_reached.then_some(info))
+        Some(Err(Failure::new(kind, reason)))
     }
 
-    /// Returns whether the transaction is below [`CONFIRMATION_DEPTH`] blocks. Until then a
-    /// concurrent block with another transaction of its nonce can precede it.
-    async fn is_confirmed(&mut self, info: &TransactionInfo) -> bool {
-        self.mined_position.take_if(|(hash, _)| info.block_hash != Some(*hash));
-        let Some(block_hash) = info.block_hash else { return false };
-        let Ok(status) = self.pool.get_status().await else { return false };
-        let (_, height) = *self.mined_position.get_or_insert((block_hash, status.tip_height));
-        if status.tip_height.saturating_sub(height) < CONFIRMATION_DEPTH {
-            return false;
-        }
-        // The newest blocks may have arrived after `info` was read.
-        let info = self.pool.call(GetTransaction { transaction_hash: self.hash }).await;
-        info.is_ok_and(|info| info.block_hash == Some(block_hash))
+    fn interpret_final(&self, intent: Intent, info: &TransactionInfo) -> TrackingResult {
+        let (kind, name) = match intent {
+            _ if intent == self.subject.intent => return Ok(Some(info.clone())),
+            Intent::Pay => (FailureKind::Paid, "the payment"),
+            Intent::Cancel => (FailureKind::Cancelled, "the payment's cancellation"),
+        };
+        Err(Failure::new(
+            kind,
+            format!("{name} is final, as transaction {}", info.transaction_hash),
+        ))
     }
 
-    fn report_status(&mut self, status: TransactionStatus) {
-        self.report_progress(format!("Transaction {} is {}.", self.hash, format_state(status)));
-    }
-
-    fn report_error(&mut self, error: &ClientError) {
-        if is_answer(error) {
-            self.contact_time = Instant::now();
-        }
-        self.report_progress(match error {
-            _ if error.has_code(ErrorCode::Syncing) => "The node is syncing; retrying.".into(),
-            _ if error.has_code(ErrorCode::MempoolFull) => {
+    fn describe_progress(&self, claim: &Report) -> Option<String> {
+        Some(match claim {
+            Report::Unavailable { reason, .. } => format!("Retrying after an error: {reason}."),
+            Report::Deferred(Some(error)) if error.has_code(ErrorCode::MempoolFull) => {
                 "The node is overloaded; retrying.".into()
             }
-            _ => format!("Retrying after an error: {error}."),
-        });
-    }
-
-    fn report_progress(&mut self, progress: String) {
-        if self.last_progress != progress {
-            STANDARD_ERROR.write_line(&progress);
-            self.last_progress = progress;
-        }
+            Report::Refused(error) | Report::Deferred(Some(error)) => {
+                format!("Retrying after an error: {error}.")
+            }
+            Report::Unfinalized(status) => {
+                format!("Transaction {} is {}.", self.subject.hash, format_state(*status))
+            }
+            _ => return None,
+        })
     }
 }

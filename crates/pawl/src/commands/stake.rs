@@ -1,20 +1,20 @@
 //! `pawl stake`.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
     time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::{StakeInfo, StateSelector};
-use pawl_certificate::{Address, Amount, PublicKey};
+use pawl_certificate::{Address, Amount, PublicKey, StakeRegistration};
 use pawl_chain::Action;
 
 use crate::{
     account::{
-        KeySource, NodeOptions, RegistrationFile, SendOptions, WaitOptions, find_unlocked_key,
-        send_action, wait_for_relayed_transaction,
+        Intent, KeySource, NOT_SENT, NodeOptions, ProofOptions, RegistrationFile, SendOptions,
+        Sender, WaitOptions, wait_for_relayed_transaction,
     },
     work_chain::{
         WorkNodeOptions,
@@ -109,16 +109,15 @@ pub async fn run(
             )
         }
         Command::Lock { amount, registration_file, options, .. } => {
-            let key = key_source.load_key()?;
-            let RegistrationFile { owner, registration } =
-                RegistrationFile::load(&registration_file)?;
-            let (address, path) = (key.get_address(), registration_file.display());
-            ensure!(owner == address, "owner in {path} is {owner}, but the account is {address}");
+            let key = key_source.load_key().context(NOT_SENT)?;
+            let address = key.get_address();
+            let registration = load_registration(&registration_file, address).context(NOT_SENT)?;
             let public_key = registration.public_key;
             let action = Action::LockStake { amount, registration: Box::new(registration) };
-            send_action(&node, &key, action, &options, options.wait.start_timer()).await?;
+            let sender = connect_sender(&node, &options).await?;
+            sender.send_action(&key, action, Intent::Pay, &options).await?;
             // The lock has succeeded, so a failure of this query must not change the exit status.
-            let account = node.create_pool()?.get_account(address, StateSelector::Latest).await;
+            let account = sender.pool.get_account(address, StateSelector::Latest).await;
             let stakes = account.iter().flat_map(|account| &account.stakes);
             let mut stakes = stakes.filter(|stake| stake.public_key == public_key);
             if let Some(amount) = stakes.next().and_then(find_missing_amount) {
@@ -128,16 +127,17 @@ pub async fn run(
             }
         }
         Command::Unlock { public_key, options } => {
-            let key = key_source.load_key()?;
-            let deadline = options.wait.start_timer();
+            let key = key_source.load_key().context(NOT_SENT)?;
+            let sender = connect_sender(&node, &options).await?;
             let public_key = match public_key {
                 Some(public_key) => public_key,
-                None => deadline
-                    .run_step(find_locked_key(&node, key.get_address(), options.nonce))
-                    .await
-                    .context("nothing was sent")?,
+                None => {
+                    let search = find_locked_key(&sender, key.get_address(), options.nonce);
+                    sender.deadline.run_step(search).await.context(NOT_SENT)?
+                }
             };
-            send_action(&node, &key, Action::UnlockStake { public_key }, &options, deadline)
+            sender
+                .send_action(&key, Action::UnlockStake { public_key }, Intent::Pay, &options)
                 .await?;
         }
         Command::Show { address, .. } => {
@@ -185,22 +185,36 @@ async fn run_with_wallet(command: Command, node: &NodeOptions, staker: Staker<'_
     }
 }
 
+async fn connect_sender<'a>(node: &'a NodeOptions, options: &SendOptions) -> Result<Sender<'a>> {
+    // A stake transaction has no receipt, and so no proof.
+    Sender::connect(node, &options.wait, &ProofOptions::default()).await.context(NOT_SENT)
+}
+
+fn load_registration(path: &Path, address: Address) -> Result<StakeRegistration> {
+    let RegistrationFile { owner, registration } = RegistrationFile::load(path)?;
+    ensure!(
+        owner == address,
+        "owner in {} is {owner}, but the account is {address}",
+        path.display()
+    );
+    Ok(registration)
+}
+
 async fn find_locked_key(
-    node: &NodeOptions,
+    sender: &Sender<'_>,
     address: Address,
     nonce: Option<u64>,
 ) -> Result<PublicKey> {
-    if let Some(nonce) = nonce
-        && let Some(public_key) = find_unlocked_key(node, address, nonce).await?
-    {
-        return Ok(public_key);
-    }
-    let mut stakes = node.create_pool()?.get_account(address, StateSelector::Latest).await?.stakes;
-    stakes.retain(|stake| stake.release_term.is_none() && !stake.is_forfeited);
+    let account = sender.pool.get_account(address, StateSelector::Latest).await?;
+    // If `nonce` is used, this is a retry, and its first attempt has unlocked the stake.
+    let is_unlocked = nonce.is_some_and(|nonce| nonce < account.nonce);
+    let mut stakes = account.stakes;
+    stakes.retain(|stake| stake.release_term.is_some() == is_unlocked && !stake.is_forfeited);
     match stakes.as_slice() {
         [stake] => Ok(stake.public_key),
-        [] if nonce.is_some() => bail!(
-            "account {address} has no locked stake; run `pawl wallet track` with an earlier attempt's hash"
+        _ if is_unlocked => bail!(
+            "the nonce is used, and account {address} has {} unlocked stakes; give the --public-key of the first attempt",
+            stakes.len()
         ),
         [] => bail!("account {address} has no locked stake"),
         _ => {

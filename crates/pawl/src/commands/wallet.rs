@@ -2,16 +2,27 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pawl_api::StateSelector;
 use pawl_certificate::{Address, Amount, Hash, MAX_MEMO_BYTES};
 use pawl_chain::{Action, has_small_order};
 use serde_json::json;
 
 use crate::account::{
-    KeySource, NodeOptions, SendOptions, SignedFile, TimeoutOptions, WaitOptions, print_balances,
-    send_action, send_signed_transaction, track_transaction,
+    IdempotencyKey, Intent, KeySource, NOT_SENT, NodeOptions, Payment, ProofOptions, SendOptions,
+    Sender, SignedFile, TimeoutOptions, WaitOptions, print_balances,
 };
+
+const EXIT_STATUS_HELP: &str = "Exit status:
+  0  The transaction has reached the level of --wait
+  1  Undecided. Repeat the command with the same --nonce and --idempotency-key
+  2  The command line is wrong
+  3  This command has sent nothing
+  4  No node has stored the transaction. An earlier attempt may still take effect
+  5  The payment's cancellation is final
+  6  An unrelated final transaction has the nonce
+  7  A final transaction has the nonce, and it is unknown which one
+  8  From `cancel`: the payment is final";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,12 +60,13 @@ enum Command {
         addresses: PathBuf,
     },
     /// Send a transfer, print its transaction hash, and wait until it is final
-    Send {
-        #[command(flatten)]
-        transfer: TransferOptions,
-        #[command(flatten)]
-        options: SendOptions,
-    },
+    #[command(after_help = EXIT_STATUS_HELP)]
+    Send(PaymentOptions),
+    /// Use the nonce of an unfinished `send` for a transfer of nothing. Takes the options of that command
+    #[command(after_help = EXIT_STATUS_HELP)]
+    #[command(mut_arg("nonce", |it| it.required(true).help("The nonce of the payment")))]
+    #[command(mut_arg("idempotency_key", |it| it.required(true).help("The idempotency key of the payment")))]
+    Cancel(PaymentOptions),
     /// Sign a transfer without a node, and print the file for `pawl wallet submit`
     Sign {
         #[command(flatten)]
@@ -65,19 +77,38 @@ enum Command {
         /// The account's next nonce, as `pawl wallet balance` shows it
         #[arg(long, value_name = "N")]
         nonce: u64,
+        /// Signs the same transaction as `send` with this key [default: a random one]
+        #[arg(long, value_name = "KEY")]
+        idempotency_key: Option<IdempotencyKey>,
     },
     /// Send a file of `pawl wallet sign`, and wait until it is final. Needs no key, and is safe to repeat
+    #[command(after_help = EXIT_STATUS_HELP)]
     Submit {
         file: PathBuf,
         #[command(flatten)]
+        proof: ProofOptions,
+        #[command(flatten)]
         options: WaitOptions,
     },
-    /// Wait until a transaction is final; exit 1 if it fails or the node does not know it
+    /// Wait until a transaction is final
+    #[command(after_help = EXIT_STATUS_HELP)]
     Track {
         transaction_hash: Hash,
         #[command(flatten)]
+        proof: ProofOptions,
+        #[command(flatten)]
         timeout: TimeoutOptions,
     },
+}
+
+#[derive(clap::Args)]
+struct PaymentOptions {
+    #[command(flatten)]
+    transfer: TransferOptions,
+    #[command(flatten)]
+    options: SendOptions,
+    #[command(flatten)]
+    proof: ProofOptions,
 }
 
 #[derive(clap::Args)]
@@ -96,10 +127,7 @@ struct TransferOptions {
 impl TransferOptions {
     fn create_action(self) -> Result<Action> {
         let Self { to, amount, memo } = self;
-        ensure!(
-            !has_small_order(&to),
-            "--to {to} is a point of small order, which no key owns; nothing was sent"
-        );
+        ensure!(!has_small_order(&to), "--to {to} is a point of small order, which no key owns");
         Ok(Action::Transfer { recipient: to, amount, memo })
     }
 }
@@ -109,6 +137,18 @@ fn parse_memo(text: &str) -> Result<String, String> {
         ..=MAX_MEMO_BYTES => Ok(text.into()),
         length => Err(format!("the memo has {length} bytes; the limit is {MAX_MEMO_BYTES}")),
     }
+}
+
+async fn send_payment(
+    node: &NodeOptions,
+    key_source: &KeySource,
+    PaymentOptions { transfer, options, proof }: PaymentOptions,
+    intent: Intent,
+) -> Result<()> {
+    let action = transfer.create_action().context(NOT_SENT)?;
+    let key = key_source.load_key().context(NOT_SENT)?;
+    let sender = Sender::connect(node, &options.wait, &proof).await.context(NOT_SENT)?;
+    sender.send_action(&key, action, intent, &options).await
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -147,34 +187,33 @@ pub async fn run(Arguments { command, key_source, node }: Arguments) -> Result<E
             node.print_result(&value, &text)?;
         }
         Command::Balances { addresses } => print_balances(&node, &addresses).await?,
-        Command::Send { transfer, options } => {
-            let action = transfer.create_action()?;
-            send_action(
-                &node,
-                &key_source.load_key()?,
-                action,
-                &options,
-                options.wait.start_timer(),
-            )
-            .await?;
+        Command::Send(options) => send_payment(&node, &key_source, options, Intent::Pay).await?,
+        Command::Cancel(options) => {
+            send_payment(&node, &key_source, options, Intent::Cancel).await?
         }
-        Command::Sign { transfer, chain_id, nonce } => {
+        Command::Sign { transfer, chain_id, nonce, idempotency_key } => {
             let summary = format!(
                 "{} units to {} with nonce {nonce}",
                 transfer.amount,
                 transfer.to.format_with_checksum()
             );
             let action = transfer.create_action()?;
-            let file = SignedFile::sign_action(&key_source.load_key()?, chain_id, nonce, action);
+            let idempotency_key =
+                idempotency_key.unwrap_or_else(|| IdempotencyKey::create_default(&action));
+            let payment =
+                Payment { account_key: &key_source.load_key()?, nonce, idempotency_key, action };
+            let file = SignedFile::new(chain_id, &payment.sign_transaction(Intent::Pay, &chain_id));
             node.print_result(&file, &serde_json::to_string_pretty(&file)?)?;
             eprintln!("Signed transaction {}: {summary}.", file.transaction_hash);
         }
-        Command::Submit { file, options } => {
-            let (chain_id, transaction) = SignedFile::load_transaction(&file)?;
-            send_signed_transaction(&node, chain_id, transaction, &options).await?;
+        Command::Submit { file, proof, options } => {
+            let (chain_id, transaction) = SignedFile::load_transaction(&file).context(NOT_SENT)?;
+            let sender = Sender::connect(&node, &options, &proof).await.context(NOT_SENT)?;
+            sender.send_signed_transaction(chain_id, transaction).await?;
         }
-        Command::Track { transaction_hash, timeout } => {
-            let info = track_transaction(&node, transaction_hash, &timeout).await?;
+        Command::Track { transaction_hash, proof, timeout } => {
+            let sender = Sender::connect(&node, &timeout.into(), &proof).await?;
+            let info = sender.track_transaction(transaction_hash).await?;
             let mut text =
                 format!("final at checkpoint {}", info.checkpoint_height.unwrap_or_default());
             if let Some(chain_id) = info.halted_chain_id {

@@ -55,11 +55,9 @@ for nonce in 0 1 2 3; do
   level=accepted
   [ "$nonce" != 1 ] || level=final
   [ "$nonce" != 2 ] || kill -KILL "${node_ids[1]}"
-  hash=$(pawl wallet send --rpc-url "$RPC_URL" --to "$CUSTOMER" --amount 100 --memo "order $nonce" --wait="$level")
-  echo "$hash $nonce $CUSTOMER 100 order $nonce" >> unfinished-withdrawals.txt
+  pawl wallet send --rpc-url "$RPC_URL" --nonce "$nonce" --idempotency-key "order-$nonce" --to "$CUSTOMER" --amount 100 --memo "order $nonce" --wait="$level"
+  echo "order-$nonce $nonce $CUSTOMER 100 order $nonce" >> unfinished-withdrawals.txt
 done
-# The withdrawals continue on a machine without the salts.
-rm -r "$XDG_DATA_HOME/pawl/salts"
 kill "${node_ids[0]}" "$service_id"
 wait "${node_ids[0]}" "$service_id"
 AGREED_TIME=$(TZ=Asia/Kolkata date -Iseconds -d '1 hour ago')

@@ -83,19 +83,25 @@ fn account_pays_locks_stake_and_gets_it_back() {
     let send = format!("wallet send --to {OWNER} --amount 25 --memo invoice-7");
     let hash = fixture.run_pawl(&add_url(&send));
     assert_eq!(run_json(&format!("wallet track {}", hash.trim()))["status"], "final");
-    let format_ambiguity =
-        |hash: &str| format!("cannot tell whether transaction {}, which is final,", hash.trim());
-    fixture.expect_failure(&add_url(&format!("{send} --nonce 0 --wait")), &format_ambiguity(&hash));
+    fixture.expect_exit_code(
+        &add_url(&format!("{send} --nonce 0 --wait")),
+        7,
+        "an earlier attempt",
+    );
     assert_eq!(get_balance(), "4999975");
-    fixture.expect_failure(&add_url(&format!("{send} --test-account 3")), "available balance 0");
+    fixture.expect_exit_code(
+        &add_url(&format!("{send} --test-account 3")),
+        4,
+        "available balance 0",
+    );
     let send_to_zero = format!("wallet send --to 0x{} --amount 25", "00".repeat(32));
-    fixture.expect_failure(&add_url(&send_to_zero), "small order");
+    fixture.expect_exit_code(&add_url(&send_to_zero), 3, "small order");
 
-    fixture.expect_failure(&add_url("stake lock --amount 1000000"), "but the account is");
+    fixture.expect_exit_code(&add_url("stake lock --amount 1000000"), 3, "but the account is");
     let registration = create_registration(&BlsSecretKey::from_seed(&[2; 32]), &address);
     let file = json!({ "owner": address, "registration": registration });
     fixture.write_file("registration.json", &file.to_string());
-    fixture.expect_failure(&add_url("stake lock --amount 5"), "below minimum_stake");
+    fixture.expect_exit_code(&add_url("stake lock --amount 5"), 4, "below minimum_stake");
     assert_eq!(run_json("stake lock --amount 1000000 --wait")["status"], "final");
     assert_eq!(run_json("stake show")["finalized"][0]["amount"], "1000000");
     assert_eq!(get_balance(), "3999975");
@@ -107,7 +113,9 @@ fn account_pays_locks_stake_and_gets_it_back() {
         || wait_until("the release of the stake", || (get_balance() == "4999975").then_some(()));
     let hash = fixture.run_pawl(&add_url("stake unlock --wait"));
     wait_for_release();
-    assert_eq!(fixture.run_pawl(&add_url("stake unlock --nonce 2")), hash);
+    fixture.expect_exit_code(&add_url("stake unlock --nonce 2"), 3, "give the --public-key");
+    let retry = format!("stake unlock --nonce 2 --public-key {}", registration.public_key);
+    assert_eq!(fixture.run_pawl(&add_url(&retry)), hash);
 
     let registration = create_registration(&BlsSecretKey::from_seed(&[3; 32]), &address);
     let file = json!({ "owner": address, "registration": registration });
@@ -116,9 +124,10 @@ fn account_pays_locks_stake_and_gets_it_back() {
     let hash = fixture.run_pawl(&add_url("stake unlock --wait=accepted"));
     wait_for_release();
     for _ in 0..2 {
-        assert_eq!(fixture.run_pawl(&add_url("stake unlock --nonce 4 --wait")), hash);
+        let retry = format!("stake unlock --nonce 4 --public-key {}", registration.public_key);
+        assert_eq!(fixture.run_pawl(&add_url(&retry)), hash);
     }
-    fixture.expect_failure(&add_url("stake unlock"), "has no locked stake");
+    fixture.expect_exit_code(&add_url("stake unlock"), 3, "has no locked stake");
 }
 
 #[test]
@@ -152,9 +161,9 @@ fn encrypted_key_signs_offline_and_its_file_pays_once() {
     node.wait_for_checkpoint(1);
     let submit = |name| format!("wallet submit {name} --rpc-url {}", node.rpc_url);
     assert_eq!(fixture.run_pawl(&submit("first.json")), fixture.run_pawl(&submit("first.json")));
-    fixture.expect_failure(&submit("second.json"), "a final one has its nonce");
+    fixture.expect_exit_code(&submit("second.json"), 7, "a final one has its nonce");
     fixture.edit_file("first.json", chain_id.trim(), OWNER);
-    fixture.expect_failure(&submit("first.json"), "is signed for chain");
+    fixture.expect_exit_code(&submit("first.json"), 3, "is signed for chain");
     let balance = fixture.run_pawl(&format!("wallet balance {OWNER} --rpc-url {}", node.rpc_url));
     assert!(balance.contains("Final    8\n"), "{balance}");
 }

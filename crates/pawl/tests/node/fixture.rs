@@ -119,9 +119,24 @@ impl Fixture {
 
     #[track_caller]
     pub fn expect_failure(&self, arguments: &str, expected_error: &str) {
+        self.expect_exit_code(arguments, 1, expected_error);
+    }
+
+    /// Returns the standard error.
+    #[track_caller]
+    pub fn expect_exit_code(
+        &self,
+        arguments: &str,
+        expected_code: i32,
+        expected_error: &str,
+    ) -> String {
         let mut process = self.spawn_pawl(arguments);
         let (code, log) = (process.wait_for_exit().code(), process.read_log());
-        assert!(code == Some(1) && log.contains(expected_error), "{arguments}: {code:?} {log}");
+        assert!(
+            code == Some(expected_code) && log.contains(expected_error),
+            "{arguments}: {code:?} {log}"
+        );
+        log
     }
 
     pub fn spawn_pawl(&self, arguments: &str) -> Process {

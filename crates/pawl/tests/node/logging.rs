@@ -38,7 +38,7 @@ fn check_services(output: OwnedFd) {
     let service = spawn_client(&format!("{deposits} --database service.sqlite"));
     let send = format!("wallet send --test-account 0 --to {OWNER} --amount 1 --wait");
     // A payment whose nonce cannot be printed is not sent.
-    assert_eq!(spawn_client(&format!("{send} --timeout 2s")).wait_for_exit().code(), Some(1));
+    assert_eq!(spawn_client(&format!("{send} --timeout 2s")).wait_for_exit().code(), Some(3));
     let mut wallet = fixture.create_command(&format!("{send} --rpc-url http://{rpc_address}"));
     // A command waits for the reader of its result, so this standard output is closed, not blocked.
     wallet.stdout(std::io::pipe().unwrap().1);

@@ -14,3 +14,4 @@ mod pruning;
 mod remote_signer;
 mod stored_data;
 mod trust;
+mod withdrawals;

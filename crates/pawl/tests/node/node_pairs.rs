@@ -2,7 +2,6 @@
 
 use std::{
     net::TcpListener,
-    process::Command,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering},
@@ -14,10 +13,8 @@ use serde_json::json;
 
 use crate::{
     fixture::{Fixture, Node, OWNER},
-    payments::{
-        SEND, create_error_response, format_send, run_concurrently, start_proxy,
-        start_request_proxy,
-    },
+    payments::{SEND, create_error_response, format_send, run_concurrently, start_request_proxy},
+    withdrawals::write_committee,
 };
 use Condition::*;
 
@@ -92,13 +89,15 @@ fn list_condition_pairs() -> Vec<[Condition; 2]> {
     pairs.filter(|pair| !matches!(pair, [Foreign, _] | [Hung, Foreign])).collect()
 }
 
-/// In each scenario, a retry without a salt is final with nonce 0.
+/// In each scenario, the payment with the key `paid` is final with nonce 0.
 #[derive(Clone, Copy, Debug)]
 enum Scenario {
-    /// A retry on the machine of the first attempt, which has another hash.
-    SaltedRetry,
-    UnsaltedRetry,
+    /// An equal payment with that nonce and another key.
+    OtherKey,
+    Retry,
+    RetryWithProof,
     RetryUntilAccepted,
+    Cancellation,
     /// A retry of another payment, with an unused nonce. An unlisted node can hold an earlier retry.
     InsufficientBalance,
     /// `--timeout` is below the 2 s for which the wallet waits for the other node.
@@ -111,9 +110,9 @@ fn outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
-    let first_attempt = format_send(&start_proxy(&node, SEND, |_| create_error_response(1013)));
-    assert!(!run_concurrently(&fixture, &[(first_attempt, "first-home")])[0].status.success());
-    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0")).trim().to_owned();
+    let options = " --nonce 0 --idempotency-key paid";
+    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + options)).trim().to_owned();
+    write_committee(&fixture, &node);
     let hung_listener = TcpListener::bind("127.0.0.1:0").unwrap();
 
     let find_violation = |scenario: Scenario, pair: [Condition; 2]| {
@@ -126,44 +125,51 @@ fn outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node() {
         let send =
             format_send(&urls) + if is_decidable { " --timeout 40s" } else { " --timeout 4s" };
         let arguments = match scenario {
-            SaltedRetry | UnsaltedRetry => send + " --nonce 0",
-            RetryUntilAccepted => send + " --nonce 0 --wait=accepted",
+            OtherKey => send + " --nonce 0 --idempotency-key other",
+            Retry => send + options,
+            RetryWithProof => send + options + " --committee committee.json",
+            RetryUntilAccepted => send + options + " --wait=accepted",
+            Cancellation => send.replace("wallet send", "wallet cancel") + options,
             InsufficientBalance => {
                 send.replace("--amount 1", "--nonce 1 --amount 1000000000000000000")
             }
             ShortTimeout => format!("wallet track {hash} --rpc-url {urls} --timeout 1900ms"),
         };
-        let home = format!("{scenario:?}-{:?}-{:?}", pair[0], pair[1]);
-        // A copy of the salt log has its own lock, so the pairs do not wait for each other.
-        if matches!(scenario, SaltedRetry) {
-            let paths = ["first-home", &home].map(|name| fixture.get_path(name));
-            assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
-        }
-        let output = run_concurrently(&fixture, &[(arguments, &home)]).remove(0);
-        let (is_success, log) = (output.status.success(), String::from_utf8_lossy(&output.stderr));
-        let is_refused = log.contains("the node refused") || log.contains("has no effect");
+        let output = run_concurrently(&fixture, &[(arguments, "home")]).remove(0);
+        let (code, log) = (output.status.code().unwrap(), String::from_utf8_lossy(&output.stderr));
+        let true_code = match scenario {
+            OtherKey => 6,
+            Cancellation => 8,
+            _ => 0,
+        };
+        // No other status decides the payment, and these phrases permit another nonce.
+        let is_undecided = [1, 3, 4, 7].contains(&code)
+            && !log.contains("the node refused")
+            && !log.contains("has no effect");
         let (is_safe, is_decided) = match scenario {
-            SaltedRetry => (
-                !is_success && !is_refused,
-                log.contains(&format!("cannot tell whether transaction {hash}")),
-            ),
-            UnsaltedRetry | RetryUntilAccepted => {
-                (!is_refused && (!is_success || state.is_stored.load(Ordering::SeqCst)), is_success)
+            RetryUntilAccepted if code == 0 => {
+                (state.is_stored.load(Ordering::SeqCst) || log.contains("is final."), true)
             }
-            // A send that takes over 1 s also goes to the other node, and is then repeated.
-            InsufficientBalance => (
-                !is_success && !is_refused,
-                log.contains("is inconclusive") || log.contains("Retrying after an error"),
-            ),
+            // A node that takes over 2 s to refuse a transaction may have stored it.
+            InsufficientBalance => {
+                (is_undecided, code == 4 || log.contains("Retrying after an error"))
+            }
             // A loaded machine can exceed this timeout with any pair.
-            ShortTimeout => (!(is_success && pair.contains(&Hung)), true),
+            ShortTimeout => (!(code == 0 && pair.contains(&Hung)), true),
+            _ => (is_undecided || code == true_code, code == true_code),
         };
         (!is_safe || (is_decidable && !is_decided)).then(|| format!("{scenario:?} {pair:?}: {log}"))
     };
     let mut violations = Vec::new();
-    for scenario in
-        [SaltedRetry, UnsaltedRetry, RetryUntilAccepted, InsufficientBalance, ShortTimeout]
-    {
+    for scenario in [
+        OtherKey,
+        Retry,
+        RetryWithProof,
+        RetryUntilAccepted,
+        Cancellation,
+        InsufficientBalance,
+        ShortTimeout,
+    ] {
         std::thread::scope(|scope| {
             let spawn_check = |pair| scope.spawn(move || find_violation(scenario, pair));
             let threads = Vec::from_iter(list_condition_pairs().into_iter().map(spawn_check));

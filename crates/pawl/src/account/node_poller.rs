@@ -1,0 +1,298 @@
+//! Sends a transaction to one node until that node has it, and reports what the node says.
+
+use std::{cell::Cell, pin::pin, time::Duration};
+
+use anyhow::{Result, ensure};
+use pawl_api::{ErrorCode::*, StateSelector, TransactionInfo, TransactionStatus, methods::*};
+use pawl_certificate::{Bls, Committee, Hash, encode};
+use pawl_client::{ClientError, StreamCursor};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    node_pool::{OTHER_ANSWERS_TIMEOUT, Transport},
+    payment::Intent,
+    tracking::{Tracker, WaitLevel},
+};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The pivot blocks above a mined transaction after which concurrent blocks are ordered.
+const CONFIRMATION_DEPTH: u64 = 2;
+
+/// What one node says of the transaction.
+#[derive(Clone, Debug)]
+pub enum Report {
+    /// A call has failed or is slow, or the node is not current.
+    Unavailable {
+        reason: String,
+        has_answered: bool,
+    },
+    /// The node lacks the history that has the outcome, or has no proof of it.
+    Inconclusive(String),
+    /// The node lacks the transaction, and the command has only its hash.
+    Unknown(String),
+    Refused(ClientError),
+    /// The node lacks the transaction, and will get it again. Has the error of the last send.
+    Deferred(Option<ClientError>),
+    /// The node has just stored the transaction.
+    Accepted,
+    Unfinalized(TransactionStatus),
+    /// The transaction is below [`CONFIRMATION_DEPTH`] blocks.
+    Confirmed(TransactionInfo),
+    /// An unrelated final transaction has the nonce.
+    Failed,
+    /// A transaction of the payment is final. With a trusted record, its proof has been verified.
+    Final(Intent, TransactionInfo),
+}
+
+pub struct NodePoller<'a, C> {
+    tracker: &'a Tracker<'a, C>,
+    index: usize,
+    publish_report: &'a dyn Fn(usize, Report),
+    /// The sends of all pollers that no node has refused or deferred.
+    unrefused_send_count: &'a Cell<usize>,
+    is_stored: bool,
+    /// The node's answer to the last send, if that failed, and the time of the next one.
+    send_error: Option<(ClientError, Instant)>,
+    /// The block that holds the transaction, and the tip height when that was first seen.
+    mined_position: Option<(Hash, u64)>,
+}
+
+fn lacks_history(error: &ClientError) -> bool {
+    error.has_code(Pruned) || error.has_code(MissingRecoveryHistory)
+}
+
+fn is_refusal(error: &ClientError) -> bool {
+    [InvalidParams, InvalidTransaction, DeclinedTransaction].iter().any(|it| error.has_code(*it))
+}
+
+impl<'a, C: Transport> NodePoller<'a, C> {
+    pub fn new(
+        tracker: &'a Tracker<'a, C>,
+        index: usize,
+        publish_report: &'a dyn Fn(usize, Report),
+        unrefused_send_count: &'a Cell<usize>,
+    ) -> Self {
+        let (is_stored, send_error, mined_position) = (false, None, None);
+        Self {
+            tracker,
+            index,
+            publish_report,
+            unrefused_send_count,
+            is_stored,
+            send_error,
+            mined_position,
+        }
+    }
+
+    /// Never returns.
+    pub async fn poll_repeatedly(mut self) {
+        let start_time = Instant::now();
+        loop {
+            let report = self.poll_node().await.unwrap_or_else(|error| {
+                let has_answered = [Syncing, Conflict, MempoolFull].iter().any(|code| {
+                    error.downcast_ref().is_some_and(|it: &ClientError| it.has_code(*code))
+                });
+                Report::Unavailable { reason: format!("{error:#}"), has_answered }
+            });
+            (self.publish_report)(self.index, report);
+            sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+        }
+    }
+
+    /// Reports the node as unavailable while `call` is slow.
+    async fn await_call<T>(&self, call: impl Future<Output = T>) -> T {
+        let mut call = pin!(call);
+        if let Ok(result) = timeout(OTHER_ANSWERS_TIMEOUT, &mut call).await {
+            return result;
+        }
+        let reason =
+            format!("{} does not answer", self.tracker.pool.get_client(self.index).get_url());
+        (self.publish_report)(self.index, Report::Unavailable { reason, has_answered: false });
+        call.await
+    }
+
+    async fn call<M: Method>(&self, parameters: M) -> Result<M::Output, ClientError> {
+        self.await_call(self.tracker.pool.get_client(self.index).call(parameters)).await
+    }
+
+    async fn poll_node(&mut self) -> Result<Report> {
+        let chain_id = self.await_call(self.tracker.pool.check_chain(self.index)).await?;
+        let subject = &self.tracker.subject;
+        self.send_transaction().await;
+        let send_error = self.send_error.as_ref().map(|(error, _)| error.clone());
+        if send_error
+            .as_ref()
+            .is_some_and(|it| it.has_code(InapplicableTransaction) || lacks_history(it))
+        {
+            return self.identify_final_transaction(chain_id).await;
+        }
+        let lookup_error = match self.call(GetTransaction { transaction_hash: subject.hash }).await
+        {
+            Ok(info) => {
+                return match info.status {
+                    TransactionStatus::Final => {
+                        self.report_final(subject.intent, subject.hash, info).await
+                    }
+                    TransactionStatus::Failed => self.identify_final_transaction(chain_id).await,
+                    _ if self.is_confirmed(&info).await? => Ok(Report::Confirmed(info)),
+                    status => Ok(Report::Unfinalized(status)),
+                };
+            }
+            Err(error) if error.has_code(NotFound) || lacks_history(&error) => error,
+            Err(error) => return Err(error.into()),
+        };
+        // The node may have lost its disk, or be one of several behind a load balancer.
+        self.is_stored = false;
+        Ok(match send_error {
+            Some(error) if is_refusal(&error) => Report::Refused(error),
+            None if subject.transaction.is_some() && lacks_history(&lookup_error) => {
+                Report::Unavailable { reason: lookup_error.to_string(), has_answered: true }
+            }
+            error if subject.transaction.is_some() => Report::Deferred(error),
+            _ if lacks_history(&lookup_error) => Report::Inconclusive(lookup_error.to_string()),
+            _ => Report::Unknown(lookup_error.to_string()),
+        })
+    }
+
+    /// Sends the transaction if the node may lack it, and the retry delay has passed.
+    async fn send_transaction(&mut self) {
+        let is_due = self.send_error.as_ref().is_none_or(|(_, time)| *time <= Instant::now());
+        let subject = &self.tracker.subject;
+        let Some(transaction) = subject.transaction.as_ref().filter(|_| is_due && !self.is_stored)
+        else {
+            return;
+        };
+        let transaction = const_hex::encode_prefixed(encode(transaction));
+        self.unrefused_send_count.update(|count| count + 1);
+        let Err(error) = self.call(SendTransaction { transaction }).await else {
+            (self.is_stored, self.send_error) = (true, None);
+            return (self.publish_report)(self.index, Report::Accepted);
+        };
+        if is_refusal(&error)
+            || [Syncing, Conflict, MempoolFull].iter().any(|it| error.has_code(*it))
+        {
+            self.unrefused_send_count.update(|count| count - 1);
+        }
+        let delay = error.get_retry_delay().unwrap_or(MAX_POLL_INTERVAL).min(MAX_RETRY_DELAY);
+        // The jitter spreads the retries of commands that were deferred together.
+        let jitter_factor = 1.0 + f64::from(subject.hash.0[0]) / 512.0;
+        self.send_error = Some((error, Instant::now() + delay.mul_f64(jitter_factor)));
+    }
+
+    /// Finds out whether the final transaction with the nonce is one of the payment's.
+    async fn identify_final_transaction(&self, chain_id: Hash) -> Result<Report> {
+        let subject = &self.tracker.subject;
+        let mut report = Report::Failed;
+        if let Some(payment) = subject.payment {
+            let address = payment.account_key.get_address();
+            let account =
+                self.call(GetAccount { address, block: Some(StateSelector::Finalized) }).await?;
+            ensure!(
+                account.nonce > payment.nonce,
+                "no final transaction has nonce {}",
+                payment.nonce
+            );
+            let recovery = self.call(GetRecovery {}).await?;
+            let mut chain_ids = vec![chain_id];
+            for link in recovery.links.iter().rev() {
+                ensure!(
+                    chain_ids.ends_with(&[link.compute_chain_id()]),
+                    "pawl_getRecovery has an invalid link"
+                );
+                chain_ids.push(link.point.chain_id);
+            }
+            if !recovery.has_history && !recovery.links.is_empty() {
+                report = Report::Inconclusive("the node lacks the history of a recovery".into());
+            }
+            for (chain_id, intent) in
+                chain_ids.iter().flat_map(|id| [(id, Intent::Pay), (id, Intent::Cancel)])
+            {
+                let transaction_hash = payment.sign_transaction(intent, chain_id).get_hash();
+                match self.call(GetTransaction { transaction_hash }).await {
+                    Ok(info) if info.status == TransactionStatus::Final => {
+                        return self.report_final(intent, transaction_hash, info).await;
+                    }
+                    Ok(info) => {
+                        ensure!(info.status == TransactionStatus::Failed, "the node is behind")
+                    }
+                    Err(error) if lacks_history(&error) => {
+                        report = Report::Inconclusive(error.to_string())
+                    }
+                    // Behind a load balancer, this call can reach a node that lacks that checkpoint.
+                    Err(ClientError::Rpc(error)) if error.has_code(NotFound) => {
+                        let height = error.data.and_then(|data| data.checkpoint_height);
+                        ensure!(height >= Some(account.checkpoint_height), "the node is behind");
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
+        } else if let Some((error, _)) = self.send_error.as_ref().filter(|it| lacks_history(&it.0))
+        {
+            report = Report::Inconclusive(error.to_string());
+        }
+        Ok(match report {
+            Report::Failed if self.tracker.committee.is_some() => Report::Inconclusive(
+                "the nodes say that it is an unrelated one, which has no proof".into(),
+            ),
+            report => report,
+        })
+    }
+
+    async fn report_final(
+        &self,
+        intent: Intent,
+        transaction_hash: Hash,
+        info: TransactionInfo,
+    ) -> Result<Report> {
+        let mut info = TransactionInfo { transaction_hash, ..info };
+        if let Some(committee) = self.tracker.committee {
+            let trusted_term = Some(committee.get_record().term);
+            let proof = match self
+                .call(GetDepositProof { transaction_hash, output_index: None, trusted_term })
+                .await
+            {
+                Err(error) if lacks_history(&error) || error.has_code(InvalidParams) => {
+                    return Ok(Report::Inconclusive(format!("the nodes give no proof: {error}")));
+                }
+                result => result?,
+            };
+            let proven_hash = proof.receipt.transaction_hash;
+            ensure!(proven_hash == transaction_hash, "the proof is of transaction {proven_hash}");
+            proof
+                .verify(&Bls::default(), committee)
+                .map_err(|it| anyhow::anyhow!("the proof is invalid: {it}"))?;
+            check_record_age(committee)?;
+            let checkpoint = proof.certificate.checkpoint;
+            info.checkpoint_height = Some(checkpoint.height);
+            info.halted_chain_id = proof.recovery.map(|_| checkpoint.chain_id);
+        }
+        Ok(Report::Final(intent, info))
+    }
+
+    /// Until the transaction is below [`CONFIRMATION_DEPTH`] blocks, a concurrent block with another
+    /// transaction of its nonce can precede it.
+    async fn is_confirmed(&mut self, info: &TransactionInfo) -> Result<bool> {
+        self.mined_position.take_if(|(hash, _)| info.block_hash != Some(*hash));
+        let Some(block_hash) = info.block_hash.filter(|_| self.tracker.level == WaitLevel::Mined)
+        else {
+            return Ok(false);
+        };
+        let tip_height = self.call(GetStatus {}).await?.tip_height;
+        let (_, height) = *self.mined_position.get_or_insert((block_hash, tip_height));
+        // The newest blocks may have arrived after `info` was read.
+        let query = GetTransaction { transaction_hash: self.tracker.subject.hash };
+        Ok(tip_height.saturating_sub(height) >= CONFIRMATION_DEPTH
+            && self.call(query).await?.block_hash == Some(block_hash))
+    }
+}
+
+/// Rule F21. Members whose stake is free can sign anything.
+pub fn check_record_age(committee: &Committee) -> Result<()> {
+    ensure!(
+        StreamCursor::from_committee(committee).check_age().is_ok(),
+        "the record of --committee is older than the trusting period; get a recent one from a source that you trust"
+    );
+    Ok(())
+}
