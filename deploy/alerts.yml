@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} holds seats and does not sign. A silent term suspends its stake."
 
+      - alert: PawlPruningBlocked
+        expr: pawl_pruning_blocked == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps history beyond its retention, because no archive confirms it. Start an archive, or list one in network.bootstrap_addresses."
+
       - alert: PawlForkRefused
         expr: increase(pawl_forks_refused_total[10m]) > 0
         labels: { severity: warning }

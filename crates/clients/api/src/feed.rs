@@ -145,7 +145,8 @@ pub struct CheckpointPage {
 /// Two valid certificates that cannot both be on one chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ConflictEvidence {
-    /// The node's certificate, at the height of `other` or the height before.
+    /// The node's certificate, at the height of `other` or the height before. It is earlier if the
+    /// node's peers have pruned that height; the two certificates alone then prove no conflict.
     pub own: Certificate,
     pub other: Certificate,
     /// The committee that signed `other`.

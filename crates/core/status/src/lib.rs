@@ -43,7 +43,10 @@ pub struct Status {
     /// The oldest checkpoint whose receipts the node holds, or 0 if it has pruned none.
     #[serde(default)]
     pub first_retained_height: u64,
-    /// Time since that checkpoint's certified time, and at least since this process finalized it or started.
+    /// Why the node keeps checkpoints beyond its retention: it may hold their last copy.
+    #[serde(default)]
+    pub pruning_blocked_reason: Option<String>,
+    /// Time since the certified time of `checkpoint_height`, and at least since this process finalized it or started.
     pub checkpoint_age_ms: u64,
     pub tip_hash: Hash,
     pub tip_height: u64,

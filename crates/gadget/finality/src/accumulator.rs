@@ -3,6 +3,8 @@
 //! The store has the root of every complete subtree: two rows per checkpoint on average. They never
 //! change, so they give the paths for every earlier size of the tree.
 
+use std::ops::Range;
+
 use pawl_certificate::{Certificate, Hash, compute_accumulator_leaf, merkle::hash_pair};
 use pawl_store::{Batch, Store, StoreError, StoreReader, StoreResult, Table, decode_value};
 
@@ -26,11 +28,19 @@ pub fn load_peaks(
     while start_index < end_index {
         let level = (end_index - start_index).ilog2();
         start_index += 1 << level;
-        let key = create_key(start_index, level);
-        let report_missing = || StoreError::corrupt_row(Table::Accumulator, &key, "it is missing");
-        peaks.push(store.load(Table::Accumulator, &key)?.ok_or_else(report_missing)?);
+        peaks.push(load_node(store, start_index, level)?);
     }
     Ok(peaks)
+}
+
+fn load_node(store: &dyn StoreReader, end_index: u64, level: u32) -> StoreResult<Hash> {
+    let key = create_key(end_index, level);
+    let report_missing = || StoreError::corrupt_row(Table::Accumulator, &key, "it is missing");
+    store.load(Table::Accumulator, &key)?.ok_or_else(report_missing)
+}
+
+pub(crate) fn load_leaves(store: &dyn StoreReader, heights: Range<u64>) -> StoreResult<Vec<Hash>> {
+    heights.map(|height| load_node(store, height + 1, 0)).collect()
 }
 
 pub fn fold_peaks(peaks: &[Hash]) -> Option<Hash> {
@@ -111,14 +121,21 @@ impl Accumulator {
         self.size
     }
 
+    pub(crate) fn get_peaks(&self) -> &[Hash] {
+        &self.peaks
+    }
+
     pub fn compute_root(&self) -> Hash {
         fold_peaks(&self.peaks).expect("an open accumulator contains checkpoint 0")
     }
 
     /// Adds the checkpoint whose height is the current size.
     pub fn append_checkpoint(&mut self, checkpoint_hash: &Hash, batch: &mut Batch) {
+        self.append_leaf(compute_accumulator_leaf(checkpoint_hash), batch);
+    }
+
+    pub(crate) fn append_leaf(&mut self, mut node: Hash, batch: &mut Batch) {
         self.size += 1;
-        let mut node = compute_accumulator_leaf(checkpoint_hash);
         batch.put(Table::Accumulator, &create_key(self.size, 0), &node);
         for level in 1..=self.size.trailing_zeros() {
             let left = self.peaks.pop().expect("each set bit of the previous size has a peak");

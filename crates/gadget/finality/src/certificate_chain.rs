@@ -21,7 +21,8 @@ const CONFLICT_KEY: &[u8] = b"certificate_chain/v1/conflict";
 /// Two valid certificates that cannot both be on one chain.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Conflict {
-    /// This node's certificate: at the height of `other`, or at the height before if only the parent differs.
+    /// This node's certificate: at the height of `other`, or at an earlier one at which the history of
+    /// `other` has another checkpoint.
     pub own: Certificate,
     pub other: Certificate,
     /// The committee that signed `other`.
@@ -513,18 +514,45 @@ impl CertificateChain {
         let Some(own) = self.get_certificate(height.min(self.get_newest().height))? else {
             return Ok(Outcome::Invalid(error));
         };
-        // The signers' stake may be released (rule L12), or the operator has chosen this chain.
-        let age = self.compute_term(self.get_newest().height + 1) - self.compute_term(height);
-        if age > self.evidence_terms || height <= self.get_trusted_height() {
+        if self.is_conflict_expired(height) {
             return Ok(Outcome::Expired);
         }
         let committee = committee.get_record().clone();
-        let conflict = Conflict { own, other: certificate.into_inner(), committee };
+        self.save_conflict(Conflict { own, other: certificate.into_inner(), committee })?;
+        Ok(Outcome::Conflict)
+    }
+
+    /// Makes a conflict durable that a comparison of histories has proven, unless rule C11 or U6 ignores it.
+    /// `committee` has signed `other`, whose history has another checkpoint at the height of `own`. Rule N8.
+    pub fn add_conflict(
+        &mut self,
+        own: Certificate,
+        other: Certificate,
+        committee: &CommitteeRecord,
+    ) -> StoreResult<()> {
+        let is_ignored =
+            self.get_expiry().is_some() || self.is_conflict_expired(own.checkpoint.height);
+        let conflict = Conflict { own, other, committee: committee.clone() };
+        let is_better =
+            |stored: &Conflict| conflict.has_equal_heights() && !stored.has_equal_heights();
+        if is_ignored || !self.conflict.as_ref().is_none_or(is_better) {
+            return Ok(());
+        }
+        self.save_conflict(conflict)
+    }
+
+    /// Returns whether the signers' stake may be released (rule L12), or the operator has chosen this chain.
+    fn is_conflict_expired(&self, height: u64) -> bool {
+        let age = self.compute_term(self.get_newest().height + 1) - self.compute_term(height);
+        age > self.evidence_terms || height <= self.get_trusted_height()
+    }
+
+    fn save_conflict(&mut self, conflict: Conflict) -> StoreResult<()> {
         let mut batch = Batch::default();
         batch.put(Table::Metadata, CONFLICT_KEY, &conflict);
         self.store.write(batch)?;
         self.store.sync()?;
         self.conflict = Some(conflict);
-        Ok(Outcome::Conflict)
+        Ok(())
     }
 }

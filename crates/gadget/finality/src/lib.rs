@@ -8,6 +8,7 @@ pub mod election;
 mod height_context;
 pub mod history_reader;
 pub mod inclusion;
+pub mod leaves;
 pub mod pivot_time;
 pub mod receipt_tables;
 pub mod retention;

@@ -1,15 +1,16 @@
 //! Deletes the oldest checkpoints. Each term's record and last certificate stay, so that a client or
 //! a node can still follow the handoffs. The other certificates stay for the trusting period, so that a
-//! returning node can compare its history with them. Rules N1 and N8.
+//! conflict with a returning node names the double signers. Rules N1 and N8.
 
 use std::ops::Range;
 
 use pawl_certificate::Checkpoint;
 use pawl_store::{Batch, Store, StoreReader, StoreResult, Table, decode_value};
 
-use crate::{
-    accumulator::prune_path, certificate_chain::CertificateChain, receipt_tables::delete_receipts,
-};
+use crate::{certificate_chain::CertificateChain, receipt_tables::delete_receipts};
+
+/// The stored snapshots are at most two terms old, and a node that restores one needs what follows it.
+pub const MIN_RETAINED_TERMS: u64 = 3;
 
 const FIRST_RETAINED_HEIGHT_KEY: &[u8] = b"retention/v1/first_height";
 /// The next height for [`prune_certificates`]. Without this row, it is the first retained height.
@@ -29,6 +30,12 @@ pub fn save_first_retained_height(height: u64, batch: &mut Batch) {
 /// Returns the heights of the stored checkpoints that precede a gap, in ascending order. Rule N9.
 pub fn load_archived_heights(store: &dyn StoreReader) -> StoreResult<Vec<Range<u64>>> {
     Ok(store.load(Table::Metadata, ARCHIVED_HEIGHTS_KEY)?.unwrap_or_default())
+}
+
+/// Returns the oldest run of stored checkpoints. Without a gap it has no end.
+pub fn load_oldest_heights(store: &dyn StoreReader) -> StoreResult<Range<u64>> {
+    let retained_heights = load_first_retained_height(store)?.max(1)..u64::MAX;
+    Ok(load_archived_heights(store)?.first().cloned().unwrap_or(retained_heights))
 }
 
 pub fn save_archived_heights(mut ranges: Vec<Range<u64>>, batch: &mut Batch) {
@@ -54,7 +61,8 @@ pub fn is_certificate_kept(height: u64, term_length: u64, trusted_height: u64) -
     height.is_multiple_of(term_length) || height == trusted_height
 }
 
-/// Adds to `batch` the deletion of `checkpoint`, which is the oldest retained one, but for its certificate.
+/// Adds to `batch` the deletion of `checkpoint`, which is the oldest retained one, but for its certificate
+/// and its leaf.
 pub fn prune_checkpoint(
     store: &dyn StoreReader,
     checkpoint: &Checkpoint,
@@ -68,8 +76,6 @@ pub fn prune_checkpoint(
     if height.is_multiple_of(term_length) {
         batch.delete(Table::StakeTables, &(height / term_length - 1).to_be_bytes());
     }
-    // A snapshot of `height` is still served, with the peaks of the first `height` checkpoints.
-    prune_path(height - 1, batch);
     Ok(())
 }
 

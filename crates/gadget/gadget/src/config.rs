@@ -48,6 +48,8 @@ pub struct GadgetConfig {
     pub approved_changes: Vec<Announcement>,
     /// For how long the node keeps history. With it, an empty node starts from a snapshot (rules N1 and N3).
     pub retention: Option<Duration>,
+    /// Whether it deletes only what a bootstrap peer without a retention has confirmed (rule N10).
+    pub requires_archive: bool,
     /// The Unix time at which the monotonic clock reads zero.
     pub unix_time_origin: Duration,
     /// Must differ between nodes and between starts.

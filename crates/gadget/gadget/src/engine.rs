@@ -371,6 +371,7 @@ impl<B: ChainBackend> Gadget<B> {
             history_reason: self.history.describe_delay(&self.context),
         };
         let mut status = source.create_status();
+        status.pruning_blocked_reason = self.history.describe_blocked_pruning(&self.context);
         if let Some(signer) = &mut status.signer {
             signer.stake_end_time_ms = self.backend.find_stake_end_time_ms(&signer.public_key);
         }
@@ -487,7 +488,13 @@ impl<B: ChainBackend> Gadget<B> {
                     }
                 }
             }
-            Message::Snapshot(message) => history.handle_message(context, connection, message)?,
+            Message::Snapshot(message) => {
+                history.handle_snapshot_message(context, connection, message)?
+            }
+            Message::History(message) => {
+                let reported = &self.finalizer.get_reported().0;
+                history.handle_history_message(context, connection, message, reported)?;
+            }
             Message::Chain(_) if context.is_restoring => {}
             Message::Chain(message) => {
                 backend.handle_input(context, ChainInput::Received { connection, message })?;
@@ -599,6 +606,7 @@ impl<B: ChainBackend> Gadget<B> {
 
     fn handle_tick(&mut self) -> StoreResult<()> {
         self.fetch_required_block()?;
+        self.history.handle_tick(&mut self.context, &mut self.links)?;
         let Self { context, backend, links, signing, .. } = self;
         self.certificate_sync.schedule_pass();
         backend.handle_input(context, ChainInput::Tick)?;

@@ -20,7 +20,6 @@ mod link_view;
 mod message;
 mod outage_monitor;
 mod persistence;
-mod pruner;
 mod replica;
 mod signing;
 mod snapshot;
@@ -44,6 +43,7 @@ pub use event::Event;
 pub use fetch_table::{
     Fetch, FetchTable, HEDGE_DELAY, MAX_DEFERRAL, REQUEST_TIMEOUT, RETRANSMIT_DELAY,
 };
+pub use history::{Ancestor, ArchivedRange, HistoryMessage, HistoryRequest, HistoryResponse};
 pub use interface::{EngineError, Input, MAX_PRIORITY_TIME, Output};
 pub use job::{Completion, Job, JobRunner, Priority, Verdict, Verification};
 pub use message::{

@@ -7,7 +7,7 @@ use pawl_agreement::VoterMessage;
 use pawl_certificate::{Certificate, CommitteeRecord};
 use pawl_peers::{LinkMessage, decode_list};
 
-use crate::SnapshotMessage;
+use crate::{HistoryMessage, SnapshotMessage};
 
 /// Upper bound on the certificates of one response.
 pub const MAX_RESPONSE_CERTIFICATES: usize = 256;
@@ -42,6 +42,7 @@ pub enum Message<M> {
     Voter(Arc<VoterMessage>),
     Chain(M),
     Snapshot(SnapshotMessage),
+    History(HistoryMessage),
 }
 
 /// Empty if the responder does not hold the requested height.

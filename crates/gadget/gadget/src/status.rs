@@ -90,6 +90,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             finalized_height: finalized.height,
             certified_height: checkpoints.get_certified_height(),
             first_retained_height: checkpoints.certificates.get_first_retained_height(),
+            pruning_blocked_reason: None,
             checkpoint_age_ms: reported_age.as_millis() as u64,
             tip_hash: self.tip.hash,
             tip_height: self.tip.height,

@@ -139,6 +139,11 @@ impl Discovery {
         self.target_count > 0
     }
 
+    /// Returns whether this node may dial the bootstrap address `address`.
+    pub fn is_dialed(&self, address: SocketAddr) -> bool {
+        self.has_targets() && !self.own_addresses.contains(&address)
+    }
+
     pub fn is_target(&self, address: SocketAddr) -> bool {
         self.addresses.contains(&address)
     }

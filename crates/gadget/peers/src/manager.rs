@@ -49,6 +49,7 @@ pub struct LinkManager {
     ticked_height: u64,
     advancing_until: Duration,
     is_searching: bool,
+    required_addresses: Vec<SocketAddr>,
     /// By how much the clock of leases is ahead of the monotonic clock.
     suspended_time: Duration,
     /// Whether other members have shown, since the start, that this node is not a restored snapshot.
@@ -79,6 +80,7 @@ impl LinkManager {
             ticked_height: chain.get_checkpoint_id().0,
             advancing_until: now,
             is_searching: true,
+            required_addresses: Vec::new(),
             suspended_time: Duration::ZERO,
             is_height_confirmed: false,
             config,
@@ -97,6 +99,13 @@ impl LinkManager {
 
     pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
         self.discovery.set_bootstrap_addresses(addresses);
+    }
+
+    /// From the next tick on, keeps a link to each bootstrap address that `is_required`.
+    pub fn require_bootstrap_links(&mut self, is_required: impl Fn(SocketAddr) -> bool) {
+        let addresses = self.discovery.get_bootstrap_addresses().iter().copied();
+        let is_dialed = |it: &SocketAddr| self.discovery.is_dialed(*it) && is_required(*it);
+        self.required_addresses = addresses.filter(is_dialed).collect();
     }
 
     /// Returns, once, a record that this node's key must sign. A tick may create one.
@@ -181,9 +190,11 @@ impl LinkManager {
         // A node that is catching up has found its peers, and keeps them.
         self.is_searching = !(has_advanced && chain.is_behind())
             && peers.leases.get_age(lease_time).is_none_or(|age| age > SEARCH_LEASE_AGE);
-        let Self { discovery, dialer, directory, config, is_searching, .. } = self;
+        let Self { discovery, dialer, directory, config, is_searching, required_addresses, .. } =
+            self;
         let (own_key, is_searching) = (config.signer, *is_searching);
-        let needs = LinkNeeds { own_key, required_signers, is_advancing, is_searching };
+        let needs =
+            LinkNeeds { own_key, required_signers, required_addresses, is_advancing, is_searching };
         reconcile_links(now, peers, (discovery, dialer), directory, chain, &needs);
         self.record_gossip.handle_tick(now, peers, &self.directory);
         if now >= self.address_gossip_at
@@ -374,9 +385,10 @@ impl LinkManager {
         let claimed_key = peer.unverified_record.as_ref().map(|signed| signed.record.public_key);
         let record = claimed_key.and_then(|key| self.directory.get_record(&key));
         let new_signer = record.filter(|it| it.node_id == peer.node_id).map(|it| it.public_key);
-        let is_trusted = peer.signer.or(new_signer).is_some_and(|key| chain.is_member(&key))
-            || self.is_bootstrap_peer(peer);
-        peers.set_trusted(connection, is_trusted);
+        let is_member = peer.signer.or(new_signer).is_some_and(|key| chain.is_member(&key));
+        let is_bootstrap = self.is_bootstrap_peer(peer);
+        peers.get_mut(connection).expect("the link was just read").is_bootstrap = is_bootstrap;
+        peers.set_trusted(connection, is_member || is_bootstrap);
         if let Some(signer) = new_signer {
             peers.set_signer(now, connection, signer);
             limit_signer_links(connection, peers);

@@ -28,6 +28,8 @@ pub struct Peer {
     pub is_relay: bool,
     /// Whether the peer is a member or has a bootstrap address. Any other peer costs nothing to create.
     pub is_trusted: bool,
+    /// Whether the operator has named the peer, by a bootstrap address.
+    pub is_bootstrap: bool,
     /// The staked key whose verified address record names this peer.
     pub signer: Option<PublicKey>,
     /// The record in the peer's `Hello`, until `signer` is set.
@@ -92,6 +94,7 @@ impl Peer {
             is_outbound,
             is_relay: false,
             is_trusted: false,
+            is_bootstrap: false,
             signer: None,
             unverified_record: hello.address_record.clone().map(Box::new),
             own_subscription: Subscription::default(),

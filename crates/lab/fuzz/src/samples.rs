@@ -2,9 +2,12 @@
 
 use std::{fs, path::Path};
 
-use pawl_certificate::encode;
+use pawl_certificate::{Hash, encode};
 use pawl_client::StreamCursor;
-use pawl_engine::{DagMessage, LinkMessage, Message, SnapshotMessage, encode_frame};
+use pawl_engine::{
+    DagMessage, HistoryMessage, HistoryRequest, HistoryResponse, LeafPage, LinkMessage, Message,
+    SnapshotMessage, encode_frame,
+};
 use pawl_node::keystore::{KdfCost, Keystore};
 use pawl_signer::{BlsSecretKey, SecretKey, export_guard};
 
@@ -48,6 +51,15 @@ fn create_session() -> (Session, Vec<Message>) {
     ];
     messages.extend(chain_messages.map(Message::Chain));
     messages.push(Message::Snapshot(SnapshotMessage::Pruned { first_retained_height: 2 }));
+    let history_requests = [
+        HistoryRequest::ArchivedRange { height: 1 },
+        HistoryRequest::Ancestor { height: 1 },
+        HistoryRequest::Leaves { heights: 0..1 },
+    ];
+    messages.extend(history_requests.map(|it| Message::History(HistoryMessage::Request(it))));
+    let page = LeafPage { first_height: 1, peaks: vec![Hash::ZERO], leaves: vec![Hash::ZERO] };
+    let response = Box::new(HistoryResponse::Leaves(page));
+    messages.push(Message::History(HistoryMessage::Response(response)));
     (session, messages)
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pawl_certificate::{Announcement, Parameters};
-use pawl_sim::{Config, Simulation};
+use pawl_sim::{Action, Config, NodeConfig, Simulation};
 use rayon::prelude::*;
 
 /// Runs a chain of version 1 that upgrades to `version`, for 90 s. Returns whether a node has pruned.
@@ -42,4 +42,31 @@ fn history_is_kept_until_a_snapshot_can_replace_it() {
     for version in [2, 3] {
         assert!(!run_upgraded_chain(version, Duration::from_secs(10), 2.0), "version {version}");
     }
+}
+
+/// Rule N10. The signers certify 20 terms while the only archive is down.
+#[test]
+fn archive_catches_up_after_an_outage_that_exceeds_the_retention() {
+    let mut config = Config::with_equal_signers(4, Duration::from_secs(3));
+    (config.parameters.term_length, config.parameters.reference_depth) = (6, 16);
+    config.nodes.iter_mut().for_each(|node| node.retention = Some(Duration::from_secs(1)));
+    config.nodes.insert(0, NodeConfig::create_observer());
+    let mut simulation = Simulation::new(config);
+    let get_first_height = |simulation: &mut Simulation, node| {
+        simulation.get_engine(node).unwrap().get_certificates().get_first_retained_height()
+    };
+    simulation.run_for(Duration::from_secs(60));
+    simulation.apply_action(Action::Kill { node: 0 });
+    let archived_height = simulation.get_final_height();
+    while simulation.get_final_height() < archived_height + 120 {
+        simulation.run_for(Duration::from_secs(10));
+    }
+    for node in 1..5 {
+        assert!((2..=archived_height + 1).contains(&get_first_height(&mut simulation, node)));
+    }
+    simulation.apply_action(Action::start_intact(0));
+    simulation.run_for(Duration::from_secs(90));
+    assert!((1..5).all(|node| get_first_height(&mut simulation, node) > archived_height + 120));
+    assert_eq!(get_first_height(&mut simulation, 0), 0);
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
 }

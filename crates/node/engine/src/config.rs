@@ -44,6 +44,8 @@ pub struct EngineConfig {
     pub approved_changes: Vec<Announcement>,
     /// For how long, in certified time, the node keeps history. `None` keeps all of it (rule N1).
     pub retention: Option<Duration>,
+    /// Whether it deletes only what a bootstrap peer without a retention has confirmed (rule N10).
+    pub requires_archive: bool,
     /// Seeds mining times and peer selection. Must differ between nodes and between starts.
     pub random_seed: [u8; 32],
     /// Unix time at monotonic time zero. Used for block timestamps only.
@@ -68,6 +70,7 @@ impl EngineConfig {
             remote_signer: None,
             trusted_checkpoint: None,
             retention: None,
+            requires_archive: true,
             approved_changes: Vec::new(),
             trust_confirmed_at: Duration::ZERO,
             random_seed,
@@ -97,6 +100,7 @@ impl EngineConfig {
             voter: self.voter,
             trusted_checkpoint: self.trusted_checkpoint,
             retention: self.retention,
+            requires_archive: self.requires_archive,
             approved_changes: self.approved_changes,
             trust_confirmed_at: self.trust_confirmed_at,
             unix_time_origin: self.unix_time_origin,

@@ -68,6 +68,14 @@ pub struct HistoryConfig {
     /// The node deletes older checkpoints, and starts from a snapshot if it is empty.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    /// Whether it deletes only what a bootstrap peer without a retention holds. Without this, a
+    /// checkpoint can be lost for good.
+    #[serde(default = "is_archive_required_by_default")]
+    pub require_archive: bool,
+}
+
+fn is_archive_required_by_default() -> bool {
+    get_engine_defaults().requires_archive
 }
 
 /// A checkpoint that the node's history must contain.
@@ -300,6 +308,7 @@ impl NodeConfig {
             .and_then(|trusted| trusted.confirmed_at?.duration_since(UNIX_EPOCH).ok())
             .unwrap_or_default();
         engine.retention = self.history.map(|history| history.retention);
+        engine.requires_archive = self.history.is_none_or(|history| history.require_archive);
         engine.hash_rate = self.get_hash_rate();
         let interval = self.signer.as_ref().and_then(|signer| signer.checkpoint_interval);
         if let Some(interval) =

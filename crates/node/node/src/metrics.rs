@@ -70,6 +70,11 @@ fn add_status(registry: &mut Registry, status: &Status) {
             status.changes.iter().filter(|change| change.state == ChangeState::Inapplicable).count()
                 as u64,
         ),
+        (
+            "pruning_blocked",
+            "1 while no archive confirms the checkpoints that are due for deletion",
+            status.pruning_blocked_reason.is_some().into(),
+        ),
         ("defending", "1 during a defense window", status.is_defending.into()),
         ("requirement_open", "1 while a block is required", status.required_block.is_some().into()),
     ] {

@@ -10,11 +10,12 @@ use crate::fixture::{Fixture, OWNER, wait_until};
 
 const PRUNED_CODE: i64 = 1007;
 
+/// The node has no peer, and so deletes last copies.
 fn set_retention(fixture: &Fixture, retention: &str) {
     fixture.edit_file(
         "node.toml",
         "log.format",
-        &format!("history.retention = '{retention}'\nlog.format"),
+        &format!("history.retention = '{retention}'\nhistory.require_archive = false\nlog.format"),
     );
 }
 
@@ -165,4 +166,16 @@ fn deposit_service_starts_at_a_retained_height_with_the_record_of_its_term() {
 #[test]
 fn deposit_service_starts_at_a_retained_height_with_the_record_of_a_pruned_term() {
     scan_retained_checkpoint(true);
+}
+
+#[test]
+fn node_without_an_archive_deletes_nothing_and_says_so() {
+    let fixture = create_test_network();
+    fixture.edit_file("node.toml", "log.format", "history.retention = '1ms'\nlog.format");
+    let node = fixture.start_node();
+    wait_until("the report", || node.get_status().pruning_blocked_reason);
+    assert_eq!(node.get_status().first_retained_height, 0);
+    let output = fixture.run_pawl(&format!("status --rpc-url {}", node.rpc_url));
+    assert!(output.contains("Pruning      no archive has confirmed checkpoint 1,"), "{output}");
+    assert!(node.get_metrics().lines().any(|line| line.starts_with("pawl_pruning_blocked 1")));
 }

@@ -51,7 +51,8 @@ async fn query_transfer(client: &Client, transfer: &FinalTransfer) -> Vec<Result
 
 async fn restart_with_retention(network: &mut Network, index: usize, retention_s: Option<u64>) {
     network.kill_nodes([index]);
-    let history = retention_s.map(|it| HistoryConfig { retention: Duration::from_secs(it) });
+    let history = retention_s
+        .map(|it| HistoryConfig { retention: Duration::from_secs(it), require_archive: false });
     network.edit_config(index, |config| config.history = history);
     network.start_nodes([index]).await;
 }

@@ -12,7 +12,8 @@ async fn empty_and_outdated_signers_vote_after_a_snapshot_and_a_new_database_get
         (parameters.is_test_network, parameters.reference_depth) = (true, 64);
     });
     for index in 1..4 {
-        let history = Some(HistoryConfig { retention: Duration::from_secs(1) });
+        let history =
+            Some(HistoryConfig { retention: Duration::from_secs(1), require_archive: false });
         network.edit_config(index, |config| config.history = history);
     }
     network.start_nodes(0..4).await;
@@ -54,6 +55,50 @@ async fn empty_and_outdated_signers_vote_after_a_snapshot_and_a_new_database_get
     let (committee, height) =
         (network.manifest.committee_path.display(), network.get_status(3).await.checkpoint_height);
     let arguments = format!("--rpc-url {urls} --committee {committee} --until-height {height}");
+    network.run_pawl(&format!("deposits --all-addresses --database a.sqlite {arguments}")).unwrap();
+    assert_eq!(network.sum_credits("a.sqlite"), balance);
+}
+
+#[tokio::test]
+async fn signers_keep_the_history_of_an_archive_outage_and_the_archive_credits_it() {
+    let mut network = Network::create_with(3, 2, |parameters| {
+        (parameters.is_test_network, parameters.reference_depth) = (true, 64);
+    });
+    let addresses = Vec::from_iter(network.manifest.nodes.iter().map(|it| it.peer_address.into()));
+    for index in 0..2 {
+        network.edit_config(index, |config| {
+            config.history = Some(serde_json::from_str(r#"{"retention": "1s"}"#).unwrap());
+            config.network.bootstrap_addresses.clone_from(&addresses);
+        });
+    }
+    network.start_nodes(0..3).await;
+    wait_until("node 0 has pruned", async || network.get_status(0).await.first_retained_height > 1)
+        .await;
+
+    network.kill_nodes([2]);
+    let archived_height = network.get_status(0).await.checkpoint_height + 1;
+    network.run_load(0, 1).await;
+    let deposit_height = network.get_status(0).await.checkpoint_height;
+    network.wait_for_height(0..2, deposit_height + 4 * TERM_LENGTH).await;
+    for index in 0..2 {
+        wait_until("the signer reports that pruning is blocked", async || {
+            network.get_status(index).await.pruning_blocked_reason.is_some()
+        })
+        .await;
+        assert!(network.get_status(index).await.first_retained_height <= archived_height + 1);
+    }
+
+    network.start_nodes([2]).await;
+    wait_until("node 0 has pruned the deposits", async || {
+        let status = network.get_status(0).await;
+        status.first_retained_height > deposit_height && status.pruning_blocked_reason.is_none()
+    })
+    .await;
+    let balance = network.wait_for_balance(2).await;
+    let (url, committee) =
+        (&network.manifest.nodes[2].rpc_url, network.manifest.committee_path.display());
+    let height = network.get_status(2).await.checkpoint_height;
+    let arguments = format!("--rpc-url {url} --committee {committee} --until-height {height}");
     network.run_pawl(&format!("deposits --all-addresses --database a.sqlite {arguments}")).unwrap();
     assert_eq!(network.sum_credits("a.sqlite"), balance);
 }

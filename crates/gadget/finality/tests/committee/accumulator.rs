@@ -4,9 +4,9 @@ use pawl_certificate::{
 };
 use pawl_finality::{
     accumulator::{Accumulator, load_path, load_peaks},
-    retention::prune_checkpoint,
+    leaves::{LeafPage, LeafProof, LeafRange},
 };
-use pawl_store::{Batch, MemoryStore, Store, Table};
+use pawl_store::{Batch, MemoryStore, Store, StoreReader, Table};
 
 use crate::fixture::{CHAIN_ID, create_child};
 
@@ -31,23 +31,52 @@ fn roots_and_paths_of_every_size_equal_those_of_the_merkle_tree() {
     }
 }
 
-#[test]
-fn pruning_keeps_the_peaks_of_the_last_pruned_height_and_all_later_paths() {
-    const SIZE: u64 = 70;
+const SIZE: u64 = 70;
+
+fn create_store(domain: &str) -> MemoryStore {
     let store = MemoryStore::default();
     for height in 0..SIZE {
-        Accumulator::open(&store, height, &hash_value("test", &height)).unwrap();
+        Accumulator::open(&store, height, &hash_value(domain, &height)).unwrap();
     }
-    let (unpruned, genesis) = (store.clone(), Checkpoint::create_genesis(CHAIN_ID, Hash::ZERO));
+    store
+}
+
+fn delete_leaves(store: &MemoryStore, end_height: u64) {
+    let (mut range, mut batch) = (LeafRange::load(store).unwrap(), Batch::default());
+    assert!(!range.delete_leaves(end_height, &mut batch));
+    range.save(&mut batch);
+    store.write(batch).unwrap();
+}
+
+#[test]
+fn pruning_keeps_the_peaks_before_the_first_leaf_and_all_later_paths() {
+    let (store, unpruned) = (create_store("test"), create_store("test"));
     for height in 1..SIZE {
-        let (checkpoint, mut batch) = (Checkpoint { height, ..genesis.clone() }, Batch::default());
-        prune_checkpoint(&store, &checkpoint, 8, &mut batch).unwrap();
-        store.write(batch).unwrap();
+        delete_leaves(&store, height);
         let load_hashes = |store: &MemoryStore| {
-            let paths = (height + 1..SIZE).map(|index| load_path(store, index, SIZE).unwrap());
-            (load_peaks(store, 0, height).unwrap(), Vec::from_iter(paths))
+            let proofs = (height..SIZE).map(|index| LeafProof::load(store, index, SIZE).unwrap());
+            (load_peaks(store, 0, height).unwrap(), Vec::from_iter(proofs))
         };
         assert_eq!(load_hashes(&store), load_hashes(&unpruned), "height {height}");
+        assert_eq!(LeafProof::load(&store, height - 1, SIZE).unwrap(), None);
+    }
+}
+
+#[test]
+fn page_restores_the_rows_of_deleted_leaves_only_from_the_same_history() {
+    let (unpruned, foreign) = (create_store("test"), create_store("other"));
+    let list_rows = |store: &MemoryStore| store.scan(Table::Accumulator, &[], usize::MAX).unwrap();
+    for (start, end) in (1..SIZE).flat_map(|end| (0..end).map(move |start| (start, end))) {
+        let [store, expected] = [(); 2].map(|()| unpruned.clone());
+        delete_leaves(&store, end);
+        delete_leaves(&expected, start);
+        // A page may extend into the stored leaves.
+        let [page, foreign_page] =
+            [&unpruned, &foreign].map(|it| LeafPage::load(it, start..end + 1).unwrap().unwrap());
+        assert!(foreign_page.create_batch(&store).unwrap().is_err());
+        store.write(page.clone().create_batch(&store).unwrap().unwrap().unwrap()).unwrap();
+        assert_eq!(list_rows(&store), list_rows(&expected), "{start}..{end}");
+        assert!(page.create_batch(&store).unwrap().unwrap().is_none());
     }
 }
 

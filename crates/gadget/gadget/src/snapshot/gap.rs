@@ -19,11 +19,27 @@ pub(crate) fn save_stalled_height(store: &dyn Store, height: u64) -> StoreResult
     store.write(batch)
 }
 
-/// The operator's decision to skip the checkpoints after one height. It ends with any progress.
+/// A height at which a peer has said that it has pruned the next checkpoint. It ends with any progress.
+#[derive(Clone, Copy)]
+pub(crate) struct Stall {
+    pub height: u64,
+    pub started_at: Duration,
+}
+
+impl Stall {
+    pub fn is_current(&self, checkpoints: &CheckpointChain) -> bool {
+        self.height == checkpoints.get_certified_height()
+    }
+
+    /// Returns whether the other peers have had the time to serve the next checkpoint.
+    pub fn has_timed_out(&self, now: Duration, checkpoints: &CheckpointChain) -> bool {
+        self.is_current(checkpoints) && now >= self.started_at + GAP_TIMEOUT
+    }
+}
+
+/// The operator's decision to skip the checkpoints after one height.
 pub(crate) struct GapAcceptance {
     height: u64,
-    /// `None` until a peer has said that it has pruned the next checkpoint.
-    deadline: Option<Duration>,
 }
 
 impl GapAcceptance {
@@ -32,11 +48,7 @@ impl GapAcceptance {
             return Ok(None);
         }
         let height = config.store.load(Table::Metadata, STALLED_HEIGHT_KEY)?;
-        Ok(height.map(|height| Self { height, deadline: None }))
-    }
-
-    pub fn start_timeout(&mut self, now: Duration) {
-        self.deadline.get_or_insert(now + GAP_TIMEOUT);
+        Ok(height.map(|height| Self { height }))
     }
 
     /// A history that is not linked to the trusted checkpoint is not final (rule C13), so it is not kept.
@@ -45,9 +57,5 @@ impl GapAcceptance {
             && checkpoints.get_executed().height > 0
             && checkpoints.certificates.is_trusted()
             && !checkpoints.is_below_trusted_checkpoint()
-    }
-
-    pub fn is_due(&self, now: Duration, checkpoints: &CheckpointChain) -> bool {
-        self.deadline.is_some_and(|deadline| deadline <= now) && self.is_applicable(checkpoints)
     }
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use pawl_certificate::Hash;
 use pawl_finality::{
     certificate_chain::write_restored_chain,
+    leaves::LeafRange,
     retention::{
         archive_checkpoints, delete_handoffs, delete_history, load_archived_heights,
         save_archived_heights, save_first_retained_height,
@@ -58,7 +59,8 @@ pub(crate) fn install_snapshot<B: ChainBackend>(
         B::discard_archived_history(&mut batch);
     }
     batch.put(Table::Metadata, INSTALLATION_KEY, manifest);
-    if !chain.is_trusted() {
+    // A history is kept only if the snapshot is shown to contain it.
+    if !chain.is_trusted() && !keeps_history {
         batch.put(Table::Metadata, UNLINKED_HEIGHT_KEY, &chain.get_trusted_height());
     }
     store.write(batch)?;
@@ -89,7 +91,8 @@ pub(crate) fn complete_installation<B: ChainBackend>(config: &GadgetConfig) -> S
     let record = &manifest.election.committee;
     let trusted_height = config.trusted_checkpoint.map_or(0, |it| it.height);
     let term_length = record.last_height - height;
-    if load_archived_heights(store)?.is_empty() {
+    let keeps_history = !load_archived_heights(store)?.is_empty();
+    if !keeps_history {
         delete_history(store, height, term_length, trusted_height)?;
     }
     if let Some(end_height) = store.load(Table::Metadata, UNLINKED_HEIGHT_KEY)? {
@@ -107,6 +110,7 @@ pub(crate) fn complete_installation<B: ChainBackend>(config: &GadgetConfig) -> S
         &mut batch,
     );
     archive.finish_snapshot(chunk_hashes.clone(), &mut batch);
+    LeafRange::load(store)?.skip_to_snapshot(height, keeps_history).save(&mut batch);
     save_first_retained_height(height + 1, &mut batch);
     batch.delete(Table::Metadata, UNLINKED_HEIGHT_KEY);
     batch.delete(Table::Metadata, INSTALLATION_KEY);

@@ -7,7 +7,7 @@ use pawl_certificate::{
     Certificate, Committee, CommitteeRecord, HandoffProof, Hash, SignatureScheme, StateRoot,
     VerifyError, compute_accumulator_leaf, merkle,
 };
-use pawl_finality::{accumulator::fold_peaks, election::TermStartState};
+use pawl_finality::{accumulator::fold_peaks, election::TermStartState, leaves::LeafProof};
 use pawl_peers::decode_list;
 
 use crate::{
@@ -40,6 +40,8 @@ pub enum SnapshotRequest {
     Checkpoint { height: u64 },
     /// The newest certified snapshot, and what links it to the record of `trusted_term`.
     Manifest { trusted_term: u64 },
+    /// The leaf at `height` of the accumulator of the first `size` checkpoints.
+    Leaf { height: u64, size: u64 },
     /// A prefix of these chunks.
     Chunks(#[borsh(deserialize_with = "decode_list::<_, _, MAX_REQUEST_CHUNKS>")] Vec<Hash>),
 }
@@ -49,6 +51,7 @@ pub enum SnapshotResponse {
     Unavailable,
     Checkpoint(Box<(Certificate, CommitteeRecord)>),
     Manifest(ManifestPage),
+    Leaf(LeafProof),
     /// The encodings that the chunks' hashes cover.
     Chunks(#[borsh(deserialize_with = "decode_list::<_, _, MAX_REQUEST_CHUNKS>")] Vec<Vec<u8>>),
 }

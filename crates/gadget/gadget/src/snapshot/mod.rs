@@ -1,7 +1,6 @@
 //! Snapshots of the final state: their storage, their exchange and their installation. Rules N2 to N5.
 
 mod archive;
-mod comparison;
 mod gap;
 mod install;
 mod manifest;
@@ -10,7 +9,7 @@ mod serve;
 mod sync;
 
 pub(crate) use archive::{Archive, ArchivedSnapshot};
-pub(crate) use gap::{GapAcceptance, save_stalled_height};
+pub(crate) use gap::{GapAcceptance, Stall, save_stalled_height};
 pub(crate) use install::complete_installation;
 pub use manifest::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
 pub(crate) use restorer::{Restorer, end_initial_sync};

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use pawl_certificate::{Certificate, Checkpoint};
+use pawl_finality::retention::{MIN_RETAINED_TERMS, load_archived_heights};
 use pawl_store::{Batch, Store, StoreResult, Table};
 use tracing::warn;
 
-use super::{GapAcceptance, SnapshotSync, install::install_snapshot};
+use super::{GapAcceptance, SnapshotSync, Stall, install::install_snapshot, sync::Ancestry};
 use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
-    RequestId, lag::TOLERATED_LAG_HEIGHTS, pruner::MIN_RETAINED_TERMS,
+    RequestId, history::Archives, lag::TOLERATED_LAG_HEIGHTS,
 };
 
 /// The row `v1` is ignored, because release 0.3.0 left it set on nodes that had caught up.
@@ -32,6 +33,16 @@ fn save_initial_sync(store: &dyn Store, is_initial_sync: bool) -> StoreResult<()
     store.write(batch)
 }
 
+/// What an installation does with the stored history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Installation {
+    Replacement,
+    /// It stays, because the operator has accepted a gap (rule N9).
+    AcceptedGap,
+    /// It stays, because no archive has confirmed a copy (rule N10).
+    LastCopy,
+}
+
 pub(crate) struct Restorer<M> {
     config: GadgetConfig,
     genesis: GadgetGenesis,
@@ -41,7 +52,7 @@ pub(crate) struct Restorer<M> {
     is_initial_sync: bool,
     /// During the initial sync, since when the node has had a lease and no proven lag.
     current_since: Option<Duration>,
-    pub gap_acceptance: Option<GapAcceptance>,
+    gap_acceptance: Option<GapAcceptance>,
     pub sync: Option<SnapshotSync<M>>,
     /// Follows the ids of earlier syncs, whose responses may still arrive.
     next_request_id: RequestId,
@@ -102,16 +113,70 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         lag_heights == 0 && (age <= max_age || current_duration >= MIN_CURRENT_DURATION)
     }
 
-    fn is_gap_due(&self, context: &Context<M>) -> bool {
-        self.gap_acceptance.as_ref().is_some_and(|it| it.is_due(context.now, &context.checkpoints))
+    pub fn is_gap_accepted(&self, checkpoints: &CheckpointChain) -> bool {
+        self.gap_acceptance.as_ref().is_some_and(|it| it.is_applicable(checkpoints))
+    }
+
+    fn is_gap_due(&self, context: &Context<M>, stall: Option<Stall>) -> bool {
+        self.is_gap_accepted(&context.checkpoints)
+            && stall.is_some_and(|it| it.has_timed_out(context.now, &context.checkpoints))
+    }
+
+    /// Returns the first checkpoint that a snapshot would delete although no archive has confirmed it.
+    /// During the initial sync the node holds only what it has just copied from a peer.
+    pub fn find_unconfirmed_height(
+        &self,
+        context: &Context<M>,
+        archives: &Archives,
+    ) -> StoreResult<Option<u64>> {
+        let checkpoints = &context.checkpoints;
+        if self.sync.is_none() || self.is_initial_sync || !self.config.requires_archive {
+            return Ok(None);
+        }
+        let mut ranges = load_archived_heights(&*self.config.store)?;
+        let first_retained_height = checkpoints.certificates.get_first_retained_height();
+        ranges.push(first_retained_height.max(1)..checkpoints.get_executed().height + 1);
+        Ok(ranges.into_iter().find_map(|heights| {
+            Some(archives.find_confirmed_end(context.lease_time, heights.start))
+                .filter(|end| *end < heights.end)
+        }))
+    }
+
+    /// Returns how the complete snapshot of `sync` may be installed now.
+    fn select_installation(
+        &self,
+        context: &Context<M>,
+        sync: &SnapshotSync<M>,
+        archives: &Archives,
+        stall: Option<Stall>,
+    ) -> StoreResult<Option<Installation>> {
+        let Context { now, checkpoints, .. } = context;
+        let Some(ancestry) = sync.get_ancestry(checkpoints) else { return Ok(None) };
+        // The wall clock only starts the search. Certified time decides what is deleted.
+        if ancestry == Ancestry::Unproven
+            || !self.is_replaceable(context, sync.get_certified_time(), stall)
+        {
+            return Ok(None);
+        }
+        Ok(if self.is_gap_due(context, stall) {
+            Some(Installation::AcceptedGap)
+        } else if self.find_unconfirmed_height(context, archives)?.is_none() {
+            Some(Installation::Replacement)
+        } else {
+            // While a peer serves the next checkpoint, the node executes it, and can serve its own.
+            let is_stalled = stall.is_some_and(|it| it.has_timed_out(*now, checkpoints));
+            (is_stalled && ancestry == Ancestry::Proven).then_some(Installation::LastCopy)
+        })
     }
 
     /// Returns whether a snapshot may be installed at the Unix time `time`.
-    fn is_replaceable(&self, context: &Context<M>, time: Duration) -> bool {
+    fn is_replaceable(&self, context: &Context<M>, time: Duration, stall: Option<Stall>) -> bool {
         let checkpoints = &context.checkpoints;
         let &Checkpoint { time_ms, .. } = checkpoints.get_executed();
         let age = time.saturating_sub(Duration::from_millis(time_ms));
-        (self.is_initial_sync || time_ms > 0 && age > self.retention || self.is_gap_due(context))
+        (self.is_initial_sync
+            || time_ms > 0 && age > self.retention
+            || self.is_gap_due(context, stall))
             && !checkpoints.is_halted()
             && checkpoints.certificates.get_expiry().is_none()
     }
@@ -121,19 +186,19 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
     }
 
     /// Starts or ends the search for a snapshot.
-    pub fn update_sync(&mut self, context: &Context<M>) -> StoreResult<()> {
+    pub fn update_sync(&mut self, context: &Context<M>, stall: Option<Stall>) -> StoreResult<()> {
         let checkpoints = &context.checkpoints;
         if self.is_initial_sync && self.has_caught_up(context) {
             self.set_initial_sync(false)?;
         }
-        if self.is_replaceable(context, context.get_unix_time()) {
+        if self.is_replaceable(context, context.get_unix_time(), stall) {
             if self.sync.is_none() {
                 self.sync =
                     Some(SnapshotSync::new(&self.config, checkpoints, self.next_request_id)?);
             }
-            let keeps_history = self.is_gap_due(context);
+            let is_gap_due = self.is_gap_due(context, stall);
             if let Some(sync) = &mut self.sync {
-                sync.keeps_history = keeps_history;
+                sync.requires_matching_source = is_gap_due;
             }
         } else if !checkpoints.is_computing_state_root()
             && let Some(sync) = self.take_sync()
@@ -148,20 +213,22 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
     pub fn install_snapshot<B: ChainBackend>(
         &mut self,
         context: &mut Context<M>,
+        archives: &Archives,
+        stall: Option<Stall>,
     ) -> Result<Option<(CheckpointChain, Certificate)>, EngineError> {
-        let Some(sync) = &self.sync else { return Ok(None) };
-        if let Some((trusted, own)) = self.config.trusted_checkpoint.zip(sync.foreign_checkpoint) {
-            return Err(EngineError::UntrustedHistory { trusted, own });
-        }
-        // The wall clock only starts the search. Certified time decides what is deleted.
-        let is_replaceable = self.is_replaceable(context, sync.get_certified_time());
+        let Some(sync) = &mut self.sync else { return Ok(None) };
+        sync.drop_outdated_download(&context.checkpoints);
         // The result of a running job belongs to the state that an installation replaces.
-        let sync = self.sync.as_mut().filter(|_| !context.checkpoints.is_computing_state_root());
-        let Some(sync) = sync else { return Ok(None) };
-        let Some(manifest) = sync.take_snapshot(&context.checkpoints, is_replaceable)? else {
+        let sync = self.sync.as_ref().filter(|_| !context.checkpoints.is_computing_state_root());
+        let installation = sync.map(|it| self.select_installation(context, it, archives, stall));
+        let Some((installation, sync)) =
+            installation.transpose()?.flatten().zip(self.sync.as_mut())
+        else {
             return Ok(None);
         };
-        let (height, keeps_history) = (manifest.get_height(), self.is_gap_due(context));
+        let Some(manifest) = sync.take_snapshot()? else { return Ok(None) };
+        let (height, keeps_history) =
+            (manifest.get_height(), installation != Installation::Replacement);
         if !install_snapshot::<B>(&self.config, &context.checkpoints, &manifest, keeps_history)? {
             warn!(height, "the snapshot is too close to the start of protocol version 3");
             return Ok(None);

@@ -5,6 +5,7 @@ use pawl_finality::{
     accumulator::{load_path, load_peaks},
     certificate_chain::CertificateChain,
     election::TermStartState,
+    leaves::LeafProof,
 };
 use pawl_store::{StoreResult, Table};
 
@@ -25,6 +26,10 @@ pub(crate) fn answer_request(
         SnapshotRequest::Manifest { trusted_term } => {
             load_page(checkpoints, trusted_term)?.map(SnapshotResponse::Manifest)
         }
+        SnapshotRequest::Leaf { height, size } if size <= checkpoints.get_executed().height => {
+            LeafProof::load(&*checkpoints.store, height, size)?.map(SnapshotResponse::Leaf)
+        }
+        SnapshotRequest::Leaf { .. } => None,
         SnapshotRequest::Chunks(hashes) => load_chunks(checkpoints, &hashes)?,
     };
     Ok(response.unwrap_or(SnapshotResponse::Unavailable))

@@ -1,7 +1,7 @@
 //! Downloads a snapshot. Rules N3 and N4.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -9,21 +9,27 @@ use std::{
 use borsh::BorshSerialize;
 use pawl_certificate::{
     Certificate, Checkpoint, Committee, CommitteeRecord, Hash, SignatureScheme,
+    compute_accumulator_leaf,
 };
-use pawl_finality::trusted_history::CheckpointId;
+use pawl_finality::{
+    leaves::{LeafProof, compute_first_evidence_height},
+    retention::MIN_RETAINED_TERMS,
+    trusted_history::CheckpointId,
+};
 use pawl_peers::ConnectionId;
 use pawl_store::{Batch, Store, StoreResult, Table};
 use tracing::info;
 
 use super::{
     Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse,
-    comparison::{Comparison, compare_certificate},
     install::delete_other_chunks,
     manifest::{MAX_REQUEST_CHUNKS, ManifestError},
 };
 use crate::{
     CheckpointChain, Context, FetchTable, GadgetConfig, Message, PAIRING_COST, Priority, RequestId,
-    Verification, pruner::MIN_RETAINED_TERMS, state_root::compute_chunk_hash,
+    Verification,
+    history::{ComparisonState, Comparisons},
+    state_root::compute_chunk_hash,
 };
 
 /// Certificates and blocks are not fetched for this long after the first request and after each
@@ -47,12 +53,41 @@ struct Download {
     missing_hashes: VecDeque<Hash>,
     /// The newest verified checkpoint that follows the snapshot.
     newest_checkpoint: Checkpoint,
+    /// The snapshot's history is proven to contain the stored checkpoints up to this height.
+    proven_height: u64,
+}
+
+/// Whether the history of a snapshot contains the executed checkpoints. Rule N8.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ancestry {
+    Proven,
+    /// No peer has served the proof yet.
+    Unproven,
+    /// They precede the snapshot's evidence period, so no peer needs to have the proof.
+    Expired,
+}
+
+impl Download {
+    fn get_ancestry(&self, checkpoints: &CheckpointChain) -> Ancestry {
+        let height = checkpoints.get_executed().height;
+        let parameters = self.manifest.election.committee.parameters.unwrap_or_default();
+        if height <= self.proven_height {
+            Ancestry::Proven
+        } else if height < compute_first_evidence_height(self.manifest.get_height(), &parameters) {
+            Ancestry::Expired
+        } else {
+            Ancestry::Unproven
+        }
+    }
 }
 
 /// What a request is for.
 enum Purpose {
-    /// The peer's certificate at this height of the stored history (rule N8).
-    Comparison(u64),
+    /// The leaf at `height` in the record of the snapshot of `size` (rule N8).
+    Leaf {
+        height: u64,
+        size: u64,
+    },
     /// The trusted checkpoint, which has this height.
     TrustedCheckpoint(u64),
     /// A page that starts at this committee.
@@ -68,9 +103,10 @@ enum Purpose {
 impl Purpose {
     fn create_request(&self) -> SnapshotRequest {
         match self {
-            Self::Comparison(height)
-            | Self::TrustedCheckpoint(height)
-            | Self::CertifiedTime { height, .. } => SnapshotRequest::Checkpoint { height: *height },
+            &Self::Leaf { height, size } => SnapshotRequest::Leaf { height, size },
+            Self::TrustedCheckpoint(height) | Self::CertifiedTime { height, .. } => {
+                SnapshotRequest::Checkpoint { height: *height }
+            }
             Self::Manifest(trusted) => {
                 SnapshotRequest::Manifest { trusted_term: trusted.get_record().term }
             }
@@ -92,19 +128,10 @@ pub(crate) struct SnapshotSync<M> {
     has_unused_chunks: bool,
     download: Option<Download>,
     fetches: FetchTable<Purpose, M>,
-    /// For each link that has answered a comparison, the height of the next, or 0 if none follows.
-    comparison_heights: BTreeMap<ConnectionId, u64>,
     /// The links that have served `trusted_checkpoint`.
     confirming_links: BTreeSet<ConnectionId>,
-    /// The links that lack a certificate of a comparison, and so cannot confirm the stored history.
-    inconclusive_links: BTreeSet<ConnectionId>,
-    /// Whether a link was ever inconclusive. The node closes such links to find others.
-    has_inconclusive_answer: bool,
-    /// Whether the stored history stays final after the installation. A manifest is then requested only
-    /// from a peer that has confirmed it. Rule N9.
-    pub keeps_history: bool,
-    /// A stored checkpoint that a peer has contradicted, and that is not linked to `trusted_checkpoint`.
-    pub foreign_checkpoint: Option<CheckpointId>,
+    /// Whether a manifest is requested only from a peer that has shown the newest checkpoint. Rule N9.
+    pub requires_matching_source: bool,
     /// The link whose page is being verified. It may have closed.
     verifying_link: Option<ConnectionId>,
     /// At most one for each open link, with the committee at which it starts.
@@ -150,12 +177,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             has_unused_chunks: executed_height == 0,
             download: None,
             fetches: FetchTable::with_next_id(next_id),
-            comparison_heights: BTreeMap::new(),
             confirming_links: BTreeSet::new(),
-            inconclusive_links: BTreeSet::new(),
-            has_inconclusive_answer: false,
-            keeps_history: false,
-            foreign_checkpoint: None,
+            requires_matching_source: false,
             verifying_link: None,
             waiting_pages: VecDeque::new(),
             started_at: None,
@@ -177,9 +200,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.fetches.remove_peer(connection);
-        self.comparison_heights.remove(&connection);
         self.confirming_links.remove(&connection);
-        self.inconclusive_links.remove(&connection);
         self.waiting_pages.retain(|(sender, ..)| *sender != connection);
     }
 
@@ -196,6 +217,12 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     pub fn describe_progress(&self) -> String {
         match &self.download {
             None => "looking for a snapshot".into(),
+            Some(Download { manifest, missing_hashes, .. }) if missing_hashes.is_empty() => {
+                format!(
+                    "comparing its history with the snapshot of checkpoint {}",
+                    manifest.get_height()
+                )
+            }
             Some(Download { manifest, missing_hashes, .. }) => format!(
                 "fetching the snapshot of checkpoint {}: {} of {} chunks remain",
                 manifest.get_height(),
@@ -218,12 +245,19 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         self.get_required_checkpoint().filter(|_| self.confirming_links.is_empty())
     }
 
-    /// Returns whether no manifest can be requested, because no compared link has confirmed the stored history.
-    pub fn is_history_unconfirmed(&self) -> bool {
-        self.keeps_history
-            && self.download.is_none()
-            && self.has_inconclusive_answer
-            && self.comparison_heights.keys().eq(&self.inconclusive_links)
+    /// `None` until all chunks of a snapshot are stored.
+    pub(super) fn get_ancestry(&self, checkpoints: &CheckpointChain) -> Option<Ancestry> {
+        let download = self.download.as_ref().filter(|it| it.missing_hashes.is_empty());
+        download.map(|it| it.get_ancestry(checkpoints))
+    }
+
+    /// Returns whether a complete snapshot waits for the proof that it contains the stored history.
+    pub fn is_proof_missing(&self, checkpoints: &CheckpointChain) -> bool {
+        self.get_ancestry(checkpoints) == Some(Ancestry::Unproven)
+    }
+
+    pub fn has_download(&self) -> bool {
+        self.download.is_some()
     }
 
     /// Deletes what was downloaded. No state root is being computed.
@@ -234,17 +268,13 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         delete_other_chunks(&*self.store, &checkpoints.get_snapshot_archive().collect_hashes())
     }
 
-    /// Returns the manifest once all its chunks are stored and the history `is_replaceable`, unless the
-    /// node has executed its height.
-    pub fn take_snapshot(
-        &mut self,
-        checkpoints: &CheckpointChain,
-        is_replaceable: bool,
-    ) -> StoreResult<Option<Box<Manifest>>> {
+    /// Drops a snapshot whose height the node has executed.
+    pub fn drop_outdated_download(&mut self, checkpoints: &CheckpointChain) {
         self.download.take_if(|it| it.manifest.get_height() <= checkpoints.get_executed().height);
-        if !is_replaceable {
-            return Ok(None);
-        }
+    }
+
+    /// Returns the manifest if all its chunks are stored.
+    pub fn take_snapshot(&mut self) -> StoreResult<Option<Box<Manifest>>> {
         if let Some(download) = self.download.as_mut().filter(|it| it.missing_hashes.is_empty()) {
             // The node may since have deleted a snapshot of its own that shared a chunk.
             download.missing_hashes = list_missing_chunks(&*self.store, &download.manifest)?;
@@ -253,7 +283,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     }
 
     /// Starts, repeats and abandons requests.
-    pub fn advance(&mut self, context: &mut Context<M>) {
+    pub fn advance(&mut self, context: &mut Context<M>, comparisons: &mut Comparisons) {
         if !self.fetches.start_pass(context.now) {
             return;
         }
@@ -277,7 +307,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 self.started_at.is_some_and(|it| self.fetches.is_overdue(context, connection, it));
             if (is_overdue || request_count < MAX_PARALLEL_REQUESTS)
                 && let Some(purpose) =
-                    self.select_request(&context.checkpoints, connection, peer_height, is_overdue)
+                    self.select_request(context, comparisons, connection, peer_height, is_overdue)
             {
                 request_count += 1;
                 self.started_at.get_or_insert(now);
@@ -300,11 +330,13 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     /// Returns what to ask of a peer that claims `peer_height`.
     fn select_request(
         &mut self,
-        checkpoints: &CheckpointChain,
+        context: &mut Context<M>,
+        comparisons: &mut Comparisons,
         connection: ConnectionId,
         peer_height: u64,
         is_overdue: bool,
     ) -> Option<Purpose> {
+        let checkpoints = &context.checkpoints;
         let executed_height = checkpoints.get_executed().height;
         let is_ahead = |height: u64, term_count| {
             peer_height >= height.saturating_add(self.term_length.saturating_mul(term_count))
@@ -314,13 +346,21 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         if is_ahead(self.manifest_height, 2)
             && (executed_height == 0 || is_ahead(executed_height, MIN_RETAINED_TERMS))
         {
-            let first_height = checkpoints.get_certified_height().min(peer_height);
-            let height = self.comparison_heights.get(&connection).copied().unwrap_or(first_height);
-            if height > 0 && executed_height > 0 && !checkpoints.is_at_snapshot() {
-                return Some(Purpose::Comparison(height));
-            }
-            if self.keeps_history && self.inconclusive_links.contains(&connection) {
-                return None;
+            if executed_height > 0 && !checkpoints.is_at_snapshot() {
+                let chain = &checkpoints.certificates;
+                let has_trusted_checkpoint =
+                    chain.is_trusted() && !checkpoints.is_below_trusted_checkpoint();
+                if comparisons.get_state(connection).is_none() {
+                    comparisons.start_comparison(context, connection);
+                }
+                match comparisons.get_state(connection)? {
+                    ComparisonState::Pending { .. } => return None,
+                    ComparisonState::Inconclusive if self.requires_matching_source => return None,
+                    ComparisonState::Matching if has_trusted_checkpoint => {
+                        self.confirming_links.insert(connection);
+                    }
+                    _ => {}
+                }
             }
             return Some(match self.get_required_checkpoint() {
                 Some(trusted) if !self.confirming_links.contains(&connection) => {
@@ -330,9 +370,15 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             })
             .filter(|_| is_overdue || self.verifying_link.is_none());
         }
-        let Download { missing_hashes, newest_checkpoint: newest, .. } =
-            self.download.as_mut().filter(|_| peer_height > self.manifest_height)?;
+        let download = self.download.as_mut().filter(|_| peer_height > self.manifest_height)?;
+        let ancestry = download.get_ancestry(checkpoints);
+        let Download { missing_hashes, newest_checkpoint: newest, .. } = download;
         if missing_hashes.is_empty() {
+            if ancestry == Ancestry::Unproven {
+                let size = self.manifest_height;
+                let height = checkpoints.get_certified_height().min(size - 1);
+                return Some(Purpose::Leaf { height, size });
+            }
             let height = peer_height.min(checkpoints.certificates.find_term_end(newest.height + 1));
             let committee_hash = newest.next_committee_hash;
             return (height > newest.height)
@@ -346,6 +392,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     pub fn handle_response(
         &mut self,
         context: &mut Context<M>,
+        comparisons: &mut Comparisons,
         connection: ConnectionId,
         id: RequestId,
         response: SnapshotResponse,
@@ -355,22 +402,13 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         }
         let Some(purpose) = self.fetches.take_fetch(connection, id) else { return Ok(()) };
         match (purpose, response) {
-            (Purpose::Comparison(height), SnapshotResponse::Unavailable) => {
-                // A peer that has pruned `height` keeps the handoff before it.
-                let handoff_height = height - height % self.term_length;
-                let next_height = if handoff_height < height { handoff_height } else { 0 };
-                self.comparison_heights.insert(connection, next_height);
-                self.inconclusive_links.insert(connection);
-                self.has_inconclusive_answer = true;
-            }
             (_, SnapshotResponse::Unavailable) => {
                 self.fetches.record_failure(context.now, connection)
             }
-            (Purpose::Comparison(height), SnapshotResponse::Checkpoint(checkpoint))
-                if checkpoint.0.checkpoint.height == height =>
-            {
-                self.comparison_heights.insert(connection, 0);
-                self.check_consistency(context, connection, &checkpoint.0)?;
+            (Purpose::Leaf { height, size }, SnapshotResponse::Leaf(proof)) => {
+                if size == self.manifest_height {
+                    self.receive_leaf(context, comparisons, connection, height, &proof)?;
+                }
             }
             (Purpose::TrustedCheckpoint(_), SnapshotResponse::Checkpoint(checkpoint)) => {
                 self.receive_trusted_checkpoint(context, connection, *checkpoint)?;
@@ -394,30 +432,34 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         Ok(())
     }
 
-    /// Returns whether the peer's `certificate` is consistent with the stored history. Rule N8.
-    fn check_consistency(
+    /// Compares the stored checkpoint at `height` with the one to which the snapshot's record commits.
+    fn receive_leaf(
         &mut self,
         context: &mut Context<M>,
+        comparisons: &mut Comparisons,
         connection: ConnectionId,
-        certificate: &Certificate,
-    ) -> StoreResult<bool> {
-        let (chain, height) =
-            (&mut context.checkpoints.certificates, certificate.checkpoint.height);
-        match compare_certificate(chain, &*self.scheme, certificate)? {
-            Comparison::Consistent => return Ok(true),
-            Comparison::OtherCommittee if height > self.term_length => {
-                let handoff_height = chain.find_term_end(height) - self.term_length;
-                self.comparison_heights.insert(connection, handoff_height);
-                return Ok(false);
-            }
-            Comparison::OtherCommittee | Comparison::Invalid => {}
-            Comparison::Conflicting(own) if !chain.is_trusted() => {
-                self.foreign_checkpoint = Some(own)
-            }
-            Comparison::Conflicting(_) => drop(chain.add_certificate(certificate.clone())?),
+        height: u64,
+        proof: &LeafProof,
+    ) -> StoreResult<()> {
+        let Some(download) = &mut self.download else { return Ok(()) };
+        let record = &download.manifest.election.committee;
+        if !proof.is_valid(height, record) {
+            let reason = format!("its leaf at height {height} is not in the snapshot's record");
+            context.peers.disconnect(connection, reason);
+            return Ok(());
         }
+        let own = context.checkpoints.certificates.get_certificate(height)?;
+        if own.is_some_and(|it| compute_accumulator_leaf(&it.checkpoint_hash) == proof.leaf) {
+            download.proven_height = download.proven_height.max(height);
+            return Ok(());
+        }
+        let other = download.manifest.root_certificate.clone();
+        comparisons.record_conflict(context, height, other, record)?;
+        // Rule C11 may ignore the conflict. The node then looks for a snapshot of its own history.
+        (self.download, self.manifest_height) = (None, 0);
+        self.trusted_committee = Some(context.checkpoints.get_committee().clone());
         context.peers.disconnect(connection, format!("its history differs at height {height}"));
-        Ok(false)
+        Ok(())
     }
 
     fn receive_later_checkpoint(
@@ -526,12 +568,13 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     pub fn handle_verdict(
         &mut self,
         context: &mut Context<M>,
+        comparisons: &mut Comparisons,
         verdict: PageVerdict,
     ) -> StoreResult<()> {
         // The verdict may be for a job of an earlier sync.
         self.verifying_link.take_if(|connection| *connection == verdict.0);
         self.schedule_pass();
-        self.apply_verdict(context, verdict)?;
+        self.apply_verdict(context, comparisons, verdict)?;
         self.start_verification(context);
         Ok(())
     }
@@ -539,6 +582,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
     fn apply_verdict(
         &mut self,
         context: &mut Context<M>,
+        comparisons: &mut Comparisons,
         PageVerdict(connection, page, result): PageVerdict,
     ) -> StoreResult<()> {
         let committee = match result {
@@ -550,7 +594,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         };
         let root_certificate = page.manifest.as_ref().map(|it| &it.root_certificate);
         for certificate in page.handoffs.iter().map(|it| &it.0).chain(root_certificate) {
-            if !self.check_consistency(context, connection, certificate)? {
+            if !comparisons.check_certificate(context, connection, certificate)? {
                 return Ok(());
             }
         }
@@ -579,7 +623,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         let (chunk_count, missing_count) = (manifest.chunk_hashes.len(), missing_hashes.len());
         info!(height = self.manifest_height, chunk_count, missing_count, "fetching a snapshot");
         let newest_checkpoint = manifest.root_certificate.checkpoint.clone();
-        self.download = Some(Download { manifest, missing_hashes, newest_checkpoint });
+        self.download =
+            Some(Download { manifest, missing_hashes, newest_checkpoint, proven_height: 0 });
         Ok(())
     }
 

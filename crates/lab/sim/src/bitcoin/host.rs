@@ -43,7 +43,7 @@ fn get_message_name(message: &Message<BitcoinMessage>) -> &'static str {
         Message::Certificate(_) => "certificate",
         Message::Voter(_) => "voter",
         Message::Link(LinkMessage::Status(_)) => "status",
-        Message::Snapshot(_) => "snapshot",
+        Message::Snapshot(_) | Message::History(_) => "snapshot",
         Message::Link(_) => "link_management",
     }
 }

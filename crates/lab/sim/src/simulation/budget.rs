@@ -32,10 +32,6 @@ pub(super) struct Budget {
     /// its height.
     lost_guards: BTreeMap<usize, u64>,
     is_quorum_lost: bool,
-    /// The nodes whose retention has been removed.
-    pub unpruned_nodes: BTreeSet<usize>,
-    /// The greatest height that an honest node without a retention has finalized.
-    archived_height: u64,
 }
 
 impl Budget {
@@ -47,8 +43,6 @@ impl Budget {
             past_terms: Vec::new(),
             lost_guards: BTreeMap::new(),
             is_quorum_lost: false,
-            unpruned_nodes: BTreeSet::new(),
-            archived_height: 0,
         }
     }
 
@@ -254,25 +248,6 @@ impl Simulation {
                 })
                 && replica.disk.lock_state().write_back()
         })
-    }
-
-    /// Restarts `node` without its retention before it can delete a checkpoint that no node without a
-    /// retention has. docs/pruning.md demands such a node, and nothing restores a lost checkpoint.
-    pub(super) fn secure_history(&mut self, node: usize) {
-        if !self.config.is_honest(node) {
-            return;
-        }
-        let (height, budget) = (self.nodes[node].final_height, &mut self.budget);
-        if self.config.nodes[node].retention.is_none() || budget.unpruned_nodes.contains(&node) {
-            budget.archived_height = budget.archived_height.max(height);
-        } else if height > budget.archived_height + 2 * self.config.parameters.term_length {
-            // A node keeps three terms (rule N1).
-            budget.unpruned_nodes.insert(node);
-            budget.archived_height = height;
-            self.outcome.coverage.increment("retentions_removed");
-            self.schedule_action(self.now, Action::Kill { node });
-            self.schedule_action(self.now, Action::start_intact(node));
-        }
     }
 
     /// Returns the seats of the keys that have recovered from the loss of a guard to the budget.

@@ -11,6 +11,7 @@ mod healing;
 mod jobs;
 mod observation;
 mod process;
+mod pruning_checks;
 mod remote_guard;
 mod setup;
 mod stake_checks;
@@ -105,6 +106,7 @@ pub struct Simulation {
     /// `final_height` can be greater, since a node's status also raises it.
     final_checkpoint: Option<(u64, u64, Arc<pawl_certificate::Committee>)>,
     stake_checker: stake_checks::StakeChecker,
+    pruning_checker: pruning_checks::PruningChecker,
 }
 
 impl Simulation {

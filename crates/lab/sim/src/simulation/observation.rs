@@ -52,6 +52,7 @@ impl Simulation {
                 });
             }
             Event::SnapshotInstalled { .. } => {
+                self.reset_pruning_check(node);
                 self.outcome.coverage.increment("snapshots_installed")
             }
             Event::ForkRefused(_) if is_honest => self.outcome.coverage.increment("forks_refused"),
@@ -121,7 +122,7 @@ impl Simulation {
     pub(super) fn handle_new_finality(&mut self, node: usize) {
         if self.nodes[node].is_honest {
             self.record_final_locks(node);
-            self.secure_history(node);
+            self.check_pruning(node);
             self.credit_deposits(node);
         }
     }

@@ -31,6 +31,7 @@ impl Simulation {
         if self.config.has_remote_guard(node) {
             self.add_guard_client(node);
         }
+        self.reset_pruning_check(node);
         self.settle_node(node);
         self.query_status(node);
         self.record_quorum_change();
@@ -52,8 +53,7 @@ impl Simulation {
         config.max_inbound_peer_count =
             self.config.max_inbound_peer_count.unwrap_or(config.max_inbound_peer_count);
         config.voter = self.config.voter.clone();
-        config.retention =
-            settings.retention.filter(|_| !self.budget.unpruned_nodes.contains(&node));
+        config.retention = settings.retention;
         config.unix_time_origin = super::changes::START_TIME - machine.clock.origin;
         config.approved_changes = self.list_approved_changes(node);
         if let Some(rate) = self.config.max_transaction_push_rate {

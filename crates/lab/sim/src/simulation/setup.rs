@@ -147,6 +147,7 @@ impl Simulation {
             executed_height: 0,
             final_checkpoint: None,
             stake_checker: Default::default(),
+            pruning_checker: Default::default(),
             config,
             genesis,
             scheme,

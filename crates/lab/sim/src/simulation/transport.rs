@@ -89,7 +89,7 @@ fn get_message_name(message: &Message) -> &'static str {
         Message::GetCertificates { .. } | Message::Chain(DagMessage::Request { .. }) => "request",
         Message::Certificates { .. } | Message::Chain(DagMessage::Response { .. }) => "response",
         Message::Voter(_) => "voter",
-        Message::Snapshot(_) => "snapshot",
+        Message::Snapshot(_) | Message::History(_) => "snapshot",
         Message::Link(LinkMessage::Lease(_)) => "lease",
         _ => "link_management",
     }

@@ -22,7 +22,7 @@ fn accept_gap(config: &mut EngineConfig) {
 }
 
 /// Returns the index of a new node with a copy of the store of node `index`.
-fn copy_node(
+pub fn copy_node(
     network: &mut Network,
     index: usize,
     configure: impl FnOnce(&mut EngineConfig),
@@ -41,15 +41,19 @@ fn stall_node(network: &mut Network, index: usize) -> usize {
     network.engines.len() - 1
 }
 
-fn get_retained_heights(network: &mut Network, index: usize) -> Range<u64> {
+pub fn get_retained_heights(network: &mut Network, index: usize) -> Range<u64> {
     let status = network.get_status(index);
     status.first_retained_height..status.checkpoint_height + 1
 }
 
-type CheckpointContent = (Vec<Receipt>, Vec<StoredBlock>, Vec<Hash>);
+pub type CheckpointContent = (Vec<Receipt>, Vec<StoredBlock>, Vec<Hash>);
 
 /// Returns each checkpoint's receipts, and its pivot block's epoch and transaction hashes.
-fn read_history(network: &Network, index: usize, heights: &Range<u64>) -> Vec<CheckpointContent> {
+pub fn read_history(
+    network: &Network,
+    index: usize,
+    heights: &Range<u64>,
+) -> Vec<CheckpointContent> {
     let snapshot = network.stores[index].create_snapshot();
     let (dag, ledger) = (DagReader(&*snapshot), FinalReader::new(snapshot.clone()));
     let read_checkpoint = |height| {
@@ -62,7 +66,7 @@ fn read_history(network: &Network, index: usize, heights: &Range<u64>) -> Vec<Ch
     heights.clone().map(read_checkpoint).collect()
 }
 
-fn list_archived_heights(network: &Network, index: usize) -> Vec<Range<u64>> {
+pub fn list_archived_heights(network: &Network, index: usize) -> Vec<Range<u64>> {
     load_archived_heights(&*network.stores[index]).unwrap()
 }
 
@@ -206,7 +210,9 @@ fn crash_during_the_installation_loses_no_history() {
 
 #[test]
 fn checkpoint_of_another_history_is_not_archived() {
-    let [mut network, mut other] = [(); 2].map(|()| create_network(1, set_retention));
+    // Within the evidence period, the node would enter the conflict state.
+    let [mut network, mut other] =
+        [(); 2].map(|()| create_network_with_evidence_terms(1, set_retention));
     other.engines[0].set_hash_rate(other.now, 3.0 * DIFFICULTY as f64);
     run_to_height(&mut other, 85);
     let foreign = get_newest_checkpoint(&other);

@@ -6,7 +6,7 @@ use pawl_certificate::{Address, Amount, hash_value};
 use pawl_chain::{Block, GenesisAccount};
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::*};
+use crate::{network::*, raw_peers::*, snapshots::set_retention};
 
 /// What a peer sends a new node while the handshake with node 0 takes its round trip of 100 ms.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,7 +26,6 @@ fn expect_new_node_to_sync(early_messages: EarlyMessages, retention: Duration) {
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.reference_depth) = (8, 16);
     parameters.is_test_network = true;
-    let set_retention = |config: &mut EngineConfig| config.retention = Some(Duration::from_secs(1));
     network.add_node(set_retention);
     network.run_for(6.0);
     let engine = &network.engines[0];
@@ -87,7 +86,6 @@ fn measure_snapshot_sync_beside_members(member_count: usize) -> Option<Duration>
         address: Address(hash_value("test", &index).0),
         balance: Amount(1),
     }));
-    let set_retention = |config: &mut EngineConfig| config.retention = Some(Duration::from_secs(1));
     network.add_node(set_retention);
     while network.get_status(0).first_retained_height < 2 {
         assert!(network.now < Duration::from_secs(3600), "node 0 has not pruned within 3,600 s");

@@ -12,8 +12,9 @@ use crate::{network::*, raw_peers::*};
 
 pub const TERM_LENGTH: u64 = 8;
 
+/// The node also deletes last copies, so that a network can lack old history entirely.
 pub fn set_retention(config: &mut EngineConfig) {
-    config.retention = Some(Duration::from_secs(1));
+    (config.retention, config.requires_archive) = (Some(Duration::from_secs(1)), false);
 }
 
 /// Returns a network whose state has `account_chunk_count` chunks of accounts, after 80 checkpoints.
@@ -22,7 +23,7 @@ pub fn create_network(account_chunk_count: u32, configure: fn(&mut EngineConfig)
 }
 
 /// As [`create_network`], from the genesis of `network`, which has no node.
-fn start_network(
+pub fn start_network(
     mut network: Network,
     account_chunk_count: u32,
     configure: fn(&mut EngineConfig),
@@ -36,6 +37,15 @@ fn start_network(
     network.add_node(configure);
     run_to_height(&mut network, 80);
     network
+}
+
+pub fn create_network_with_evidence_terms(
+    evidence_terms: u64,
+    configure: fn(&mut EngineConfig),
+) -> Network {
+    let mut network = Network::new(0);
+    network.genesis.parameters.evidence_terms = evidence_terms;
+    start_network(network, 1, configure)
 }
 
 /// Sends a transfer each second.
@@ -77,6 +87,7 @@ fn find_first_execution(network: &Network, index: usize) -> Option<u64> {
 fn pruned_node_keeps_a_constant_number_of_rows_and_every_handoff() {
     let mut network = Network::new(0);
     network.genesis.parameters.stake.trusting_period_ms = 20_000;
+    network.genesis.parameters.evidence_terms = 3;
     let mut network = start_network(network, 1, set_retention);
     run_to_height(&mut network, 320);
     let first_height = network.get_status(0).first_retained_height;
@@ -452,7 +463,7 @@ fn initial_sync_ends_although_the_wall_clock_is_ahead() {
 }
 
 /// Opens a node whose only peer is the scripted one, which is also attached to node 0.
-fn open_isolated_node(
+pub fn open_isolated_node(
     network: &mut Network,
     store: MemoryStore,
     configure: impl FnOnce(&mut EngineConfig),
@@ -466,37 +477,45 @@ fn open_isolated_node(
     index
 }
 
-/// Answers all snapshot requests of node `index` with the responses of node 0, and no other request.
-fn serve_snapshot_requests(network: &mut Network, index: usize) -> Result<(), EngineError> {
-    serve_selected_requests(network, index, |_| true)
+/// Answers all requests for snapshots and history of node `index` with the responses of node 0, and no other request.
+pub fn serve_snapshot_requests(network: &mut Network, index: usize) -> Result<(), EngineError> {
+    serve_requests(network, index, |_| {})
 }
 
-/// As [`serve_snapshot_requests`], but answers `Unavailable` unless `is_served`.
-fn serve_selected_requests(
+/// As [`serve_snapshot_requests`], but passes each response through `alter`.
+pub fn serve_requests(
     network: &mut Network,
     index: usize,
-    is_served: impl Fn(&SnapshotRequest) -> bool,
+    alter: impl Fn(&mut Message),
 ) -> Result<(), EngineError> {
-    while network.scripted_inbox.iter().any(|it| matches!(it, Message::Snapshot(_))) {
-        let response = match take_snapshot_message(network) {
-            SnapshotMessage::Request { id, request } if !is_served(&request) => {
-                SnapshotMessage::Response { id, response: SnapshotResponse::Unavailable.into() }
-            }
-            message => {
-                network.send_message(0, Message::Snapshot(message));
-                take_snapshot_message(network)
-            }
+    let is_relayed = |it: &mut Message| matches!(it, Message::Snapshot(_) | Message::History(_));
+    loop {
+        let Some(mut message) = network.scripted_inbox.extract_if(.., is_relayed).next() else {
+            return Ok(());
         };
-        let messages = vec![Message::Snapshot(response)];
-        network.engines[index]
-            .handle_input(network.now, Input::Received { connection: SCRIPTED, messages })?;
+        if let Message::Snapshot(SnapshotMessage::Request { .. })
+        | Message::History(HistoryMessage::Request(_)) = message
+        {
+            network.send_message(0, message);
+            continue;
+        }
+        alter(&mut message);
+        let input = Input::Received { connection: SCRIPTED, messages: vec![message] };
+        network.engines[index].handle_input(network.now, input)?;
         network.run_for(0.0);
     }
-    Ok(())
+}
+
+pub fn withhold_ancestor(message: &mut Message) {
+    if let Message::History(HistoryMessage::Response(response)) = message
+        && let HistoryResponse::Ancestor { ancestor, .. } = &mut **response
+    {
+        *ancestor = Ancestor::Unavailable;
+    }
 }
 
 /// Returns the store of a node that has certified `height` checkpoints of another history than `network`'s.
-fn create_foreign_store(network: &Network, height: u64) -> MemoryStore {
+pub fn create_foreign_store(network: &Network, height: u64) -> MemoryStore {
     let mut other = Network::new(0);
     other.genesis = network.genesis.clone();
     other.add_node(|config| config.random_seed = [9; 32]);
@@ -543,12 +562,10 @@ fn history_that_contradicts_the_handoffs_of_a_pruned_peer_is_an_error() {
 
 #[test]
 fn snapshot_keeps_no_handoff_that_is_not_linked_to_the_trusted_checkpoint() {
-    let mut network = create_network(1, set_retention);
+    let mut network = create_network_with_evidence_terms(3, set_retention);
     delete_pruned_certificates(&mut network);
     let index = open_foreign_node(&mut network);
-    let is_served =
-        |it: &SnapshotRequest| !matches!(it, SnapshotRequest::Checkpoint { height: ..80 });
-    serve_selected_requests(&mut network, index, is_served).unwrap();
+    serve_requests(&mut network, index, withhold_ancestor).unwrap();
     assert_eq!(network.engines[index].get_certificates().get_first_retained_height(), 73);
     for table in [Table::Certificates, Table::Committees] {
         for (key, value) in network.stores[index].scan(table, &[], usize::MAX).unwrap() {
@@ -571,8 +588,7 @@ fn snapshot_of_a_pruned_fork_from_the_current_term_causes_a_conflict() {
 }
 
 #[test]
-#[ignore = "no peer has a certificate between the node's last handoff and its newest checkpoint"]
-fn open_defect_fork_from_the_current_term_causes_a_conflict_if_the_peer_has_only_handoffs() {
+fn fork_from_the_current_term_causes_a_conflict_if_the_peer_has_only_handoffs() {
     let mut network = create_network(1, set_retention);
     delete_pruned_certificates(&mut network);
     expect_conflict_with_peer(network);
@@ -605,6 +621,7 @@ fn retention_counts_from_the_newest_certificate_and_not_from_the_snapshot() {
     let age_ms = get_time_ms(&network) - stop_time_ms;
     for (retention_ms, expected_height) in [(age_ms, 0), (age_ms - 1, 113)] {
         let index = open_isolated_node(&mut network, store.clone(), |config| {
+            set_retention(config);
             config.retention = Some(Duration::from_millis(retention_ms));
         });
         serve_snapshot_requests(&mut network, index).unwrap();
@@ -658,7 +675,7 @@ pub fn get_newest_checkpoint(network: &Network) -> CheckpointId {
     CheckpointId::from_checkpoint(network.engines[0].get_certificates().get_newest())
 }
 
-fn open_trusting_node(network: &mut Network, store: MemoryStore, trusted: CheckpointId) {
+pub fn open_trusting_node(network: &mut Network, store: MemoryStore, trusted: CheckpointId) {
     let configure = |config: &mut EngineConfig| {
         set_retention(config);
         config.trusted_checkpoint = Some(trusted);
@@ -667,12 +684,12 @@ fn open_trusting_node(network: &mut Network, store: MemoryStore, trusted: Checkp
 }
 
 /// Returns a network whose node 1 stopped in the term of its trusted checkpoint, and restarted after node 0 had pruned that term.
-fn restart_in_pruned_trusted_term(prepare_peer: fn(&mut Network)) -> Network {
-    let mut network = create_network(1, set_retention);
+fn restart_in_pruned_trusted_term(evidence_terms: u64, prepare_peer: fn(&mut Network)) -> Network {
+    let mut network = create_network_with_evidence_terms(evidence_terms, set_retention);
     run_to_height(&mut network, 82);
     let (store, trusted) =
         (MemoryStore::clone(&network.stores[0]), get_newest_checkpoint(&network));
-    run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
+    run_to_height(&mut network, 80 + 8 * TERM_LENGTH);
     prepare_peer(&mut network);
     open_trusting_node(&mut network, store, trusted);
     network.run_for(20.0);
@@ -680,8 +697,8 @@ fn restart_in_pruned_trusted_term(prepare_peer: fn(&mut Network)) -> Network {
 }
 
 #[test]
-fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_with_a_recent_one() {
-    let mut network = restart_in_pruned_trusted_term(delete_pruned_certificates);
+fn node_whose_trusted_term_precedes_the_evidence_period_continues_with_a_recent_checkpoint() {
+    let mut network = restart_in_pruned_trusted_term(3, delete_pruned_certificates);
     let reason = network.get_status(1).reason;
     assert!(
         reason.contains("keep data_directory, and set a recent trusted_checkpoint"),
@@ -695,25 +712,7 @@ fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_with_a_recent_one
 
 #[test]
 fn node_in_the_pruned_term_of_its_trusted_checkpoint_continues_from_a_snapshot() {
-    expect_node_to_follow(&mut restart_in_pruned_trusted_term(|_| {}), 1);
-}
-
-#[test]
-#[ignore = "no node can tell that a checkpoint is lost everywhere, so only its operator accepts a gap"]
-fn open_defect_node_without_a_retention_continues_after_a_gap_and_keeps_its_history() {
-    let mut network = create_network(1, set_retention);
-    let store = MemoryStore::clone(&network.stores[0]);
-    run_to_height(&mut network, 80 + 6 * TERM_LENGTH);
-    network.open_node(store, |_| {}).unwrap();
-    let read_history = |network: &Network| {
-        let reader = pawl_chain::ledger::FinalReader::new(network.stores[1].create_snapshot());
-        let certificates = network.engines[1].get_certificates();
-        let pivot_hash = certificates.get_certificate(75).unwrap()?.checkpoint.pivot_hash;
-        let header = network.engines[1].get_dag().get_summary(&pivot_hash).unwrap()?.header;
-        Some((header, reader.get_receipts(75).unwrap()))
-    };
-    let expected = read_history(&network).unwrap();
-    network.run_for(120.0);
-    expect_node_to_follow(&mut network, 1);
-    assert_eq!(read_history(&network), Some(expected));
+    for prepare_peer in [|_: &mut Network| {}, delete_pruned_certificates] {
+        expect_node_to_follow(&mut restart_in_pruned_trusted_term(336, prepare_peer), 1);
+    }
 }

@@ -1,11 +1,11 @@
 //! A member that serves genuine, outdated snapshots must not keep a new node from syncing (rules N3 to N7).
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, mem, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::*};
+use crate::{network::*, raw_peers::*, snapshots::set_retention};
 
 const TERM_LENGTH: u64 = 8;
 /// More than the manifests after which a node stops waiting for a snapshot (rule N4).
@@ -43,11 +43,11 @@ fn measure_sync(service: Service) -> Option<Duration> {
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.reference_depth) = (TERM_LENGTH, 16);
     parameters.is_test_network = true;
-    let set_retention = |config: &mut EngineConfig| config.retention = Some(Duration::from_secs(1));
     network.add_node(set_retention);
     network.run_for(30.0);
     let mut peers = RawPeers::new(&mut network);
     let (mut pages, mut chunks) = (Vec::new(), HashMap::<Hash, Vec<u8>>::new());
+    let (mut leaves, mut height) = (HashMap::new(), 0);
     for _ in 0..SNAPSHOT_COUNT {
         let link = peers.open_link(&mut network, 0, None);
         let request = SnapshotRequest::Manifest { trusted_term: 0 };
@@ -59,6 +59,9 @@ fn measure_sync(service: Service) -> Option<Duration> {
             let SnapshotResponse::Chunks(mut found) = response else { panic!("no chunk {hash}") };
             chunks.insert(*hash, found.remove(0));
         }
+        let size = page.manifest.as_ref().unwrap().get_height();
+        let request = SnapshotRequest::Leaf { height: mem::replace(&mut height, size), size };
+        leaves.insert(request.clone(), fetch_response(&mut network, link, request));
         pages.push(page);
         network.run_for(30.0);
     }
@@ -104,6 +107,7 @@ fn measure_sync(service: Service) -> Option<Duration> {
                         hashes.iter().map_while(|it| chunks.get(it).cloned()),
                     ))
                 }
+                (request, _) if leaves.contains_key(&request) => leaves[&request].clone(),
                 _ => continue,
             };
             link.send_message(

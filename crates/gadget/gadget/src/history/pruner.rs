@@ -5,18 +5,17 @@ use std::{mem, time::Duration};
 use pawl_certificate::Checkpoint;
 use pawl_finality::{
     certificate_chain::CertificateChain,
+    leaves::{LeafRange, compute_first_kept_leaf},
     retention::{
-        is_certificate_kept, load_archived_heights, prune_certificates, prune_checkpoint,
-        save_archived_heights, save_first_retained_height,
+        MIN_RETAINED_TERMS, is_certificate_kept, load_archived_heights, load_oldest_heights,
+        prune_certificates, prune_checkpoint, save_archived_heights, save_first_retained_height,
     },
 };
-use pawl_store::{Batch, StoreError, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 use tracing::warn;
 
 use crate::{ChainBackend, CheckpointChain};
 
-/// The stored snapshots are at most two terms old, and a node that restores one needs what follows it.
-pub(crate) const MIN_RETAINED_TERMS: u64 = 3;
 /// A step takes no further checkpoint after this many checkpoints or receipts.
 const MAX_CHECKPOINTS_PER_STEP: u64 = 256;
 const MAX_RECEIPTS_PER_STEP: u32 = 4096;
@@ -30,6 +29,8 @@ pub(crate) struct Pruner {
     /// The first certified time. It bounds that of version 1's checkpoints, whose `time_ms` is 0.
     first_time_ms: Option<u64>,
     is_wait_logged: bool,
+    /// The checkpoint that is due, and whose deletion waits for an archive (rule N10).
+    pub blocked_height: Option<u64>,
 }
 
 fn load_checkpoint(chain: &CertificateChain, height: u64) -> StoreResult<Checkpoint> {
@@ -55,18 +56,37 @@ fn find_first_time(
     Ok(time_ms)
 }
 
+/// Deletes one page of the leaves below `end_height`, and returns whether more remain. Rule N11.
+fn prune_leaves(store: &dyn Store, end_height: u64) -> StoreResult<bool> {
+    let (mut range, mut batch) = (LeafRange::load(store)?, Batch::default());
+    let has_backlog = range.delete_leaves(end_height, &mut batch);
+    if !batch.writes.is_empty() {
+        range.save(&mut batch);
+        store.write(batch)?;
+    }
+    Ok(has_backlog)
+}
+
 impl Pruner {
     pub fn new(retention: Duration) -> Self {
-        Self { retention, deadline: None, first_time_ms: None, is_wait_logged: false }
+        Self {
+            retention,
+            deadline: None,
+            first_time_ms: None,
+            is_wait_logged: false,
+            blocked_height: None,
+        }
     }
 
     /// `reported` is the newest durable checkpoint, from whose certified time the retention counts.
+    /// `find_confirmed_end` returns the first height, from its argument on, that must not be deleted.
     pub fn run_step(
         &mut self,
         now: Duration,
         reported: &Checkpoint,
         checkpoints: &mut CheckpointChain,
         backend: &mut impl ChainBackend,
+        find_confirmed_end: impl FnOnce(u64) -> u64,
     ) -> StoreResult<()> {
         let parameters = &checkpoints.election.get_context().parameters;
         let term_length = parameters.term_length;
@@ -75,11 +95,16 @@ impl Pruner {
         let end_time = Duration::from_millis(reported.time_ms).saturating_sub(self.retention);
         let (chain, store) = (&mut checkpoints.certificates, &*checkpoints.store);
         let mut archived_heights = load_archived_heights(store)?;
-        let retained_heights = chain.get_first_retained_height().max(1)..u64::MAX;
-        let oldest_heights = archived_heights.first().cloned().unwrap_or(retained_heights);
+        let oldest_heights = load_oldest_heights(store)?;
         let first_height = oldest_heights.start;
+        let confirmed_end = find_confirmed_end(first_height);
         let (mut batch, mut receipt_count, mut newest) = (Batch::default(), 0, None);
-        self.deadline = None;
+        (self.deadline, self.blocked_height) = (None, None);
+        // A snapshot of the last pruned checkpoint is still served, with the peaks before it.
+        let leaf_end = compute_first_kept_leaf(reported.height, parameters).min(first_height - 1);
+        if prune_leaves(store, leaf_end)? {
+            self.deadline = Some(now + STEP_INTERVAL);
+        }
         if end_height <= chain.get_first_retained_height().max(1) {
             return Ok(());
         }
@@ -116,6 +141,10 @@ impl Pruner {
             if Duration::from_millis(time_ms) >= end_time {
                 break;
             }
+            if height >= confirmed_end {
+                self.blocked_height = Some(height);
+                break;
+            }
             prune_checkpoint(store, &checkpoint, term_length, &mut batch)?;
             // `prune_certificates` starts after the last gap.
             if !archived_heights.is_empty()
@@ -127,6 +156,8 @@ impl Pruner {
             newest = Some(checkpoint);
         }
         let Some(newest) = newest else { return Ok(()) };
+        // Without its row, the range would follow the first retained height.
+        LeafRange::load(store)?.save(&mut batch);
         if let Some(range) = archived_heights.first_mut() {
             range.start = newest.height + 1;
             save_archived_heights(archived_heights, &mut batch);
