@@ -20,6 +20,8 @@ use crate::{
 const FORMAT_VERSION: u32 = 1;
 const DATABASE_NAME: &str = "guard.sqlite";
 const WAL_NAME: &str = "guard.sqlite-wal";
+/// Its contents have no meaning.
+const PROBE_NAME: &str = "guard.probe";
 
 /// Operators delete a corrupt guard, so only wrong contents of readable files are `Corrupt`.
 #[derive(Debug, thiserror::Error)]
@@ -220,5 +222,15 @@ impl GuardStore for SqliteGuardStore {
 
     fn save_record(&mut self, record: &[u8]) -> StoreResult<()> {
         self.replace_record(record).map_err(|error| describe_error(&self.directory, &error))
+    }
+
+    fn probe_disk(&mut self) -> StoreResult<()> {
+        let sync_probe_file = || {
+            let path = self.directory.join(PROBE_NAME);
+            let file = File::options().write(true).create(true).truncate(false).open(path)?;
+            file.write_all_at(&[0], 0)?;
+            file.sync_data()
+        };
+        sync_probe_file().map_err(|error| describe_error(&self.directory, &error.into()))
     }
 }

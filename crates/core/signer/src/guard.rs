@@ -25,6 +25,12 @@ pub trait GuardStore: Send {
     /// Replaces the record atomically, and returns only once it is durable. After an error the
     /// store holds either the old or the new record.
     fn save_record(&mut self, record: &[u8]) -> StoreResult<()>;
+
+    /// Writes and syncs scratch data on the disk of the record, which it does not touch. A store in
+    /// memory has no disk.
+    fn probe_disk(&mut self) -> StoreResult<()> {
+        Ok(())
+    }
 }
 
 /// Why the guard released no signature.
@@ -51,6 +57,9 @@ pub enum GuardError {
     WrongParent,
     #[error("this node does not have the lease of the remote guard")]
     Standby,
+    /// The guard's record is unaffected.
+    #[error("{0}")]
+    ProbeFailed(String),
 }
 
 /// A secret key behind its guard.
@@ -258,6 +267,11 @@ impl Signer {
         record.term_signature = Some(signature);
         self.save_record(record)?;
         Ok(self.key.sign_message(&checkpoint_hash.0))
+    }
+
+    /// Checks that the guard's disk completes a sync. Rule A20.
+    pub fn probe_disk(&mut self) -> Result<(), GuardError> {
+        self.store.probe_disk().map_err(|error| GuardError::ProbeFailed(error.to_string()))
     }
 
     /// Records that the key has made a signature that the guard lacks. Rule G8.

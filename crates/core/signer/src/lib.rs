@@ -11,7 +11,7 @@ mod vote;
 pub use guard::{GuardError, GuardStore, Signer};
 pub use key::{BlsSecretKey, KeyError, SecretKey, create_registration};
 pub use record::{GUARD_VERSION, GuardRecord, GuardStatus, Position, PreparedValue, TermSignature};
-pub use remote::{GuardClient, GuardEvent, GuardServer};
+pub use remote::{GuardClient, GuardEvent, GuardServer, TakeoverPriority};
 pub use request::{GuardState, SignRequest, SignResponse};
 pub use transfer::{TransferError, export_guard, import_guard, parse_export, renew_guard};
 pub use vote::{Evidence, Phase, Quorum, Statement, VerifiedQuorum, Vote};

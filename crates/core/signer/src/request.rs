@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Certificate, Checkpoint, Committee, PublicKey, Signature, VerifiedCertificate,
+    Certificate, Checkpoint, Committee, Hash, PublicKey, Signature, VerifiedCertificate,
 };
 
 use crate::{GuardError, GuardRecord, Signer, VerifiedQuorum};
@@ -50,11 +50,12 @@ pub enum SignRequest {
     Recover {
         newest: Option<Arc<Certificate>>,
     },
+    ProbeDisk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SignResponse {
-    /// The signature is `None` for `MarkStale` and `Recover`.
+    /// The signature is `None` for `MarkStale`, `Recover` and `ProbeDisk`.
     pub result: Result<Option<Signature>, GuardError>,
     /// The guard after the request.
     pub state: GuardState,
@@ -70,18 +71,26 @@ pub struct GuardState {
     pub failure: Option<String>,
     /// Why this node may not use its remote guard now.
     pub standby_reason: Option<String>,
+    /// On a standby, the hashes of the changes that the node with the guard approves.
+    pub active_node_approvals: Vec<Hash>,
 }
 
 impl GuardState {
     pub fn for_standby(public_key: PublicKey, reason: &str) -> Self {
-        Self { public_key, record: None, failure: None, standby_reason: Some(reason.into()) }
+        Self {
+            public_key,
+            record: None,
+            failure: None,
+            standby_reason: Some(reason.into()),
+            active_node_approvals: Vec::new(),
+        }
     }
 }
 
 impl SignRequest {
     /// Returns whether the result depends on the guard's record.
     pub fn needs_guard(&self) -> bool {
-        !matches!(self, Self::AddressRecord { .. } | Self::Resume { .. })
+        !matches!(self, Self::AddressRecord { .. } | Self::Resume { .. } | Self::ProbeDisk)
     }
 }
 
@@ -92,6 +101,7 @@ impl Signer {
             record: self.get_record().cloned().map(Box::new),
             failure: self.get_failure().map(String::from),
             standby_reason: None,
+            active_node_approvals: Vec::new(),
         }
     }
 
@@ -120,6 +130,7 @@ impl Signer {
             SignRequest::VrfProof { height } => self.prove_vrf(*height)?,
             SignRequest::AddressRecord { record_bytes } => self.sign_address_record(record_bytes),
             SignRequest::Resume { suspended_term } => self.sign_resume(*suspended_term),
+            SignRequest::ProbeDisk => return self.probe_disk().map(|()| None),
             SignRequest::MarkStale => return self.mark_stale().map(|()| None),
             SignRequest::Recover { newest } => {
                 return self.recover_guard(newest.as_deref()).map(|()| None);

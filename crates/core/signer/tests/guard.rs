@@ -383,7 +383,7 @@ fn call_remote_guard(fixture: &Fixture, request: SignRequest) -> Result<(), Guar
         if let Some(request) = request {
             client.submit_request(request, Arc::new(fixture.committee.clone()));
         }
-        let call = client.poll_call(now, true).unwrap();
+        let call = client.poll_call(now, pawl_signer::TakeoverPriority::Ready, &[]).unwrap();
         client.handle_reply(now, Ok(server.handle_call(now, 0, &call)));
     }
     match std::iter::from_fn(|| client.poll_event()).last() {

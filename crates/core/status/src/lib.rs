@@ -92,17 +92,36 @@ pub enum SignerState {
     Standby,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StopSafety {
+    /// Finality continues without this signer.
+    Safe,
+    /// Finality is paused, or the members that can vote are no quorum without this signer.
+    Unsafe,
+    /// The node is not current, or the answer depends on members without a recent heartbeat.
+    #[default]
+    Unknown,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct SignerStatus {
     pub public_key: PublicKey,
     pub state: SignerState,
+    /// Why the signer is not active, is not ready, or has rejected a proposal.
     pub reason: Option<String>,
+    /// Whether recent evidence shows that this node can vote now. Its heartbeats say the same.
+    #[serde(default)]
+    pub is_ready: bool,
     pub seats: Seats,
     /// The seats of this signer and of the members that it has a link to.
     pub reachable_seats: Seats,
     /// Whether the members that can vote now are a quorum without it, in this term and the next if it has seats there.
     #[serde(default)]
     pub can_stop: bool,
+    /// `safe` if `can_stop` is true. Otherwise, whether that is known or evidence is missing.
+    #[serde(default)]
+    pub stop_safety: StopSafety,
     /// How many of the members that can vote now can fail, largest first, before the rest are no quorum.
     /// Null if they are none now, if finality is neither advancing nor waiting, or if this signer has no seat and so no links to them.
     pub tolerated_failure_count: Option<usize>,
@@ -140,7 +159,7 @@ pub struct ChangeStatus {
     pub revision: u32,
     pub state: ChangeState,
     pub reason: String,
-    /// In the state `approved`, the seats of this signer and of the linked members that approve it.
+    /// In the state `approved`, the seats of the keys whose active node is known to approve it.
     pub approving_seats: Option<Seats>,
 }
 

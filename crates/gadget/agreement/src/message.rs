@@ -3,16 +3,10 @@
 //! Links are authenticated, so no message names its sender. Every message has a bounded size.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{BlockId, Certificate, Checkpoint, Hash, Seats, Signature};
+use pawl_certificate::{BlockId, Certificate, Checkpoint, Hash, Signature};
 use pawl_signer::{Evidence, Phase, Quorum, Statement, Vote};
 
 use crate::{PivotTimeAnswer, PivotTimeQuery};
-
-/// The least `sent_at_ns` of a `Ping` that is a heartbeat. A monotonic clock needs 292 years to reach it.
-const HEARTBEAT_OFFSET: u64 = 1 << 63;
-/// The bit positions of a heartbeat's seat counts. Its height has the bits below the first.
-const HEARTBEAT_SEAT_SHIFTS: [u32; 2] = [40, 51];
-const HEARTBEAT_SEAT_MASK: u64 = (1 << 11) - 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum VoterMessage {
@@ -49,8 +43,7 @@ pub enum VoterMessage {
         nonce: u64,
     },
     Answer(Box<Answer>),
-    /// Asks for a `Pong` with the same reading of the sender's monotonic clock, unless it is a
-    /// heartbeat.
+    /// Asks for a `Pong` with the same reading of the sender's monotonic clock.
     Ping {
         sent_at_ns: u64,
     },
@@ -106,34 +99,9 @@ pub struct Answer {
 }
 
 impl VoterMessage {
-    /// Returns the statement that the sender can vote at `height`, or at none if that is 0 (rule A20).
-    /// `missing_seats` are those of the current and the next committee whose votes it does not get,
-    /// except the recipient's.
-    /// It is a `Ping`, so that every node of this wire version decodes it.
-    pub fn create_heartbeat(height: u64, missing_seats: impl Iterator<Item = Seats>) -> Self {
-        let fields = missing_seats
-            .zip(HEARTBEAT_SEAT_SHIFTS)
-            .map(|(seats, shift)| u64::from(seats) << shift);
-        Self::Ping { sent_at_ns: HEARTBEAT_OFFSET + fields.sum::<u64>() + height }
-    }
-
-    /// Returns the arguments of [`Self::create_heartbeat`], if this is a heartbeat.
-    pub fn decode_heartbeat(&self) -> Option<(u64, [Seats; 2])> {
-        let Self::Ping { sent_at_ns } = self else { return None };
-        let value = sent_at_ns.checked_sub(HEARTBEAT_OFFSET)?;
-        let missing_seats =
-            HEARTBEAT_SEAT_SHIFTS.map(|shift| ((value >> shift) & HEARTBEAT_SEAT_MASK) as Seats);
-        Some((value % (1 << HEARTBEAT_SEAT_SHIFTS[0]), missing_seats))
-    }
-
-    pub fn get_heartbeat_height(&self) -> Option<u64> {
-        self.decode_heartbeat().map(|(height, _)| height)
-    }
-
     /// Returns whether this message shows that its sender is no standby (rule G11).
     pub fn implies_guard_lease(&self) -> bool {
         matches!(self, Self::Query { .. } | Self::Report { .. } | Self::Vote { .. })
-            || self.get_heartbeat_height() > Some(0)
     }
 
     /// Returns the sender's Prepare, Commit or Timeout vote in this message, if any.

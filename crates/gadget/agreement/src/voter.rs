@@ -4,7 +4,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use pawl_certificate::{PublicKey, Signature, SignatureScheme};
 use pawl_finality::{
-    election::HeightContext,
     inclusion::{InclusionMonitor, SignerCondition},
     signer_policy::SignerPolicy,
 };
@@ -166,12 +165,14 @@ impl Voter {
 
     /// Takes the newest state of the guard. The host then calls [`Self::advance`].
     ///
-    /// A standby that gets the lease starts as if from disk, because another node may have voted. Rule G11.
+    /// A standby that gets the lease starts as if from disk, because another node may have voted, and
+    /// because it may have missed blocks. Rules G11 and T4.
     pub fn update_guard(&mut self, now: Duration, state: GuardState) {
         let was_standby = self.startup.is_standby();
         self.startup.update_guard(state, &mut self.outbox);
         if was_standby && !self.startup.is_standby() {
             self.startup.restart_at(now);
+            self.attestations = AttestationCollector::default();
             self.outbox.requests.clear_refusals();
             if self.startup.get_record().is_some_and(|record| self.instance.lacks_quorum(record)) {
                 self.outbox.requests.clear_requests();
@@ -238,11 +239,9 @@ impl Voter {
         }
     }
 
-    /// Returns whether this signer's state, guard and wall clock allow it to vote. Rule A20.
-    pub fn can_vote(&self, context: &HeightContext, now: Duration) -> bool {
-        self.get_state() == VoterState::Active
-            && self.guard_error.is_none()
-            && self.source.policy.accepts_certified_time(context, now)
+    /// Returns whether the guard has found a request invalid, and has not signed since.
+    pub fn has_guard_error(&self) -> bool {
+        self.guard_error.is_some()
     }
 
     pub fn get_timing(&self) -> VoterTiming {

@@ -7,10 +7,9 @@ use pawl_status::{ChangeState, ChangeStatus};
 
 use crate::{Context, signing::Signing};
 
-/// Lists the certified change, if one is pending, and those that `signing` approves. `own_key` is `None` on a standby.
+/// Lists the certified change, if one is pending, and those that `signing` approves.
 pub(crate) fn list_changes<M: BorshSerialize + Clone>(
     context: &Context<M>,
-    own_key: Option<PublicKey>,
     signing: Option<&Signing>,
 ) -> Vec<ChangeStatus> {
     let approved_changes = signing.map_or(&[][..], |it| &it.voter.get_policy().approved_changes);
@@ -20,9 +19,8 @@ pub(crate) fn list_changes<M: BorshSerialize + Clone>(
     let describe_change = |change: &Announcement| {
         let hash = change.compute_hash(&context.checkpoints.get_chain_id());
         let (state, reason) = classify_change(height_context, change);
-        let is_approving = |key: &PublicKey| {
-            Some(*key) == own_key || signing.is_some_and(|it| has_approval(context, it, key, &hash))
-        };
+        let is_approving =
+            |key: &PublicKey| signing.is_some_and(|it| has_approval(context, it, key, &hash));
         let approving_seats = (state == ChangeState::Approved).then(|| {
             let members = height_context.committee.get_record().members.iter();
             members
@@ -36,20 +34,20 @@ pub(crate) fn list_changes<M: BorshSerialize + Clone>(
     unapproved.iter().chain(approved_changes).map(describe_change).collect()
 }
 
-/// The node of `key` that votes decides. If none does, any can be the next, so each must approve.
+/// Returns whether the node that has the guard of `key` is known to approve the change.
 fn has_approval<M: BorshSerialize + Clone>(
     context: &Context<M>,
     signing: &Signing,
     key: &PublicKey,
     hash: &Hash,
 ) -> bool {
-    let links = context.peers.get_signer_links(key);
-    let is_approving =
-        |link| context.peers.get(link).is_some_and(|peer| peer.approved_changes.contains(hash));
-    match links.iter().find(|link| signing.voting_members.is_link_voting(context.now, **link)) {
-        Some(link) => is_approving(*link),
-        None => !links.is_empty() && links.iter().copied().all(is_approving),
+    let Signing { voter, heartbeats, .. } = signing;
+    if *key == voter.get_public_key() {
+        return !voter.is_standby() || signing.active_node_approvals.contains(hash);
     }
+    let link = heartbeats.find_active_link(&context.peers, context.lease_time, key);
+    link.and_then(|link| context.peers.get(link))
+        .is_some_and(|peer| peer.approved_changes.contains(hash))
 }
 
 pub(crate) fn classify_change(

@@ -3,13 +3,13 @@
 use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_agreement::{Voter, VoterCompletion, VoterMessage, VoterTiming};
-use pawl_certificate::encode;
+use pawl_certificate::{Hash, encode};
 use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
     ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peer, Peers, Quota,
     SignedAddressRecord,
 };
-use pawl_signer::{GuardState, SignRequest, SignResponse};
+use pawl_signer::{GuardState, SignRequest, SignResponse, TakeoverPriority};
 use pawl_status::{ChangeState, Status};
 use pawl_store::StoreResult;
 use rand::SeedableRng;
@@ -26,13 +26,15 @@ use crate::{
     guard_queue::SignPurpose,
     history::History,
     link_view::LinkView,
+    readiness::{HeartbeatState, NotReadyReason, check_chain, check_readiness},
     signing::{Signing, VoteVerdict, VoterInput},
     snapshot::complete_installation,
     stake_actions::EvidenceVerdict,
     state_root::StateHasher,
-    status::{StatusSource, find_attested_height, find_lag_reason},
+    status::{StatusSource, find_attested_height},
     store_identity::check_identity,
     tip_queue::TipQueue,
+    vote_quota::estimate_cost,
 };
 
 /// Time between rounds of periodic work, normally and while links are being opened.
@@ -329,20 +331,21 @@ impl<B: ChainBackend> Gadget<B> {
         Ok(())
     }
 
-    /// Rule G10. A key with a third of the seats has a lease without any other member.
-    pub fn is_ready_to_vote(&self, now: Duration) -> bool {
-        self.has_lease(now)
-            && self.is_chain_ready()
-            && self.signing.as_ref().is_some_and(|it| {
-                !it.voter.is_isolated() && it.is_ready_to_vote(&self.context, now)
-            })
+    /// Returns why this node's signer cannot vote at `now`, if it has one (rule A20).
+    pub fn find_not_ready_reason(&self, now: Duration) -> Option<NotReadyReason> {
+        let (signing, times) = (self.signing.as_ref()?, (now, self.links.get_lease_time(now)));
+        check_readiness(&self.context, &self.backend, &self.finalizer, signing, times).err()
     }
 
-    /// Returns whether this node can validate a proposal for the next checkpoint. Rules A20 and G10.
-    fn is_chain_ready(&self) -> bool {
-        self.backend.can_validate_blocks()
-            && !self.context.checkpoints.is_halted()
-            && find_lag_reason(&self.context, &self.finalizer, self.signing.as_ref()).is_none()
+    /// Returns what this node tells its remote guard (rule G10).
+    pub fn get_takeover_priority(&self, now: Duration) -> TakeoverPriority {
+        let reason = self.find_not_ready_reason(now);
+        reason.map_or(TakeoverPriority::Ready, |reason| reason.get_takeover_priority())
+    }
+
+    /// Returns the hashes of the changes that this node's operator approves, and that can still apply.
+    pub fn get_approved_changes(&self) -> &[Hash] {
+        self.links.get_approved_changes()
     }
 
     pub fn has_lease(&self, now: Duration) -> bool {
@@ -363,6 +366,7 @@ impl<B: ChainBackend> Gadget<B> {
             context: &self.context,
             finalizer: &self.finalizer,
             signing: self.signing.as_ref(),
+            not_ready_reason: self.find_not_ready_reason(self.context.now),
             lease_time: self.links.get_lease_time(self.context.now),
             tip: self.backend.get_tip(),
             chain: self.backend.create_summary()?,
@@ -431,7 +435,7 @@ impl<B: ChainBackend> Gadget<B> {
         let (now, mut sender) = (context.now, None);
         if let Some(peer) = context.peers.get_mut(connection) {
             (peer.last_received_at, sender) = (now, peer.signer);
-            if matches!(&message, Message::Voter(message) if message.implies_guard_lease()) {
+            if message.implies_guard_lease() {
                 peer.voted_at = Some(now);
             }
             // Rule S9. The handlers charge the other messages, except requested certificates.
@@ -476,16 +480,18 @@ impl<B: ChainBackend> Gadget<B> {
             }
             Message::Voter(message) => {
                 if let (Some(signing), Some(sender)) = (signing, sender)
-                    && signing.charge_message(context, connection, &sender, &message)
+                    && signing.charge_message(context, connection, &sender, estimate_cost(&message))
                     && !(matches!(*message, VoterMessage::PivotTimeAnswer(_))
                         && signing.is_term_outdated(context))
                 {
-                    match message.decode_heartbeat() {
-                        Some(heartbeat) => signing
-                            .voting_members
-                            .receive_heartbeat(context, connection, &sender, heartbeat),
-                        None => self.run_voter(VoterInput::Message(sender, message))?,
-                    }
+                    self.run_voter(VoterInput::Message(sender, message))?;
+                }
+            }
+            Message::Heartbeat(heartbeat) => {
+                if let (Some(signing), Some(sender)) = (signing, sender)
+                    && signing.charge_message(context, connection, &sender, MESSAGE_COST)
+                {
+                    signing.heartbeats.receive_heartbeat(context, connection, &sender, heartbeat);
                 }
             }
             Message::Snapshot(message) => {
@@ -547,15 +553,18 @@ impl<B: ChainBackend> Gadget<B> {
     }
 
     fn handle_signature(&mut self, response: SignResponse) -> StoreResult<()> {
+        let signing = self.signing.as_mut().expect("only a signer emits Job::Sign");
+        let records = signing.voter.get_guard_record().zip(response.state.record.as_deref());
+        let has_saved = records.is_some_and(|(previous, record)| previous != record);
+        let purpose = signing.guard_queue.complete_request(&response, has_saved);
         self.update_guard(response.state.clone());
-        let Self { context, backend, links, signing, .. } = self;
-        let signing = signing.as_mut().expect("only a signer emits Job::Sign");
-        match (signing.guard_queue.pop_purpose(), response.result.clone().ok().flatten()) {
+        let Self { context, backend, links, .. } = self;
+        match (purpose, response.result.clone().ok().flatten()) {
             (SignPurpose::Voter(id), _) => {
                 self.run_voter(VoterInput::Completion(id, VoterCompletion::Signed(response)))
             }
             // Only a remote guard fails these, and both are repeated.
-            (_, None) => Ok(()),
+            (_, None) | (SignPurpose::ProbeDisk, _) => Ok(()),
             (SignPurpose::AddressRecord(record), Some(signature)) => {
                 let record = SignedAddressRecord { record, signature };
                 let view = &LinkView(&context.checkpoints, backend);
@@ -572,8 +581,7 @@ impl<B: ChainBackend> Gadget<B> {
     fn update_guard(&mut self, state: GuardState) {
         let signing = self.signing.as_mut().expect("only a signer has a guard");
         self.links.set_standby(state.standby_reason.is_some());
-        signing.is_stale |= signing.voter.is_standby() != state.standby_reason.is_some();
-        signing.voter.update_guard(self.context.now, state);
+        signing.update_guard(self.context.now, state);
     }
 
     /// Execution waits for a timer, so that the host first relays the certificate. The chain's slice
@@ -629,18 +637,44 @@ impl<B: ChainBackend> Gadget<B> {
             }
             stake_actions.handle_tick(context, backend, voter, guard_queue)?;
         }
-        let is_chain_ready = self.is_chain_ready();
-        let Self { context, backend, links, signing, .. } = self;
-        if let Some(signing) = signing {
-            if signing.sync_monitor.is_probe_due(context.now)
-                && backend.get_newest_eligible()?.is_none()
-            {
-                context.persistence.request_sync();
-            }
-            signing.send_heartbeat(context, backend, is_chain_ready);
+        self.send_heartbeats()?;
+        self.tick_at = self.context.now
+            + if self.links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };
+        Ok(())
+    }
+
+    /// Renews the evidence of readiness, and tells the members the result (rule A20).
+    fn send_heartbeats(&mut self) -> StoreResult<()> {
+        let Self { context, backend, finalizer, signing: Some(signing), .. } = self else {
+            return Ok(());
+        };
+        let (now, lease_time) = (context.now, context.lease_time);
+        let own_key = signing.voter.get_public_key();
+        if signing.sync_monitor.is_probe_due(now) && backend.get_newest_eligible()?.is_none() {
+            context.persistence.request_sync();
         }
-        self.tick_at = context.now
-            + if links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };
+        if !signing.voter.is_standby() && context.checkpoints.is_member(&own_key) {
+            signing.guard_queue.probe_disk(context);
+        }
+        let delay = context.checkpoints.election.get_context().parameters.get_confirmation_delay();
+        signing.outage_monitor.record_backend_state(
+            lease_time,
+            backend.can_validate_blocks(),
+            delay,
+        );
+        if check_chain(context, backend, finalizer, signing).is_ok()
+            && let Some(age) = context.peers.get_leases().get_age(lease_time)
+        {
+            signing.outage_monitor.record_lease(lease_time, age, delay);
+        }
+        let state = match check_readiness(context, backend, finalizer, signing, (now, lease_time)) {
+            _ if signing.voter.is_standby() => HeartbeatState::Standby,
+            Ok(()) => {
+                HeartbeatState::Ready { height: context.checkpoints.get_executed().height + 1 }
+            }
+            Err(_) => HeartbeatState::NotReady,
+        };
+        signing.heartbeats.send_heartbeats(context, &own_key, state);
         Ok(())
     }
 
@@ -683,7 +717,7 @@ impl<B: ChainBackend> Gadget<B> {
                 }
                 (LinkChange::Closed(connection), signing) => {
                     if let Some(signing) = signing {
-                        signing.voting_members.remove_link(connection);
+                        signing.heartbeats.remove_link(connection);
                     }
                     sync.remove_peer(connection);
                     self.tip_queue.remove_peer(connection);
@@ -718,7 +752,6 @@ impl<B: ChainBackend> Gadget<B> {
         if mem::replace(&mut self.backend_revision, revision) != revision || has_new_revision {
             self.finalizer.is_due |= self.context.checkpoints.is_behind();
             if let Some(signing) = &mut self.signing {
-                signing.voting_members.observe_certificate(&self.context);
                 signing.is_stale = true;
             }
         }

@@ -18,8 +18,8 @@ mod job;
 mod lag;
 mod link_view;
 mod message;
-mod outage_monitor;
 mod persistence;
+mod readiness;
 mod replica;
 mod signing;
 mod snapshot;
@@ -27,10 +27,8 @@ mod stake_actions;
 mod state_root;
 mod status;
 mod store_identity;
-mod sync_monitor;
 mod tip_queue;
 mod vote_quota;
-mod voting_members;
 
 pub use backend::{
     ChainBackend, ChainInput, ChainSummary, FinalizationEffects, StakeAction, StakeStatus,
@@ -51,6 +49,7 @@ pub use message::{
     RequestId, count_bytes, estimate_response_cost,
 };
 pub use pawl_peers::PAIRING_COST;
+pub use readiness::{Heartbeat, HeartbeatState, NotReadyReason};
 pub use replica::Replica;
 pub use snapshot::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
 

@@ -7,7 +7,7 @@ use pawl_agreement::VoterMessage;
 use pawl_certificate::{Certificate, CommitteeRecord};
 use pawl_peers::{LinkMessage, decode_list};
 
-use crate::{HistoryMessage, SnapshotMessage};
+use crate::{Heartbeat, HeartbeatState, HistoryMessage, SnapshotMessage};
 
 /// Upper bound on the certificates of one response.
 pub const MAX_RESPONSE_CERTIFICATES: usize = 256;
@@ -43,6 +43,18 @@ pub enum Message<M> {
     Chain(M),
     Snapshot(SnapshotMessage),
     History(HistoryMessage),
+    Heartbeat(Heartbeat),
+}
+
+impl<M> Message<M> {
+    /// Returns whether this message shows that its sender is no standby (rule G11).
+    pub(crate) fn implies_guard_lease(&self) -> bool {
+        match self {
+            Self::Voter(message) => message.implies_guard_lease(),
+            Self::Heartbeat(heartbeat) => heartbeat.state != HeartbeatState::Standby,
+            _ => false,
+        }
+    }
 }
 
 /// Empty if the responder does not hold the requested height.

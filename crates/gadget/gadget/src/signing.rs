@@ -12,8 +12,9 @@ use pawl_agreement::{
     Answer, Environment, RequestId, VerifyResponse, Voter, VoterCompletion, VoterMessage,
     VoterOutput, VoterState,
 };
-use pawl_certificate::{Checkpoint, PublicKey, Seats, SignatureScheme};
+use pawl_certificate::{Checkpoint, Hash, PublicKey, Seats, SignatureScheme};
 use pawl_peers::ConnectionId;
+use pawl_signer::GuardState;
 use pawl_store::StoreResult;
 
 use crate::{
@@ -21,11 +22,9 @@ use crate::{
     Verification, WritePosition,
     certificate_sync::CertificateSync,
     guard_queue::{GuardQueue, SignPurpose},
-    outage_monitor::OutageMonitor,
+    readiness::{Heartbeats, OutageMonitor, SyncMonitor},
     stake_actions::StakeActions,
-    sync_monitor::SyncMonitor,
-    vote_quota::{MemberQuota, estimate_cost},
-    voting_members::VotingMembers,
+    vote_quota::MemberQuota,
 };
 
 pub(crate) struct VoteVerdict(pub RequestId, pub VerifyResponse);
@@ -44,7 +43,9 @@ pub(crate) struct Signing {
     pub is_stale: bool,
     pub guard_queue: GuardQueue,
     pub stake_actions: StakeActions,
-    pub voting_members: VotingMembers,
+    pub heartbeats: Heartbeats,
+    /// On a standby, the changes that the node with the guard approves.
+    pub active_node_approvals: Vec<Hash>,
     pub sync_monitor: SyncMonitor,
     pub outage_monitor: OutageMonitor,
     scheme: Arc<dyn SignatureScheme>,
@@ -62,7 +63,8 @@ impl Signing {
             is_stale: true,
             guard_queue: GuardQueue::default(),
             stake_actions: StakeActions::new(scheme.clone()),
-            voting_members: VotingMembers::default(),
+            heartbeats: Heartbeats::default(),
+            active_node_approvals: Vec::new(),
             sync_monitor: SyncMonitor::default(),
             outage_monitor: OutageMonitor::default(),
             scheme,
@@ -83,16 +85,16 @@ impl Signing {
         members.map(|member| member.public_key).collect()
     }
 
-    /// Charges `message` to `sender`. Returns false if that has used both its reserved time and the
+    /// Charges `cost` to `sender`. Returns false if that has used both its reserved time and the
     /// share of `connection` in the time for all peers.
     pub fn charge_message<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
         connection: ConnectionId,
         sender: &PublicKey,
-        message: &VoterMessage,
+        cost: Duration,
     ) -> bool {
-        let (now, cost) = (context.now, estimate_cost(message));
+        let now = context.now;
         let mut committees = context.checkpoints.iter_committees();
         committees.any(|committee| self.member_quota.charge_member(now, committee, sender, cost))
             || context.peers.charge_peer(now, connection, cost)
@@ -113,48 +115,16 @@ impl Signing {
             || members_ahead.map(|it| it.seats).sum::<Seats>() > max_faulty_seats
     }
 
-    /// Rule A20. `is_chain_ready` is whether the node can validate a proposal for the next checkpoint.
-    pub fn send_heartbeat<M: BorshSerialize + Clone>(
-        &mut self,
-        context: &mut Context<M>,
-        backend: &impl ChainBackend,
-        is_chain_ready: bool,
-    ) {
-        let height_context = context.checkpoints.election.get_context();
-        let delay = Duration::from_millis(height_context.parameters.confirmation_delay_ms);
-        self.outage_monitor.record_backend_state(
-            context.lease_time,
-            backend.can_validate_blocks(),
-            delay,
-        );
-        if is_chain_ready && let Some(age) = context.peers.get_leases().get_age(context.lease_time)
-        {
-            self.outage_monitor.record_lease(context.lease_time, age, delay);
+    /// Takes the newest state of the guard.
+    pub fn update_guard(&mut self, now: Duration, mut state: GuardState) {
+        let (was_standby, is_standby) = (self.voter.is_standby(), state.standby_reason.is_some());
+        self.is_stale |= was_standby != is_standby;
+        if was_standby && !is_standby {
+            // The voter now adopts the members' pivot times, as after a start (rule T4).
+            self.outage_monitor = OutageMonitor::default();
         }
-        let can_vote = self.voter.can_vote(height_context, context.now)
-            && is_chain_ready
-            && !self.outage_monitor.may_vote_late(context.lease_time)
-            && !self.guard_queue.is_overdue(context.now)
-            && self.is_ready_to_vote(context, context.now);
-        self.voting_members.send_heartbeat(context, &self.voter.get_public_key(), can_vote);
-    }
-
-    /// Returns whether this node's disk and its links to the members allow it to vote. Rule G10.
-    pub fn is_ready_to_vote<M: BorshSerialize + Clone>(
-        &self,
-        context: &Context<M>,
-        now: Duration,
-    ) -> bool {
-        let (own_key, committee) =
-            (self.voter.get_public_key(), context.checkpoints.get_committee());
-        let members = committee.get_record().members.iter().filter(|member| {
-            member.public_key == own_key
-                || self.voting_members.has_contact(context, now, &member.public_key)
-        });
-        let has_quorum = members.map(|it| it.seats).sum::<Seats>() >= committee.get_quorum();
-        // A key without a seat keeps no links to the members.
-        (has_quorum || !context.checkpoints.is_member(&own_key))
-            && !self.sync_monitor.is_disk_slow(now)
+        self.active_node_approvals = mem::take(&mut state.active_node_approvals);
+        self.voter.update_guard(now, state);
     }
 
     /// A signer that has seen conflicting certificates signs nothing more (rule R3).

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use pawl_agreement::{Voter, VoterState};
-use pawl_certificate::{BlockId, Member, PublicKey, Seats};
-use pawl_finality::election::Election;
-use pawl_status::{FinalityState, RefusedPeer, SignerState, SignerStatus, Status};
+use pawl_certificate::{BlockId, Member};
+use pawl_status::{FinalityState, RefusedPeer, SignerState, SignerStatus, Status, StopSafety};
 
 use crate::{
-    ChainSummary, CheckpointChain, Context, change_status::list_changes, finalizer::Finalizer,
+    ChainSummary, CheckpointChain, Context,
+    change_status::list_changes,
+    finalizer::Finalizer,
+    readiness::{NotReadyReason, assess_stop_safety},
     signing::Signing,
 };
 
@@ -21,6 +23,7 @@ pub(crate) struct StatusSource<'a, M> {
     pub context: &'a Context<M>,
     pub finalizer: &'a Finalizer,
     pub signing: Option<&'a Signing>,
+    pub not_ready_reason: Option<NotReadyReason>,
     /// The reading of the clock of leases that corresponds to `context.now`.
     pub lease_time: Duration,
     pub tip: BlockId,
@@ -37,7 +40,9 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let (reported, reported_hash) = self.finalizer.get_reported();
         let height_context = checkpoints.get_election().get_context();
         let finalized = height_context.get_pivot_of(reported);
-        let mut signer = self.signing.map(|signing| create_signer_status(signing, self.context));
+        let mut signer = self.signing.map(|signing| {
+            create_signer_status(signing, self.context, self.not_ready_reason.as_ref())
+        });
         let checkpoint_age =
             *now - self.finalizer.finalized_at.unwrap_or(self.finalizer.started_at);
         // A restart or a late download must not make an old checkpoint look new.
@@ -59,6 +64,10 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             && !matches!(finality, FinalityState::Advancing | FinalityState::Waiting)
         {
             (signer.can_stop, signer.tolerated_failure_count) = (false, None);
+            signer.stop_safety = match finality {
+                FinalityState::Paused => StopSafety::Unsafe,
+                _ => StopSafety::Unknown,
+            };
         }
         if let Some(history_reason) = &self.history_reason
             && (is_partitioned || finality == FinalityState::Syncing)
@@ -104,14 +113,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             refused_peers,
             unfinalized_block_count: self.chain.unfinalized_block_count,
             pending_transaction_count: self.chain.pending_transaction_count,
-            changes: list_changes(
-                self.context,
-                signer
-                    .as_ref()
-                    .filter(|it| it.state != SignerState::Standby)
-                    .map(|it| it.public_key),
-                self.signing,
-            ),
+            changes: list_changes(self.context, self.signing),
             signer,
         };
         if !checkpoints.certificates.is_trusted() {
@@ -241,42 +243,12 @@ pub(crate) fn find_attested_height(voter: &Voter, checkpoints: &CheckpointChain)
     Some(signed_height.max(certified_height))
 }
 
-/// Returns whether the next term, if it is not drawn yet, will need `own_key` by the shares of its stake table.
-fn is_needed_after_draw(
-    election: &Election,
-    own_key: &PublicKey,
-    is_voting: impl Fn(&Member) -> bool,
-) -> bool {
-    let context = election.get_context();
-    // Version 1 draws only one cohort per term.
-    let is_drawn = election.get_upcoming_committee().is_some() || context.get_version() == 1;
-    let Some(table) = election.get_pending_stake().filter(|_| !is_drawn) else { return false };
-    let (committee, seat_count) = (&context.committee, context.committee.get_total_seats());
-    let seat_share = table.compute_seat_share(seat_count);
-    let (mut own_amount, mut voting_amount, mut total) = (0, 0, 0);
-    for entry in &table.entries {
-        let member =
-            committee.find_member(&entry.public_key).and_then(|it| committee.get_member(it).ok());
-        let amount = u128::from(entry.amount.0);
-        if entry.public_key == *own_key {
-            own_amount = amount;
-        } else if member.is_some_and(&is_voting) {
-            voting_amount += amount;
-        } else if member.is_none() && entry.amount < seat_share {
-            // It sends no heartbeats, so the small keys that have seats represent it.
-            continue;
-        }
-        total += amount;
-    }
-    own_amount > 0
-        && voting_amount * u128::from(seat_count) < total * u128::from(committee.get_quorum())
-}
-
 fn create_signer_status<M: BorshSerialize + Clone>(
-    Signing { voter, voting_members, outage_monitor, .. }: &Signing,
+    Signing { voter, heartbeats, .. }: &Signing,
     context: &Context<M>,
+    not_ready_reason: Option<&NotReadyReason>,
 ) -> SignerStatus {
-    let Context { checkpoints, peers, .. } = context;
+    let Context { lease_time, checkpoints, peers, .. } = context;
     let (status, public_key) = (voter.get_status(), voter.get_public_key());
     let committee = checkpoints.get_committee();
     let is_reachable = |member: &Member| {
@@ -286,26 +258,12 @@ fn create_signer_status<M: BorshSerialize + Clone>(
     let reachable_seats = members.iter().filter(|it| is_reachable(it)).map(|it| it.seats).sum();
     let seats =
         committee.find_member(&public_key).map_or(0, |index| members[usize::from(index)].seats);
+    // A standby describes its key, whose active node does not send it heartbeats.
     let is_voting = |member: &Member| match member.public_key == public_key {
-        true => matches!(status.state, VoterState::Active | VoterState::Standby),
-        false => voting_members.is_voting(context, &member.public_key),
+        true => not_ready_reason.is_none() || voter.is_standby(),
+        false => heartbeats.is_voting(peers, *lease_time, &member.public_key),
     };
-    let can_stop = checkpoints.iter_committees().enumerate().all(|(committee_index, committee)| {
-        let Some(own_index) = committee.find_member(&public_key) else { return true };
-        let own_seats = committee.get_record().members[usize::from(own_index)].seats;
-        // Votes are not relayed, so a member needs its own contact with a quorum without this key.
-        let keeps_quorum = |member: &Member| {
-            voting_members
-                .get_missing_seats(context, &member.public_key, committee_index)
-                .is_some_and(|missing_seats| {
-                    missing_seats + own_seats + committee.get_quorum()
-                        <= committee.get_total_seats()
-                })
-        };
-        let others = committee.get_record().members.iter().filter(|it| it.public_key != public_key);
-        let other_seats: Seats = others.filter(|it| keeps_quorum(it)).map(|it| it.seats).sum();
-        other_seats >= committee.get_quorum()
-    }) && !is_needed_after_draw(&checkpoints.election, &public_key, is_voting);
+    let stop_safety = assess_stop_safety(context, heartbeats, &public_key);
     let tolerated_failure_count = committee.count_tolerated_failures(is_voting);
     SignerStatus {
         public_key,
@@ -317,13 +275,27 @@ fn create_signer_status<M: BorshSerialize + Clone>(
             VoterState::Standby => SignerState::Standby,
             VoterState::Failed => SignerState::Failed,
         },
-        reason: status.reason.or_else(|| outage_monitor.describe_wait(context.lease_time)),
+        reason: describe_signer(status.reason, not_ready_reason),
+        is_ready: not_ready_reason.is_none(),
         seats,
         reachable_seats,
-        can_stop,
+        can_stop: stop_safety == StopSafety::Safe,
+        stop_safety,
         stake_end_time_ms: None,
         tolerated_failure_count: tolerated_failure_count.filter(|_| seats > 0),
         round: status.round,
         last_signed_height: status.last_signed_height,
+    }
+}
+
+/// Joins the voter's explanation of its state and the reason for not being ready.
+fn describe_signer(
+    voter_reason: Option<String>,
+    not_ready_reason: Option<&NotReadyReason>,
+) -> Option<String> {
+    match (voter_reason, not_ready_reason) {
+        (reason, None | Some(NotReadyReason::Voter(_))) => reason,
+        (Some(reason), Some(not_ready_reason)) => Some(format!("{reason}; {not_ready_reason}")),
+        (None, Some(not_ready_reason)) => Some(not_ready_reason.to_string()),
     }
 }

@@ -455,6 +455,10 @@ impl LinkManager {
         self.approved_changes = hashes.take(MAX_APPROVED_CHANGES).collect();
     }
 
+    pub fn get_approved_changes(&self) -> &[Hash] {
+        &self.approved_changes
+    }
+
     fn send_due_hellos<M: WireMessage>(
         &mut self,
         now: Duration,

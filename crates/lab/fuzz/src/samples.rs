@@ -5,8 +5,8 @@ use std::{fs, path::Path};
 use pawl_certificate::{Hash, encode};
 use pawl_client::StreamCursor;
 use pawl_engine::{
-    DagMessage, HistoryMessage, HistoryRequest, HistoryResponse, LeafPage, LinkMessage, Message,
-    SnapshotMessage, encode_frame,
+    DagMessage, Heartbeat, HeartbeatState, HistoryMessage, HistoryRequest, HistoryResponse,
+    LeafPage, LinkMessage, Message, SnapshotMessage, encode_frame,
 };
 use pawl_node::keystore::{KdfCost, Keystore};
 use pawl_signer::{BlsSecretKey, SecretKey, export_guard};
@@ -60,6 +60,9 @@ fn create_session() -> (Session, Vec<Message>) {
     let page = LeafPage { first_height: 1, peaks: vec![Hash::ZERO], leaves: vec![Hash::ZERO] };
     let response = Box::new(HistoryResponse::Leaves(page));
     messages.push(Message::History(HistoryMessage::Response(response)));
+    let state = HeartbeatState::Ready { height: 1 };
+    let heartbeat = Heartbeat { sent_at_ms: Some(1), state, missing_seats: [1, 0] };
+    messages.push(Message::Heartbeat(heartbeat));
     (session, messages)
 }
 

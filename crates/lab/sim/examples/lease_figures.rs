@@ -1,4 +1,4 @@
-//! Prints the age of leases and their cost in frames, with blocks and without.
+//! Prints the age of leases and the cost of a node, with blocks and without.
 //!
 //! Usage: `lease_figures SIGNERS NODES`.
 
@@ -24,9 +24,11 @@ fn main() {
         }
         config.site_delays = SITE_DELAYS_MS.map(|row| row.map(Duration::from_millis).into()).into();
         config.traffic.deposits_per_second = 0.0;
+        config.encodes_frames = true;
         let mut simulation = Simulation::new(config);
         simulation.run_for(WARMUP_DURATION);
         let first_counts = simulation.get_outcome().messages.clone();
+        let first_cpu_times = Vec::from_iter((0..node_count).map(|it| simulation.get_cpu_time(it)));
         let (mut ages_ms, mut refusal_count) = (Vec::new(), 0);
         for _ in 0..SAMPLE_COUNT {
             simulation.run_for(SAMPLE_INTERVAL);
@@ -42,11 +44,20 @@ fn main() {
              {refusal_count} of {} samples not current",
             ages_ms.len()
         );
-        for name in ["frames", "lease"] {
+        for name in ["frames", "frame_bytes", "lease"] {
             let count =
                 simulation.get_outcome().messages.get_count(name) - first_counts.get_count(name);
             let node_seconds = (SAMPLE_INTERVAL * SAMPLE_COUNT).as_secs_f64() * node_count as f64;
             println!("  {name}: {:.2} per node and second", count as f64 / node_seconds);
+        }
+        for (name, nodes) in [("signer", 0..signer_count), ("relay", signer_count..node_count)] {
+            let loads = Vec::from_iter(nodes.map(|node| {
+                let cpu_time = simulation.get_cpu_time(node) - first_cpu_times[node];
+                1000.0 * cpu_time.div_duration_f64(SAMPLE_INTERVAL * SAMPLE_COUNT)
+            }));
+            let mean = loads.iter().sum::<f64>() / loads.len() as f64;
+            let max = loads.into_iter().fold(0.0, f64::max);
+            println!("  CPU time of a {name}: mean {mean:.2} ms/s, max {max:.2} ms/s");
         }
     }
 }

@@ -165,8 +165,7 @@ fn no_partition_pause_or_restart_makes_the_key_sign_twice_or_lose_its_guard() {
 }
 
 #[test]
-#[ignore = "only a start adopts the pivot times of the other members"]
-fn open_defect_standby_that_missed_blocks_votes_on_time_after_it_takes_over() {
+fn standby_that_missed_blocks_votes_on_time_after_it_takes_over() {
     let (delay, outage) = (Duration::from_secs(30), Duration::from_secs(20));
     let mut simulation = start_network_with_delay(0, 1, delay);
     simulation.run_for(delay);
@@ -209,8 +208,7 @@ fn approval_of_a_standby_counts_only_if_its_active_node_approves() {
 }
 
 #[test]
-#[ignore = "nodes of one key exchange no heartbeats, so a standby does not know which one votes"]
-fn open_defect_standby_does_not_count_the_approval_of_another_standby() {
+fn standby_does_not_count_the_approval_of_another_standby() {
     let nodes = [0, 4, 5];
     for (seed, other_node) in (0..12).zip(nodes.into_iter().cycle()) {
         let mut config = Config::with_equal_signers(4, Duration::from_secs(1));
@@ -233,4 +231,13 @@ fn open_defect_standby_does_not_count_the_approval_of_another_standby() {
             assert_eq!(status.changes[0].approving_seats, Some(0), "seed {seed}, node {node}");
         }
     }
+}
+
+#[test]
+fn standby_replaces_an_active_node_whose_clock_refuses_the_certified_time() {
+    let step_clock: Fault = |simulation, node| {
+        let origin = Duration::from_secs(1 << 32);
+        simulation.apply_action(Action::SetWallClock { node, origin });
+    };
+    check_failover(0, step_clock, 3);
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::mpsc, time::Duration};
 
-use pawl_api::{ChangeState, FinalityState, SignerState, Status};
+use pawl_api::{ChangeState, FinalityState, SignerState, Status, StopSafety};
 use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
 use pawl_engine::{LinkMessage, Message};
 use pawl_sim::{Action, Config, Hardware, Medium, NodeConfig, Partition, Simulation};
@@ -61,8 +61,8 @@ fn linked_member_that_does_not_vote_lets_no_other_stop() {
         let can_stop = |it: &mut Simulation| get_status(it, 0).signer.unwrap().can_stop;
         assert!(simulation.wait_until(TIMEOUT, can_stop));
         simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, message| {
-            let is_dropped =
-                [sender, receiver].contains(&1) && matches!(message, Message::Voter(_));
+            let is_dropped = [sender, receiver].contains(&1)
+                && matches!(message, Message::Voter(_) | Message::Heartbeat(_));
             (!is_dropped).then_some(Duration::ZERO)
         })));
         if is_restarted {
@@ -123,17 +123,51 @@ fn member_that_cannot_vote_can_stop() {
     assert_eq!([0, 1].map(|node| get_can_stop(&mut simulation, node)), [true, false]);
 }
 
+fn get_stop_safety(simulation: &mut Simulation, node: usize) -> StopSafety {
+    get_status(simulation, node).signer.unwrap().stop_safety
+}
+
 #[test]
-#[ignore = "a member of release 0.3.0 does not report its links"]
-fn open_defect_unlinked_members_without_heartbeats_let_no_third_stop() {
-    let mut simulation = Simulation::new(create_config());
-    simulation.set_frame_filter(Some(Box::new(|_, sender, receiver, message| {
-        let is_heartbeat =
-            matches!(message, Message::Voter(it) if it.get_heartbeat_height().is_some());
-        (!is_heartbeat && !matches!((sender, receiver), (1, 2) | (2, 1))).then_some(Duration::ZERO)
-    })));
-    simulation.run_for(Duration::from_secs(10));
-    assert!(!simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
+fn stop_safety_is_unknown_without_recent_heartbeats() {
+    // The delay exceeds the validity of a heartbeat, so each is outdated when it arrives.
+    for heartbeat_delay in [None, Some(Duration::from_secs(4))] {
+        let mut simulation = start_simulation(create_config());
+        simulation.set_frame_filter(Some(Box::new(move |_, _, receiver, message| {
+            match (receiver, message) {
+                (0, Message::Heartbeat(_)) => heartbeat_delay,
+                _ => Some(Duration::ZERO),
+            }
+        })));
+        simulation.run_for(Duration::from_secs(4));
+        let is_known = |it: &mut Simulation| get_stop_safety(it, 0) != StopSafety::Unknown;
+        assert!(!simulation.wait_until(TIMEOUT / 3, is_known), "{heartbeat_delay:?}");
+        let signer = get_status(&mut simulation, 0).signer.unwrap();
+        assert!(!signer.is_ready && !signer.can_stop, "{signer:?}");
+    }
+}
+
+#[test]
+fn status_names_the_reason_for_which_members_do_not_count_a_signer() {
+    type Fault = fn(&mut Simulation);
+    let faults: [(Fault, &str); 3] = [
+        (|it| it.apply_action(create_sync_delay(1, TIMEOUT)), "a sync of data_directory"),
+        (|it| it.block_guard(1, TIMEOUT), "the guard has not answered"),
+        (
+            |it| it.apply_action(Action::SetPartition(Some(Partition::isolate_group(4, &[1])))),
+            "no lease",
+        ),
+    ];
+    for (inject_fault, expected_reason) in faults {
+        let mut simulation = start_idle_simulation();
+        let signer = get_status(&mut simulation, 1).signer.unwrap();
+        assert_eq!((signer.is_ready, signer.reason), (true, None));
+        inject_fault(&mut simulation);
+        simulation.run_for(Duration::from_secs(6));
+        let signer = get_status(&mut simulation, 1).signer.unwrap();
+        assert!(!signer.is_ready, "{expected_reason}");
+        assert!(signer.reason.as_ref().unwrap().contains(expected_reason), "{signer:?}");
+        assert_eq!(get_stop_safety(&mut simulation, 0), StopSafety::Unsafe, "{expected_reason}");
+    }
 }
 
 fn create_sync_delay(node: usize, sync_latency: Duration) -> Action {
@@ -182,8 +216,7 @@ fn member_whose_disk_hangs_between_blocks_stops_counting() {
 }
 
 #[test]
-#[ignore = "only a vote writes to the guard's disk"]
-fn open_defect_member_whose_guard_hangs_between_blocks_stops_counting() {
+fn member_whose_guard_hangs_between_blocks_stops_counting() {
     let mut simulation = start_idle_simulation();
     simulation.block_guard(1, TIMEOUT);
     simulation.run_for(Duration::from_millis(3500));
@@ -214,28 +247,13 @@ fn certificates_from_before_the_restart_of_a_member_do_not_count() {
     simulation.run_for(Duration::from_secs(5));
     simulation.apply_action(Action::Kill { node: 1 });
     simulation.set_frame_filter(Some(Box::new(|_, sender, _, message| {
-        (sender != 1 || !matches!(message, Message::Voter(_))).then_some(Duration::ZERO)
+        (sender != 1 || !matches!(message, Message::Voter(_) | Message::Heartbeat(_)))
+            .then_some(Duration::ZERO)
     })));
     simulation.apply_action(Action::start_intact(1));
     simulation.run_for(Duration::from_secs(20));
     simulation.apply_action(Action::start_intact(0));
     assert!(!simulation.wait_until(TIMEOUT / 3, |it| get_can_stop(it, 0)));
-}
-
-/// Release 0.3.0 sends none.
-#[test]
-fn member_without_heartbeats_counts_while_it_signs() {
-    let mut simulation = Simulation::new(create_config());
-    simulation.set_frame_filter(Some(Box::new(|_, _, _, message| match message {
-        Message::Voter(message) if message.get_heartbeat_height().is_some() => None,
-        _ => Some(Duration::ZERO),
-    })));
-    simulation.apply_action(Action::SetNodeLag { node: 0, lag: Duration::from_millis(20) });
-    simulation.run_for(Duration::from_secs(1));
-    assert!(simulation.wait_until(TIMEOUT, |it| get_can_stop(it, 0)));
-    simulation.apply_action(Action::Pause { node: 1, duration: TIMEOUT });
-    simulation.run_for(Duration::from_millis(3500));
-    assert!(!get_can_stop(&mut simulation, 0));
 }
 
 #[test]

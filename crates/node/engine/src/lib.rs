@@ -17,10 +17,11 @@ pub use pawl_dag_sync::{
 };
 pub use pawl_finality::{leaves::LeafPage, trusted_history::CheckpointId};
 pub use pawl_gadget::{
-    Ancestor, ArchivedRange, CertificatePage, Completion, EngineError, Event, HistoryMessage,
-    HistoryRequest, HistoryResponse, Job, JobRunner, MAX_PRIORITY_TIME, MAX_RESPONSE_CERTIFICATES,
-    Manifest, ManifestPage, PAIRING_COST, Priority, RequestId, SnapshotMessage, SnapshotRequest,
-    SnapshotResponse, Verdict, Verification, compute_state_root, get_due_state_height,
+    Ancestor, ArchivedRange, CertificatePage, Completion, EngineError, Event, Heartbeat,
+    HeartbeatState, HistoryMessage, HistoryRequest, HistoryResponse, Job, JobRunner,
+    MAX_PRIORITY_TIME, MAX_RESPONSE_CERTIFICATES, Manifest, ManifestPage, PAIRING_COST, Priority,
+    RequestId, SnapshotMessage, SnapshotRequest, SnapshotResponse, Verdict, Verification,
+    compute_state_root, get_due_state_height,
 };
 pub use pawl_peers::{
     AddressRecord, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, MAX_ADDRESSES,

@@ -231,7 +231,9 @@ impl<C: HostedChain> EventLoop<C> {
         let mut deadline = self.chain.get_deadline();
         if let Some(guard) = &mut self.remote_guard {
             let suspended_time = self.suspension_clock.read_suspended_time();
-            guard.start_call(now + suspended_time, self.chain.get_gadget().is_ready_to_vote(now));
+            let gadget = self.chain.get_gadget();
+            let priority = gadget.get_takeover_priority(now);
+            guard.start_call(now + suspended_time, priority, gadget.get_approved_changes());
             let guard_deadline = guard.client.get_deadline().unwrap_or(Duration::MAX);
             deadline = deadline.min(guard_deadline.saturating_sub(suspended_time));
         }

@@ -103,6 +103,7 @@ fn add_signer_status(registry: &mut Registry, signer: &SignerStatus) {
             "Unix time at which most of this key's stake stops counting, or 0",
             signer.stake_end_time_ms.unwrap_or(0) / 1000,
         ),
+        ("signer_ready", "1 if this node can vote now", signer.is_ready.into()),
         ("signer_round", "Round at the current height", signer.round.into()),
         ("signer_last_signed_height", "Newest checkpoint signed", signer.last_signed_height),
         (

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use pawl_api::Status;
+use pawl_api::{Status, StopSafety};
 use pawl_client::{Client, SecretUrl};
 use pawl_node::{config::DEFAULT_RPC_ADDRESS, format_state};
 
@@ -65,11 +65,16 @@ fn list_rows(status: &Status) -> Vec<(&'static str, String)> {
     }));
     if let Some(signer) = &status.signer {
         let reason = signer.reason.as_ref().map(|reason| format!(": {reason}")).unwrap_or_default();
+        let can_stop = match signer.stop_safety {
+            _ if signer.can_stop => "yes",
+            StopSafety::Unsafe => "no: finality could pause",
+            _ => "unknown: this node lacks recent evidence from the members",
+        };
         rows.extend([
             ("Signer", format!("{}{reason}", format_state(signer.state))),
             ("Public key", signer.public_key.to_string()),
             ("Seats", format!("{} held, {} reachable", signer.seats, signer.reachable_seats)),
-            ("Can stop", if signer.can_stop { "yes" } else { "no: finality could pause" }.into()),
+            ("Can stop", can_stop.into()),
             ("Last signed", format!("checkpoint {}", signer.last_signed_height)),
         ]);
         rows.extend(signer.stake_end_time_ms.map(|time_ms| {

@@ -6,7 +6,7 @@ use pawl_certificate::{Committee, Hash, PublicKey, Signature, encode};
 
 use super::{
     LEASE_DURATION,
-    wire::{Call, Reply, Response, WIRE_VERSION},
+    wire::{Call, Reply, Response, TakeoverPriority, WIRE_VERSION},
 };
 use crate::{GuardError, GuardState, SignRequest, SignResponse};
 
@@ -56,7 +56,13 @@ impl GuardClient {
 
     /// Returns a call without a request.
     pub fn create_probe(chain_id: Hash) -> Vec<u8> {
-        encode(&Call { version: WIRE_VERSION, chain_id, is_ready: false, request: None })
+        encode(&Call {
+            version: WIRE_VERSION,
+            chain_id,
+            priority: TakeoverPriority::NotReady,
+            approved_changes: Vec::new(),
+            request: None,
+        })
     }
 
     /// Returns the key in the reply to [`Self::create_probe`], or why the server refuses this node.
@@ -82,7 +88,12 @@ impl GuardClient {
     }
 
     /// Returns the next call, if one is due. The host answers with [`Self::handle_reply`].
-    pub fn poll_call(&mut self, now: Duration, is_ready: bool) -> Option<Vec<u8>> {
+    pub fn poll_call(
+        &mut self,
+        now: Duration,
+        priority: TakeoverPriority,
+        approved_changes: &[Hash],
+    ) -> Option<Vec<u8>> {
         self.expire_lease(now);
         if self.pending_call.is_some() {
             return None;
@@ -96,7 +107,13 @@ impl GuardClient {
         }
         self.pending_call = Some((now, request.is_some()));
         let request = request.map(|(it, committee)| (it.into(), committee.get_record().clone()));
-        Some(encode(&Call { version: WIRE_VERSION, chain_id: self.chain_id, is_ready, request }))
+        Some(encode(&Call {
+            version: WIRE_VERSION,
+            chain_id: self.chain_id,
+            priority,
+            approved_changes: approved_changes.to_vec(),
+            request,
+        }))
     }
 
     /// Takes the reply to the newest call, or why there is none. No call is ever sent twice.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 pub use client::{GuardClient, GuardEvent};
 pub use server::GuardServer;
+pub use wire::TakeoverPriority;
 
 /// The server gives the guard to another node only this long after it last renewed the lease.
 const LEASE_DURATION: Duration = Duration::from_secs(2);

@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pawl_certificate::{Committee, SignatureScheme, encode};
+use pawl_certificate::{Committee, Hash, SignatureScheme, encode};
 
 use super::{
     LEASE_DURATION,
-    wire::{Call, Reply, Response, WIRE_VERSION},
+    wire::{Call, Reply, Response, TakeoverPriority, WIRE_VERSION},
 };
 use crate::{Evidence, GuardError, GuardState, SignRequest, Signer};
 
-/// A node counts as ready for this long after a call that says so.
-const READY_DURATION: Duration = Duration::from_secs(1);
+/// A node's priority counts for this long after its call.
+const PRIORITY_DURATION: Duration = Duration::from_secs(1);
 
 /// A [`Signer`] for several nodes. The host numbers their authenticated connections, and reuses no number.
 pub struct GuardServer {
@@ -22,16 +22,25 @@ pub struct GuardServer {
     lease_end: Duration,
     /// Whether the newest reply to `holder` has made it a standby.
     is_holder_refused: bool,
-    /// Until when each connection's node counts as ready.
-    ready_until: BTreeMap<u64, Duration>,
+    /// The changes that the node of `holder` approves.
+    holder_approvals: Vec<Hash>,
+    /// The newest priority of each connection's node, and when it expires.
+    priorities: BTreeMap<u64, (TakeoverPriority, Duration)>,
 }
 
 impl GuardServer {
     /// `now` is a time at which no other process had the guard. A lease from an earlier one expires first.
     pub fn new(signer: Signer, scheme: Arc<dyn SignatureScheme>, now: Duration) -> Self {
         let lease_end = now + LEASE_DURATION;
-        let ready_until = BTreeMap::new();
-        Self { signer, scheme, holder: None, lease_end, is_holder_refused: false, ready_until }
+        Self {
+            signer,
+            scheme,
+            holder: None,
+            lease_end,
+            is_holder_refused: false,
+            holder_approvals: Vec::new(),
+            priorities: BTreeMap::new(),
+        }
     }
 
     pub fn get_signer(&self) -> &Signer {
@@ -50,7 +59,7 @@ impl GuardServer {
 
     /// The host calls it only if the node has closed `connection`, and so has given up its lease or has ended.
     pub fn release_connection(&mut self, connection: u64) {
-        self.ready_until.remove(&connection);
+        self.priorities.remove(&connection);
         if self.holder.take_if(|holder| *holder == connection).is_some() {
             self.lease_end = Duration::ZERO;
         }
@@ -63,7 +72,10 @@ impl GuardServer {
         if call.chain_id != chain_id {
             return Err(format!("it has chain_id {chain_id}, and the node {}", call.chain_id));
         }
-        let standby_reason = self.renew_lease(now, connection, call.is_ready).err();
+        let standby_reason = self.renew_lease(now, connection, call.priority).err();
+        if standby_reason.is_none() {
+            self.holder_approvals = call.approved_changes;
+        }
         let result = call.request.map_or(Ok(None), |(request, committee)| {
             let committee = Arc::new(Committee::new(committee).or(Err(GuardError::WrongQuorum))?);
             let request = request.verify(&*self.scheme, &committee)?;
@@ -77,7 +89,13 @@ impl GuardServer {
             self.signer.handle_request(&request).result
         });
         let state = match standby_reason {
-            Some(reason) => GuardState::for_standby(self.signer.get_public_key(), reason),
+            Some(reason) => GuardState {
+                active_node_approvals: match self.holder.is_some() && now < self.lease_end {
+                    true => self.holder_approvals.clone(),
+                    false => Vec::new(),
+                },
+                ..GuardState::for_standby(self.signer.get_public_key(), reason)
+            },
             None => self.signer.get_state(),
         };
         Ok(Response { result, state })
@@ -99,20 +117,17 @@ impl GuardServer {
         &mut self,
         now: Duration,
         connection: u64,
-        is_ready: bool,
+        priority: TakeoverPriority,
     ) -> Result<(), &'static str> {
         // A node sends one call at a time, so it has read that reply and given up its lease.
         if self.holder == Some(connection) && self.is_holder_refused {
             self.release_connection(connection);
         }
-        self.ready_until.retain(|&other, end| other != connection && now < *end);
-        if is_ready {
-            self.ready_until.insert(connection, now + READY_DURATION);
-        } else if !self.ready_until.is_empty() {
+        self.priorities.retain(|_, (_, end)| now < *end);
+        self.priorities.insert(connection, (priority, now + PRIORITY_DURATION));
+        if self.priorities.values().any(|(other, _)| *other > priority) {
             self.is_holder_refused |= self.holder == Some(connection);
-            return Err("this node is behind or halted, has a slow disk, or lacks a working \
-                        enforcing node or contact with a quorum, and another node of this signer \
-                        is ready to vote");
+            return Err("this node is not ready to vote, and another node of this signer is");
         }
         if self.holder != Some(connection) && now < self.lease_end {
             return Err("another node has the signer, or had it less than 2 s ago");

@@ -9,14 +9,24 @@ use pawl_certificate::{
 
 use crate::{GuardError, GuardState, Quorum, SignRequest, VerifiedQuorum};
 
-pub(super) const WIRE_VERSION: u16 = 1;
+pub(super) const WIRE_VERSION: u16 = 2;
+
+/// How well a node could vote with the guard. The guard prefers the greatest (rule G10).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum TakeoverPriority {
+    NotReady,
+    /// It can vote, but may do so late or refuse a proposal.
+    Degraded,
+    Ready,
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Call {
     pub version: u16,
     pub chain_id: Hash,
-    /// Whether the node is in contact with the committee.
-    pub is_ready: bool,
+    pub priority: TakeoverPriority,
+    /// The hashes of the changes that the node's operator approves.
+    pub approved_changes: Vec<Hash>,
     /// The request and the committee of its quorums. Without them, the call only asks for the lease.
     pub request: Option<(Request, CommitteeRecord)>,
 }
@@ -71,6 +81,7 @@ pub(super) enum Request {
     Recover {
         newest: Option<Certificate>,
     },
+    ProbeDisk,
 }
 
 impl From<SignRequest> for Request {
@@ -105,6 +116,7 @@ impl From<SignRequest> for Request {
             SignRequest::AddressRecord { record_bytes } => Self::AddressRecord { record_bytes },
             SignRequest::Resume { suspended_term } => Self::Resume { suspended_term },
             SignRequest::MarkStale => Self::MarkStale,
+            SignRequest::ProbeDisk => Self::ProbeDisk,
             SignRequest::Recover { newest } => Self::Recover { newest: copy_certificate(newest) },
         }
     }
@@ -150,6 +162,7 @@ impl Request {
             Self::AddressRecord { record_bytes } => SignRequest::AddressRecord { record_bytes },
             Self::Resume { suspended_term } => SignRequest::Resume { suspended_term },
             Self::MarkStale => SignRequest::MarkStale,
+            Self::ProbeDisk => SignRequest::ProbeDisk,
             Self::Recover { newest } => SignRequest::Recover { newest: newest.map(Arc::new) },
         })
     }

@@ -197,7 +197,7 @@ fn guard_that_refuses_a_valid_vote_is_reported() {
     let get_status = |node: &Node| {
         let has_reason =
             node.voter.get_status().reason.is_some_and(|it| it.contains("pawl signer"));
-        (node.voter.can_vote(node.election.get_context(), node.chain.now), has_reason)
+        (!node.voter.has_guard_error(), has_reason)
     };
     assert_eq!(get_status(&harness.node), (false, true));
     harness.node.is_deferred = |_| false;

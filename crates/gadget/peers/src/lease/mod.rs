@@ -124,6 +124,15 @@ impl Leases {
         statements.filter(|it| it.member.is_none()).map(|statement| statement.height).min()
     }
 
+    /// Returns a lower bound on the peer's clock at `now`, once a reading of it has arrived.
+    pub fn convert_to_peer_time(
+        &self,
+        connection: ConnectionId,
+        now: Duration,
+    ) -> Option<Duration> {
+        self.links.get(&connection)?.clock?.convert_time(now)
+    }
+
     pub fn add_link(&mut self, connection: ConnectionId) {
         self.links.insert(connection, LeaseLink::default());
     }

@@ -44,6 +44,7 @@ fn get_message_name(message: &Message<BitcoinMessage>) -> &'static str {
         Message::Voter(_) => "voter",
         Message::Link(LinkMessage::Status(_)) => "status",
         Message::Snapshot(_) | Message::History(_) => "snapshot",
+        Message::Heartbeat(_) => "heartbeat",
         Message::Link(_) => "link_management",
     }
 }

@@ -150,12 +150,14 @@ impl Simulation {
     }
 
     fn start_guard_call(&mut self, node: usize) {
-        let read_readiness =
-            |process: &mut dyn Protocol, now| Ok(process.get_engine().is_ready_to_vote(now));
-        let Some(is_ready) = self.call_process(node, read_readiness) else { return };
+        let read_call = |process: &mut dyn Protocol, now| {
+            let engine = process.get_engine();
+            Ok((engine.get_takeover_priority(now), engine.get_approved_changes().to_vec()))
+        };
+        let Some((priority, approved_changes)) = self.call_process(node, read_call) else { return };
         let now = self.nodes[node].read_clock(self.now);
         let entry = self.remote_guard.clients.get_mut(&node).expect("the process has a client");
-        if let Some(frame) = entry.client.poll_call(now, is_ready) {
+        if let Some(frame) = entry.client.poll_call(now, priority, &approved_changes) {
             let connection = entry.connection;
             self.push_guard_task(LINK_DELAY, GuardTask::Call { node, connection, frame });
         }

@@ -90,6 +90,7 @@ fn get_message_name(message: &Message) -> &'static str {
         Message::Certificates { .. } | Message::Chain(DagMessage::Response { .. }) => "response",
         Message::Voter(_) => "voter",
         Message::Snapshot(_) | Message::History(_) => "snapshot",
+        Message::Heartbeat(_) => "heartbeat",
         Message::Link(LinkMessage::Lease(_)) => "lease",
         _ => "link_management",
     }

@@ -34,7 +34,7 @@ fn power_loss_of_all_machines_loses_no_final_block() {
 
 fn is_ready_to_vote(simulation: &BitcoinSimulation, machine: usize) -> bool {
     let gadget = simulation.get_gadget(machine).unwrap();
-    gadget.is_ready_to_vote(gadget.get_deadline())
+    gadget.find_not_ready_reason(gadget.get_deadline()).is_none()
 }
 
 #[test]

@@ -85,9 +85,10 @@ pub struct Shaper {
 
 fn classify_message(message: &Message) -> MessageClass {
     match message {
-        Message::Voter(_) | Message::Certificate(_) | Message::Certificates { .. } => {
-            MessageClass::Vote
-        }
+        Message::Voter(_)
+        | Message::Heartbeat(_)
+        | Message::Certificate(_)
+        | Message::Certificates { .. } => MessageClass::Vote,
         Message::Chain(DagMessage::Announce(_))
         | Message::Link(LinkMessage::Status(_))
         | Message::Chain(DagMessage::Response { .. }) => MessageClass::Block,

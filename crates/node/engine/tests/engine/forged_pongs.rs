@@ -39,9 +39,7 @@ fn measure_longest_stall(is_forging: bool) -> (Duration, u64) {
                     link.send_message(&mut network, LinkMessage::Status(peers.hello.status));
                 }
                 Message::Voter(message) => {
-                    if let VoterMessage::Ping { sent_at_ns } = *message
-                        && message.get_heartbeat_height().is_none()
-                    {
+                    if let VoterMessage::Ping { sent_at_ns } = *message {
                         pings.entry((link.node_index, sent_at_ns)).or_default().push(link);
                     }
                 }

@@ -5,7 +5,7 @@ use std::{future::pending, io, panic::resume_unwind, path::Path, sync::Arc, time
 use anyhow::{Context, Result, anyhow, bail};
 use pawl_certificate::Hash;
 use pawl_network::{Channel, ChannelKeys};
-use pawl_signer::GuardClient;
+use pawl_signer::{GuardClient, TakeoverPriority};
 use tokio::{
     net::TcpStream,
     task::JoinSet,
@@ -83,8 +83,13 @@ impl RemoteGuard {
     }
 
     /// Starts the call that is due, if any.
-    pub fn start_call(&mut self, now: Duration, is_ready: bool) {
-        if let Some(frame) = self.client.poll_call(now, is_ready) {
+    pub fn start_call(
+        &mut self,
+        now: Duration,
+        priority: TakeoverPriority,
+        approved_changes: &[Hash],
+    ) {
+        if let Some(frame) = self.client.poll_call(now, priority, approved_changes) {
             let (endpoint, channel) = (self.endpoint.clone(), self.channel.take());
             self.call.spawn(async move { endpoint.send_call(channel, &frame).await });
         }

@@ -26,7 +26,7 @@ impl OutageMonitor {
         confirmation_delay: Duration,
     ) {
         let synced_at = now.saturating_sub(lease_age);
-        if self.has_outage(synced_at) {
+        if self.synced_at.is_some_and(|previous| synced_at > previous + LEASE_DURATION) {
             self.late_until = now + confirmation_delay;
         }
         self.synced_at = Some(synced_at);
@@ -46,21 +46,8 @@ impl OutageMonitor {
         }
     }
 
-    pub fn may_vote_late(&self, now: Duration) -> bool {
-        self.has_outage(now) || now < self.late_until
-    }
-
-    /// Describes the wait that follows an outage.
-    pub fn describe_wait(&self, now: Duration) -> Option<String> {
-        (now < self.late_until).then(|| {
-            let seconds = (self.late_until - now).as_secs();
-            format!(
-                "after an outage it may vote late, so no member counts it for another {seconds} s"
-            )
-        })
-    }
-
-    fn has_outage(&self, time: Duration) -> bool {
-        self.synced_at.is_some_and(|synced_at| time > synced_at + LEASE_DURATION)
+    /// Returns for how long the signer may still vote late.
+    pub fn get_wait(&self, now: Duration) -> Option<Duration> {
+        self.late_until.checked_sub(now).filter(|wait| !wait.is_zero())
     }
 }

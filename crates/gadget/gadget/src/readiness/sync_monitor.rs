@@ -10,7 +10,7 @@ pub(crate) const SYNC_TIMEOUT: Duration = Duration::from_millis(1500);
 const SLOW_DISK_DURATION: Duration = Duration::from_secs(10);
 /// Only a sync shows that a disk hangs, so an idle signer starts one after this long without any.
 /// It has written its pivot clock since (rule T3).
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct SyncMonitor {
