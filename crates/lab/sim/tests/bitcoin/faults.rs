@@ -34,7 +34,7 @@ fn power_loss_of_all_machines_loses_no_final_block() {
 
 fn is_ready_to_vote(simulation: &BitcoinSimulation, machine: usize) -> bool {
     let gadget = simulation.get_gadget(machine).unwrap();
-    gadget.find_not_ready_reason(gadget.get_deadline()).is_none()
+    gadget.get_takeover_priority(gadget.get_deadline()) > pawl_signer::TakeoverPriority::NotReady
 }
 
 #[test]
