@@ -6,7 +6,7 @@ use std::{
     process::Command,
 };
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, wait_until};
 
 const START_NODE: &str = "node --config node.toml";
 
@@ -149,7 +149,10 @@ const ALERT_RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/ale
 #[test]
 fn alert_rules_and_guide_name_only_metrics_that_exist() {
     let fixture = Fixture::new();
-    let metrics = fixture.start_node().get_metrics();
+    let node = fixture.start_node();
+    // `pawl_signer_tolerated_failures` is absent until the ready members are a quorum.
+    wait_until("signer.is_ready", || node.get_status().signer?.is_ready.then_some(()));
+    let metrics = node.get_metrics();
     let text =
         fs::read_to_string(ALERT_RULES).unwrap() + include_str!("../../../../docs/signer.md");
     let words =
