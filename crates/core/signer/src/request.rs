@@ -72,7 +72,7 @@ pub struct GuardState {
     /// Why this node may not use its remote guard now.
     pub standby_reason: Option<String>,
     /// On a standby, the hashes of the changes that the node with the guard approves.
-    pub active_node_approvals: Vec<Hash>,
+    pub active_node_approvals: Box<[Hash]>,
 }
 
 impl GuardState {
@@ -82,7 +82,7 @@ impl GuardState {
             record: None,
             failure: None,
             standby_reason: Some(reason.into()),
-            active_node_approvals: Vec::new(),
+            active_node_approvals: Box::default(),
         }
     }
 }
@@ -101,7 +101,7 @@ impl Signer {
             record: self.get_record().cloned().map(Box::new),
             failure: self.get_failure().map(String::from),
             standby_reason: None,
-            active_node_approvals: Vec::new(),
+            active_node_approvals: Box::default(),
         }
     }
 

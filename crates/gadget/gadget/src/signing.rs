@@ -45,7 +45,7 @@ pub(crate) struct Signing {
     pub stake_actions: StakeActions,
     pub heartbeats: Heartbeats,
     /// On a standby, the changes that the node with the guard approves.
-    pub active_node_approvals: Vec<Hash>,
+    pub active_node_approvals: Box<[Hash]>,
     pub sync_monitor: SyncMonitor,
     pub outage_monitor: OutageMonitor,
     scheme: Arc<dyn SignatureScheme>,
@@ -64,7 +64,7 @@ impl Signing {
             guard_queue: GuardQueue::default(),
             stake_actions: StakeActions::new(scheme.clone()),
             heartbeats: Heartbeats::default(),
-            active_node_approvals: Vec::new(),
+            active_node_approvals: Box::default(),
             sync_monitor: SyncMonitor::default(),
             outage_monitor: OutageMonitor::default(),
             scheme,

@@ -91,8 +91,8 @@ impl GuardServer {
         let state = match standby_reason {
             Some(reason) => GuardState {
                 active_node_approvals: match self.holder.is_some() && now < self.lease_end {
-                    true => self.holder_approvals.clone(),
-                    false => Vec::new(),
+                    true => self.holder_approvals.as_slice().into(),
+                    false => Box::default(),
                 },
                 ..GuardState::for_standby(self.signer.get_public_key(), reason)
             },
