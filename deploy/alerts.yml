@@ -98,6 +98,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused a fork from below its checkpoint. Nothing final changed."
 
+      # Beside Litecoin or Bitcoin. The average also covers a node that fails repeatedly.
+      - alert: PawlWorkNodeUnhealthy
+        expr: avg_over_time(pawl_work_node_state{state="healthy"}[2m]) < 0.75 and pawl_work_node_state
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.role }} node of {{ $labels.instance }} is down or fails a check. pawl status gives the reason."
+
+      # The last sample keeps this alert and the next one firing while pawl restarts.
+      - alert: PawlBorderDiverged
+        expr: last_over_time(pawl_border_state{state="diverged"}[1h]) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The border node of {{ $labels.instance }} follows a chain that conflicts with the checkpoint. Find out whether that is an attack, or whether miners and exchanges have left the certified chain."
+
+      - alert: PawlCertifiedBlockRejected
+        expr: last_over_time(pawl_certified_block_rejected[1h]) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The enforcing node of {{ $labels.instance }} has found a certified block invalid. Stop crediting deposits, and compare its version with that of the signers' nodes."
+
   # For `pawl deposits --metrics-address`, scraped under the job name "pawl-deposits".
   - name: pawl-deposits
     rules:

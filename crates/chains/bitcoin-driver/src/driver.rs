@@ -6,7 +6,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::{
-        Mutex,
+        Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering},
     },
     time::{Duration, Instant},
@@ -33,10 +33,8 @@ use crate::{
     execute_request,
     invalidation::list_mweb_transactions,
     mempool_reader::{MempoolReader, list_mempool, verify_submissions},
-    node_check::{
-        check_chain, check_own_peer, check_settings, check_tip_serialization, find_own_peer,
-        list_other_peers,
-    },
+    node_check::{CheckedNode, Severity, check_tip_serialization, find_own_peer, list_other_peers},
+    supervision::{CHECK_INTERVAL, HEARTBEAT_TIMEOUT, supervise_connection},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -47,13 +45,10 @@ const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SHORT_HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A node counts as isolated this long after its last other peer. `-addnode` dials again after 60 s.
 const ISOLATION_DELAY: Duration = Duration::from_secs(65);
-/// The health check takes no lock that block validation holds, so only a stalled node exceeds this.
-const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+const SETTINGS_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// A setting is wrong once this many consecutive attempts say so. One attempt can still find the
 /// connection of a pawl process that has just ended, or the cookie of the node's last run.
 const SETUP_ATTEMPT_COUNT: u32 = 3;
-/// After this time, a wrong setting of an optional node no longer stops pawl.
-const OPTIONAL_NODE_SETUP_PERIOD: Duration = Duration::from_secs(30);
 /// A replaced peer connection stays open this long, for the announcements that the node has queued on it.
 const CONNECTION_OVERLAP: Duration = Duration::from_secs(1);
 /// Each is a response, of which a lane has one, or an `inv` of at most 1.6 MB.
@@ -66,11 +61,11 @@ pub struct NodeEndpoint {
     pub peer_address: SocketAddr,
 }
 
-/// A node whose peer pawl could not become since the start, because of a wrong setting.
+/// pawl could not become the enforcing node's peer since the start, because of a wrong setting. The faults of an
+/// optional node are only reported.
 #[derive(Debug, thiserror::Error)]
 #[error("{reason}")]
 pub struct SetupError {
-    pub role: NodeRole,
     pub reason: String,
 }
 
@@ -113,6 +108,7 @@ impl Driver {
                 events,
                 admitted_session,
                 other_peer_time,
+                faults: Mutex::default(),
                 expiry: ConnectionExpiry::new(),
             };
             driver.tasks.spawn(link.run_sessions(commands));
@@ -157,7 +153,15 @@ struct NodeLink {
     admitted_session: watch::Receiver<u64>,
     /// When the node last had a peer other than pawl.
     other_peer_time: Mutex<Option<Instant>>,
+    faults: Mutex<Faults>,
     expiry: ConnectionExpiry,
+}
+
+/// What is wrong with a node that has a session.
+#[derive(Default)]
+struct Faults {
+    settings: Vec<String>,
+    peer_port: Option<String>,
 }
 
 /// The state of pawl's connection to the node's peer port.
@@ -171,40 +175,43 @@ struct PeerState {
 impl NodeLink {
     async fn run_sessions(self, mut commands: mpsc::UnboundedReceiver<NodeCommand>) -> SetupError {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
-        let (start_time, mut log_time) = (Instant::now(), Instant::now());
         let (mut session, mut misconfigured_count, peer) = (0, 0, PeerState::default());
-        let is_setup = || {
-            !peer.was_connected.load(Ordering::Relaxed)
-                && (role == NodeRole::Enforcing
-                    || start_time.elapsed() < OPTIONAL_NODE_SETUP_PERIOD)
-        };
+        let mut log_time = Instant::now();
+        let is_setup =
+            || role == NodeRole::Enforcing && !peer.was_connected.load(Ordering::Relaxed);
         loop {
-            let mut result = self.check_node(session == 0 && is_setup()).await;
-            if result.is_ok() {
-                session += 1;
-                info!(?role, node = %client, "work-chain node connected");
-                self.send_report(NodeReport::Connected { session }).await;
-                let is_isolated = self.report_isolation(true).await;
-                let mempool = MempoolReader::default();
-                let Err(error) = tokio::select! {
-                    result = self.maintain_connection(session, &peer, is_setup) => result,
-                    result = self.execute_commands(session, &mut commands, &mempool) => result,
-                    result = self.check_health(&peer.is_connected, is_isolated) => result,
-                    result = self.poll_mempool(&mempool), if role == NodeRole::Enforcing => match result {},
-                };
-                warn!(?role, error = error.to_string(), "work-chain node disconnected");
-                self.send_report(NodeReport::Disconnected).await;
-                peer.is_connected.store(false, Ordering::Relaxed);
-                (result, log_time) = (Err(error), Instant::now() + RETRY_INTERVAL);
-            }
-            match result {
-                Err(CallError::Misconfigured(reason)) if is_setup() => {
+            let error = match self.check_node(session == 0).await {
+                Ok(settings) => {
+                    session += 1;
+                    info!(?role, node = %client, "work-chain node connected");
+                    *self.lock_faults() = Faults { settings, peer_port: None };
+                    self.send_report(NodeReport::Connected { session }).await;
+                    let is_isolated = self.report_isolation(true).await;
+                    let mempool = MempoolReader::default();
+                    let Err(error) = tokio::select! {
+                        result = self.maintain_connection(session, &peer, is_setup) => result,
+                        result = self.execute_commands(session, &mut commands, &mempool) => result,
+                        result = self.check_health(&peer.is_connected, is_isolated) => result,
+                        result = self.repeat_settings_check() => result,
+                        result = self.poll_mempool(&mempool), if role == NodeRole::Enforcing => match result {},
+                    };
+                    warn!(?role, error = error.to_string(), "work-chain node disconnected");
+                    self.send_report(NodeReport::Disconnected).await;
+                    peer.is_connected.store(false, Ordering::Relaxed);
+                    log_time = Instant::now() + RETRY_INTERVAL;
+                    error
+                }
+                Err(error) => error,
+            };
+            self.send_report(NodeReport::Checked { fault: Some(error.to_string()) }).await;
+            match error {
+                CallError::Misconfigured(reason) if is_setup() => {
                     misconfigured_count += 1;
                     if misconfigured_count == SETUP_ATTEMPT_COUNT {
-                        return SetupError { role, reason };
+                        return SetupError { reason };
                     }
                 }
-                Err(error) if Instant::now() >= log_time => {
+                error if Instant::now() >= log_time => {
                     (misconfigured_count, log_time) = (0, Instant::now() + FAILURE_LOG_INTERVAL);
                     warn!(?role, error = error.to_string(), "waiting for a work-chain node");
                 }
@@ -214,22 +221,35 @@ impl NodeLink {
         }
     }
 
-    /// Unless `is_start`, a fault is an error only if it rules out a session, which enforcement needs.
-    async fn check_node(&self, is_start: bool) -> Result<(), CallError> {
+    fn get_checked_node(&self) -> CheckedNode<'_> {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
-        if !is_start {
-            self.disconnect_other_peers().await?;
+        CheckedNode {
+            client,
+            role,
+            network: self.network,
+            anchor: self.anchor,
+            user_agent: &self.user_agent,
         }
-        check_chain(client, role, self.network).await?;
-        match check_settings(client, role, self.anchor, &self.user_agent).await {
-            Err(CallError::Misconfigured(reason)) if !is_start => {
-                error!(
-                    ?role,
-                    reason, "a work-chain node has failed a check; enforcement continues"
-                );
-                Ok(())
-            }
-            result => result,
+    }
+
+    fn lock_faults(&self) -> MutexGuard<'_, Faults> {
+        self.faults.lock().expect("no holder panics")
+    }
+
+    /// Fails on a fault that rules out the session, and returns the others.
+    async fn check_node(&self, is_first_session: bool) -> Result<Vec<String>, CallError> {
+        if is_first_session {
+            return self.get_checked_node().check_requirements(Severity::FirstSession).await;
+        }
+        self.disconnect_other_peers().await?;
+        self.get_checked_node().check_requirements(Severity::EverySession).await
+    }
+
+    async fn repeat_settings_check(&self) -> Result<Infallible, CallError> {
+        loop {
+            sleep(SETTINGS_CHECK_INTERVAL).await;
+            let faults = self.get_checked_node().list_faults().await?;
+            self.lock_faults().settings = faults;
         }
     }
 
@@ -248,10 +268,9 @@ impl NodeLink {
         peer: &PeerState,
         is_setup: impl Fn() -> bool,
     ) -> Result<Infallible, CallError> {
-        let (role, mut log_time) = (self.endpoint.role, Instant::now());
         loop {
             self.wait_for_admission(session, true).await;
-            match self.open_connection().await {
+            match self.open_connection(is_setup()).await {
                 Ok((connection, peer_id)) => {
                     peer.was_connected.store(true, Ordering::Relaxed);
                     peer.is_connected.store(true, Ordering::Relaxed);
@@ -264,14 +283,7 @@ impl NodeLink {
                 // Other peers can take all of the node's connection slots.
                 Err(error) if is_setup() && self.is_isolated() => return Err(error),
                 Err(error) => {
-                    if Instant::now() >= log_time {
-                        log_time = Instant::now() + FAILURE_LOG_INTERVAL;
-                        warn!(
-                            ?role,
-                            error = error.to_string(),
-                            "cannot become a work-chain node's peer"
-                        );
-                    }
+                    self.lock_faults().peer_port = Some(error.to_string());
                     sleep(RETRY_INTERVAL).await;
                 }
             }
@@ -321,21 +333,49 @@ impl NodeLink {
         }
     }
 
-    async fn open_connection(&self) -> Result<(PeerConnection, u64), CallError> {
+    /// Checks the settings of the peer port. Only if `is_setup` is one an error with which a connection is possible.
+    async fn open_connection(&self, is_setup: bool) -> Result<(PeerConnection, u64), CallError> {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
-        // An empty node has passed this check with block 0, which has only one serialization.
-        check_tip_serialization(client, role).await?;
+        if role == NodeRole::Enforcing {
+            // An empty node has passed this check with block 0, which has only one serialization.
+            check_tip_serialization(client, role).await?;
+        }
         let connection = self.dial_node().await?;
-        Ok((connection, check_own_peer(client, role, &self.user_agent).await?))
+        let peer = find_own_peer(client, &self.user_agent).await?;
+        let is_delayed =
+            role != NodeRole::FinalOnly && !peer.permissions.iter().any(|it| it == "noban");
+        let mut fault = is_delayed.then(|| {
+            format!("{client} delays transactions by seconds; restart it with -whitelist=noban@ and pawl's IP address")
+        });
+        // A connection to the enforcing node overlaps its successor.
+        if role == NodeRole::Enforcing
+            && let Err(error) = self.dial_node().await
+        {
+            if is_setup && self.is_isolated() {
+                return Err(error);
+            }
+            fault = Some(error.to_string());
+        }
+        self.lock_faults().peer_port = fault;
+        Ok((connection, peer.id))
     }
 
     async fn dial_node(&self) -> Result<PeerConnection, CallError> {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
         let NodeEndpoint { ref client, peer_address, .. } = self.endpoint;
-        PeerConnection::begin_handshake(peer_address, self.network, &self.user_agent).await.map_err(|error| {
-            CallError::Misconfigured(format!(
-                "{client} answers, but its peer_address {peer_address} does not: {error}; the node \
-                 needs -listen=1 and that address as -bind"
-            ))
+        let result =
+            PeerConnection::begin_handshake(peer_address, self.network, &self.user_agent).await;
+        result.map_err(|error| {
+            CallError::Misconfigured(match error.kind() {
+                BrokenPipe | ConnectionReset | UnexpectedEof => format!(
+                    "{client} closes pawl's connection to peer_address {peer_address}; it has no free inbound \
+                     slot, or has banned pawl; raise its -maxconnections, and set -whitelist=noban@"
+                ),
+                _ => format!(
+                    "{client} answers, but its peer_address {peer_address} does not: {error}; the node \
+                     needs -listen=1 and that address as -bind"
+                ),
+            })
         })
     }
 
@@ -349,9 +389,14 @@ impl NodeLink {
         mut connection: PeerConnection,
     ) -> Result<Infallible, CallError> {
         self.send_report(NodeReport::BlockAnnounced(None)).await;
+        let activity = connection.activity.clone();
         loop {
+            let announcement = connection.wait_for_announcement();
             let announcement =
-                connection.wait_for_announcement().await.map_err(convert_peer_error)?;
+                supervise_connection(announcement, &activity, || self.is_node_locked()).await?;
+            let announcement = announcement
+                .unwrap_or_else(|| Err(io::Error::other("the node is idle, and answers no ping")))
+                .map_err(convert_peer_error)?;
             if let Some(&hash) = announcement.blocks.last() {
                 self.send_report(NodeReport::BlockAnnounced(Some(convert_hash(hash)))).await;
             }
@@ -360,6 +405,13 @@ impl NodeLink {
                 self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
             }
         }
+    }
+
+    /// Returns whether the node has held its validation lock, without which it answers no ping, for a while.
+    async fn is_node_locked(&self) -> Result<bool, CallError> {
+        let start_time = Instant::now();
+        self.endpoint.client.call::<IgnoredAny>("getblockcount", ()).await?;
+        Ok(start_time.elapsed() > CHECK_INTERVAL / 4)
     }
 
     /// Announces the transactions that have entered the mempool since its previous listing. The node
@@ -433,8 +485,10 @@ impl NodeLink {
         is_peer: &AtomicBool,
         mut is_isolated: bool,
     ) -> Result<Infallible, CallError> {
-        let client = self.endpoint.client.clone().with_timeout(HEALTH_CHECK_TIMEOUT);
+        let client = self.endpoint.client.clone().with_timeout(HEARTBEAT_TIMEOUT);
+        let mut logged_fault = None;
         loop {
+            self.report_faults(&mut logged_fault).await;
             let interval = match is_isolated && is_peer.load(Ordering::Relaxed) {
                 true => HEALTH_CHECK_INTERVAL,
                 false => SHORT_HEALTH_CHECK_INTERVAL,
@@ -447,6 +501,31 @@ impl NodeLink {
             is_isolated = self.report_isolation(is_isolated).await;
             self.send_report(NodeReport::BlockAnnounced(None)).await;
         }
+    }
+
+    /// Also logs the faults, unless they equal `logged_fault`.
+    async fn report_faults(&self, logged_fault: &mut Option<String>) {
+        let other_peer = (!self.is_isolated()).then(|| {
+            format!("it has had another peer within {ISOLATION_DELAY:?}; let only pawl reach its peer port")
+        });
+        let fault = {
+            let Faults { settings, peer_port } = &*self.lock_faults();
+            let faults = Vec::from_iter(
+                settings.iter().chain(peer_port).chain(&other_peer).map(String::as_str),
+            );
+            (!faults.is_empty()).then(|| faults.join("; "))
+        };
+        if fault != *logged_fault {
+            let role = self.endpoint.role;
+            match &fault {
+                Some(reason) => {
+                    warn!(?role, reason, "a work-chain node has failed a check, and stays in use")
+                }
+                None => info!(?role, "a work-chain node passes all checks again"),
+            }
+            logged_fault.clone_from(&fault);
+        }
+        self.send_report(NodeReport::Checked { fault }).await;
     }
 
     fn is_isolated(&self) -> bool {

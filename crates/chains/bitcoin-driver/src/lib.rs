@@ -9,6 +9,8 @@ mod node_check;
 mod peer_connection;
 mod requests;
 mod rpc_client;
+mod rpc_methods;
+mod supervision;
 
 pub use driver::{Driver, NodeEndpoint, SetupError};
 pub use mempool_reader::{MempoolReader, read_ancestors};
@@ -19,3 +21,4 @@ pub use requests::{
     has_active_block,
 };
 pub use rpc_client::{CallError, Credentials, RpcClient};
+pub use rpc_methods::{RPC_METHODS, iter_rpc_methods};

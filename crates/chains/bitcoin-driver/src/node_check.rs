@@ -2,13 +2,18 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pawl_bitcoin::{Network, NodeRole};
+use futures::{FutureExt, future::BoxFuture};
+use pawl_bitcoin::{
+    Network,
+    NodeRole::{self, Border, Enforcing, FinalOnly},
+};
 use pawl_certificate::BlockId;
 use serde::{Deserialize, de::IgnoredAny};
 use tokio::time::sleep;
-use tracing::warn;
 
-use crate::{CallError, NodeHash, RpcClient, requests::HexBytes};
+use crate::{
+    CallError, NodeHash, RpcClient, requests::HexBytes, rpc_methods::list_forbidden_methods,
+};
 
 /// 0.21.5.6. The block hash does not cover all of an MWEB input, and 0.21.2 hangs for good on a copy of a block
 /// in which one is altered. Only the node has the state that tells such a copy from the original.
@@ -16,6 +21,55 @@ const MIN_LITECOIN_VERSION: u32 = 210_506;
 /// A node sends its `verack` just before it records the peer's user agent.
 const PEER_LOOKUP_ATTEMPT_COUNT: u32 = 40;
 const PEER_LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a failed check prevents.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Severity {
+    /// Nothing. The node is reported as degraded.
+    Advisory,
+    /// The first session, so that pawl changes no node that has been named by mistake. Once it enforces the
+    /// certificates on a node, it continues.
+    FirstSession,
+    /// Every session, whose calls would damage the node or the mirror. Only a restart of the node changes the result.
+    EverySession,
+}
+
+/// A node, and what is expected of it.
+pub(crate) struct CheckedNode<'a> {
+    pub client: &'a RpcClient,
+    pub role: NodeRole,
+    pub network: Network,
+    pub anchor: BlockId,
+    /// Identifies this process among the node's peers.
+    pub user_agent: &'a str,
+}
+
+/// Fails with [`CallError::Misconfigured`], which names the setting to change.
+type Check = for<'a> fn(&'a CheckedNode<'a>) -> BoxFuture<'a, Result<(), CallError>>;
+
+const ALL_ROLES: &[NodeRole] = &[Enforcing, Border, FinalOnly];
+
+/// Every requirement that the RPC can show, in the order of the checks. Those of the peer port are checked by
+/// connecting to it. `docs/bitcoin.md` lists both.
+const REQUIREMENTS: [(&[NodeRole], Severity, Check); 14] = {
+    use Severity::*;
+    [
+        (ALL_ROLES, EverySession, |it| check_network(it).boxed()),
+        (&[Enforcing], FirstSession, |it| check_methods(it).boxed()),
+        (&[Border, FinalOnly], Advisory, |it| check_methods(it).boxed()),
+        (&[Enforcing, FinalOnly], EverySession, |it| check_version(it).boxed()),
+        (ALL_ROLES, EverySession, |it| check_import(it.client).boxed()),
+        (ALL_ROLES, EverySession, |it| check_tip_serialization(it.client, it.role).boxed()),
+        (&[Enforcing], FirstSession, |it| check_pruning(it.client).boxed()),
+        (&[Enforcing], FirstSession, |it| check_initial_download(it).boxed()),
+        (&[Enforcing], FirstSession, |it| check_relay(it.client).boxed()),
+        (&[Enforcing, FinalOnly], FirstSession, |it| check_anchor(it).boxed()),
+        (&[Enforcing, FinalOnly], FirstSession, |it| check_isolation(it).boxed()),
+        (&[Border], Advisory, |it| check_relay(it.client).boxed()),
+        (&[Border], Advisory, |it| check_initial_download(it).boxed()),
+        (&[Border], Advisory, |it| check_public_peers(it).boxed()),
+    ]
+};
 
 #[derive(Deserialize)]
 struct ChainInfo {
@@ -38,9 +92,43 @@ pub(crate) struct PeerInfo {
     subver: String,
     version: u32,
     #[serde(default)]
-    permissions: Vec<String>,
+    pub permissions: Vec<String>,
     #[serde(default)]
     bytesrecv_per_msg: BTreeMap<String, u64>,
+}
+
+impl CheckedNode<'_> {
+    /// Checks the node before a session. Fails on a fault of at least `min_severity`, and returns the others.
+    pub async fn check_requirements(
+        &self,
+        min_severity: Severity,
+    ) -> Result<Vec<String>, CallError> {
+        self.run_checks(Severity::EverySession, min_severity).await
+    }
+
+    /// Returns the faults that can begin or end during a session.
+    pub async fn list_faults(&self) -> Result<Vec<String>, CallError> {
+        self.run_checks(Severity::FirstSession, Severity::EverySession).await
+    }
+
+    async fn run_checks(
+        &self,
+        max_checked: Severity,
+        min_fatal: Severity,
+    ) -> Result<Vec<String>, CallError> {
+        let mut faults = Vec::new();
+        for (roles, severity, check) in REQUIREMENTS {
+            if roles.contains(&self.role) && severity <= max_checked {
+                match check(self).await {
+                    Err(CallError::Misconfigured(reason)) if severity < min_fatal => {
+                        faults.push(reason)
+                    }
+                    result => result?,
+                }
+            }
+        }
+        Ok(faults)
+    }
 }
 
 fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), CallError> {
@@ -57,73 +145,42 @@ pub async fn identify_network(client: &RpcClient) -> Result<Network, CallError> 
     })
 }
 
-/// Checks what a session needs: with any of these faults, its calls would damage the node or the mirror.
-pub(crate) async fn check_chain(
-    client: &RpcClient,
-    role: NodeRole,
-    network: Network,
+async fn check_network(
+    &CheckedNode { client, network, .. }: &CheckedNode<'_>,
 ) -> Result<(), CallError> {
     let actual = identify_network(client).await?;
     require(actual == network, || {
         format!("{client} is on the network {actual}, but genesis_file is for {network}")
-    })?;
-    let network_info: NetworkInfo = client.call("getnetworkinfo", ()).await?;
-    require(is_version_supported(role, network, network_info.version), || {
-        let version = network_info.version;
+    })
+}
+
+async fn check_methods(
+    &CheckedNode { client, role, .. }: &CheckedNode<'_>,
+) -> Result<(), CallError> {
+    let methods = list_forbidden_methods(client, role).await?;
+    require(methods.is_empty(), || {
+        format!(
+            "{client} forbids methods that pawl calls; add {} to its -rpcwhitelist",
+            methods.join(",")
+        )
+    })
+}
+
+async fn check_version(
+    &CheckedNode { client, network, .. }: &CheckedNode<'_>,
+) -> Result<(), CallError> {
+    let NetworkInfo { version, .. } = client.call("getnetworkinfo", ()).await?;
+    require(is_version_supported(network, version), || {
         format!(
             "{client} has version {version}, which an altered MWEB block or an invalidation can stall; on \
              {network}, upgrade it to Litecoin Core 0.21.5.6 ({MIN_LITECOIN_VERSION}) or later"
         )
-    })?;
-    check_import(client).await?;
-    check_tip_serialization(client, role).await
+    })
 }
 
-/// Checks the other requirements of `role`. A session can enforce the certificates without them.
-pub(crate) async fn check_settings(
-    client: &RpcClient,
-    role: NodeRole,
-    anchor: BlockId,
-    user_agent: &str,
-) -> Result<(), CallError> {
-    let info: ChainInfo = client.call("getblockchaininfo", ()).await?;
-    if role == NodeRole::Enforcing {
-        require(!info.pruned, || {
-            format!(
-                "{client} is pruned, so it cannot serve old blocks; restart it with -prune=0 -reindex"
-            )
-        })?;
-        require(!info.initialblockdownload, || {
-            format!(
-                "{client} stays in initial block download, in which it serves no miner; restart it \
-                 with -maxtipage=1000000000 -minimumchainwork=0"
-            )
-        })?;
-    }
-    if role != NodeRole::FinalOnly {
-        check_relay_settings(client).await?;
-    }
-    if role != NodeRole::Border && info.blocks >= anchor.height {
-        let NodeHash(hash) = client.call("getblockhash", [anchor.height]).await?;
-        require(hash == anchor.hash, || {
-            let BlockId { height, hash: expected } = anchor;
-            format!(
-                "{client} is on another chain than genesis_file: its block {height} is {hash}, but \
-                 the anchor is {expected}; call invalidateblock on the first block that differs, or \
-                 start the node with an empty -datadir"
-            )
-        })?;
-    }
-    if role != NodeRole::Border {
-        check_isolation(client, user_agent).await?;
-    }
-    Ok(())
-}
-
-/// A regtest chain accepts any version, such as Debian's. pawl does not depend on a border node.
-fn is_version_supported(role: NodeRole, network: Network, version: u32) -> bool {
-    role == NodeRole::Border
-        || !matches!(network, Network::Litecoin | Network::LitecoinTestnet)
+/// A regtest chain accepts any version, such as Debian's.
+fn is_version_supported(network: Network, version: u32) -> bool {
+    !matches!(network, Network::Litecoin | Network::LitecoinTestnet)
         || version >= MIN_LITECOIN_VERSION
 }
 
@@ -141,10 +198,77 @@ async fn check_import(client: &RpcClient) -> Result<(), CallError> {
     Ok(())
 }
 
-async fn check_relay_settings(client: &RpcClient) -> Result<(), CallError> {
+async fn check_pruning(client: &RpcClient) -> Result<(), CallError> {
+    let info: ChainInfo = client.call("getblockchaininfo", ()).await?;
+    require(!info.pruned, || {
+        format!(
+            "{client} is pruned, so it cannot serve old blocks; restart it with -prune=0 -reindex"
+        )
+    })
+}
+
+async fn check_initial_download(
+    &CheckedNode { client, role, .. }: &CheckedNode<'_>,
+) -> Result<(), CallError> {
+    let info: ChainInfo = client.call("getblockchaininfo", ()).await?;
+    require(!info.initialblockdownload, || match role {
+        Enforcing => format!(
+            "{client} stays in initial block download, in which it serves no miner; restart it with \
+             -maxtipage=1000000000 -minimumchainwork=0"
+        ),
+        _ => format!("{client} is in initial block download, in which it relays no transactions"),
+    })
+}
+
+async fn check_relay(client: &RpcClient) -> Result<(), CallError> {
     let info: NetworkInfo = client.call("getnetworkinfo", ()).await?;
     require(info.localrelay, || format!("{client} relays no transactions; remove -blocksonly"))?;
     require(info.networkactive, || format!("{client} accepts no peer; remove -networkactive=0"))
+}
+
+async fn check_anchor(
+    &CheckedNode { client, anchor, .. }: &CheckedNode<'_>,
+) -> Result<(), CallError> {
+    let BlockId { height, hash: expected } = anchor;
+    if client.call::<ChainInfo>("getblockchaininfo", ()).await?.blocks < height {
+        return Ok(());
+    }
+    let NodeHash(hash) = client.call("getblockhash", [height]).await?;
+    require(hash == expected, || {
+        format!(
+            "{client} is on another chain than genesis_file: its block {height} is {hash}, but the \
+             anchor is {expected}; call invalidateblock on the first block that differs, or start the \
+             node with an empty -datadir"
+        )
+    })
+}
+
+async fn check_isolation(
+    &CheckedNode { client, user_agent, .. }: &CheckedNode<'_>,
+) -> Result<(), CallError> {
+    let other_peers = list_other_peers(client, user_agent).await?;
+    let advice = "pawl must be its only peer; restart it with -connect=0 and without -addnode, and \
+                  let only pawl reach its peer port";
+    require(other_peers.is_empty(), || {
+        let (count, address) = (other_peers.len(), &other_peers[0].addr);
+        format!(
+            "{client} has {count} other peers, such as {address:?}, which can feed it any fork. {advice}"
+        )
+    })?;
+    let added_nodes: Vec<IgnoredAny> = client.call("getaddednodeinfo", ()).await?;
+    require(added_nodes.is_empty(), || format!("{client} is set to dial other peers. {advice}"))
+}
+
+/// A regtest chain has no public network.
+async fn check_public_peers(
+    &CheckedNode { client, network, user_agent, .. }: &CheckedNode<'_>,
+) -> Result<(), CallError> {
+    let is_regtest = matches!(network, Network::LitecoinRegtest | Network::BitcoinRegtest);
+    require(is_regtest || !list_other_peers(client, user_agent).await?.is_empty(), || {
+        format!(
+            "{client} has no peer but pawl, so it does not follow the public network; remove -connect=0"
+        )
+    })
 }
 
 /// pawl reads no block from a final-only node.
@@ -152,7 +276,7 @@ pub(crate) async fn check_tip_serialization(
     client: &RpcClient,
     role: NodeRole,
 ) -> Result<(), CallError> {
-    if role == NodeRole::FinalOnly {
+    if role == FinalOnly {
         return Ok(());
     }
     let tip: NodeHash = client.call("getbestblockhash", ()).await?;
@@ -187,19 +311,6 @@ pub(crate) async fn list_other_peers(
     Ok(peers)
 }
 
-/// Checks that the connection with `user_agent` has reached this node, and returns its id.
-pub(crate) async fn check_own_peer(
-    client: &RpcClient,
-    role: NodeRole,
-    user_agent: &str,
-) -> Result<u64, CallError> {
-    let peer = find_own_peer(client, user_agent).await?;
-    if role != NodeRole::FinalOnly && !peer.permissions.iter().any(|name| name == "noban") {
-        warn!(node = %client, "the node delays transactions by seconds; restart it with -whitelist=noban@ and pawl's IP address");
-    }
-    Ok(peer.id)
-}
-
 /// Returns the node's newest connection with `user_agent` that has sent no `verack`.
 pub(crate) async fn find_own_peer(
     client: &RpcClient,
@@ -216,32 +327,15 @@ pub(crate) async fn find_own_peer(
     Err(CallError::Misconfigured(format!("peer_address belongs to another node than {client}")))
 }
 
-async fn check_isolation(client: &RpcClient, user_agent: &str) -> Result<(), CallError> {
-    let other_peers = list_other_peers(client, user_agent).await?;
-    let advice = "pawl must be its only peer; restart it with -connect=0 and without -addnode, and \
-                  let only pawl reach its peer port";
-    require(other_peers.is_empty(), || {
-        let (count, address) = (other_peers.len(), &other_peers[0].addr);
-        format!(
-            "{client} has {count} other peers, such as {address:?}, which can feed it any fork. {advice}"
-        )
-    })?;
-    let added_nodes: Vec<IgnoredAny> = client.call("getaddednodeinfo", ()).await?;
-    require(added_nodes.is_empty(), || format!("{client} is set to dial other peers. {advice}"))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn final_only_node_needs_the_minimum_version() {
+    fn public_litecoin_network_needs_the_minimum_version() {
         for (version, expected) in [(MIN_LITECOIN_VERSION - 1, false), (MIN_LITECOIN_VERSION, true)]
         {
-            assert_eq!(
-                is_version_supported(NodeRole::FinalOnly, Network::Litecoin, version),
-                expected
-            );
+            assert_eq!(is_version_supported(Network::Litecoin, version), expected);
         }
     }
 }

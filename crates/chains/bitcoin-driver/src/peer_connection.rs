@@ -17,10 +17,12 @@ use bitcoin::{
 };
 use pawl_bitcoin::Network;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
     time::timeout,
 };
+
+use crate::supervision::{Activity, CHECK_INTERVAL};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Predates compact blocks, so the node announces each block with an `inv`.
@@ -45,6 +47,10 @@ pub struct Announcement {
 pub struct PeerConnection {
     stream: BufReader<TcpStream>,
     magic: Magic,
+    /// Whether the handshake is complete, after which a silent node is pinged.
+    is_pinging: bool,
+    /// Records each received message.
+    pub(crate) activity: Activity,
 }
 
 fn get_magic(network: Network) -> Magic {
@@ -58,6 +64,15 @@ fn get_magic(network: Network) -> Magic {
 }
 
 impl PeerConnection {
+    fn new(stream: TcpStream, magic: Magic) -> Self {
+        Self {
+            stream: BufReader::new(stream),
+            magic,
+            is_pinging: false,
+            activity: Activity::default(),
+        }
+    }
+
     /// Connects and completes the handshake. The node's `getpeerinfo` shows `user_agent`.
     pub async fn connect(
         address: SocketAddr,
@@ -78,7 +93,7 @@ impl PeerConnection {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             stream.set_nodelay(true)?;
-            let mut connection = Self { stream: BufReader::new(stream), magic: get_magic(network) };
+            let mut connection = Self::new(stream, get_magic(network));
             let endpoint = Address::new(&address, ServiceFlags::NONE);
             let version = VersionMessage {
                 version: PEER_PROTOCOL_VERSION,
@@ -107,7 +122,10 @@ impl PeerConnection {
             self.send_message(NetworkMessage::Ping(0)).await?;
             loop {
                 match self.read_message().await? {
-                    NetworkMessage::Pong(_) => return Ok(()),
+                    NetworkMessage::Pong(_) => {
+                        self.is_pinging = true;
+                        return Ok(());
+                    }
                     NetworkMessage::Ping(nonce) => {
                         self.send_message(NetworkMessage::Pong(nonce)).await?
                     }
@@ -118,7 +136,7 @@ impl PeerConnection {
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    /// Answers pings until the node announces something. Not cancel-safe.
+    /// Answers pings until the node announces something, and pings a silent node. Not cancel-safe.
     pub async fn wait_for_announcement(&mut self) -> io::Result<Announcement> {
         loop {
             match self.read_message().await? {
@@ -147,6 +165,10 @@ impl PeerConnection {
 
     async fn read_message(&mut self) -> io::Result<NetworkMessage> {
         loop {
+            while self.is_pinging && timeout(CHECK_INTERVAL, self.stream.fill_buf()).await.is_err()
+            {
+                self.send_message(NetworkMessage::Ping(0)).await?;
+            }
             let mut bytes = vec![0; HEADER_BYTES];
             self.stream.read_exact(&mut bytes).await?;
             let length = bytes[LENGTH_RANGE].try_into().expect("the field has 4 bytes");
@@ -156,6 +178,7 @@ impl PeerConnection {
             }
             bytes.resize(HEADER_BYTES + length, 0);
             self.stream.read_exact(&mut bytes[HEADER_BYTES..]).await?;
+            self.activity.record_transfer();
             if DECODED_COMMANDS.iter().any(|name| bytes[COMMAND_RANGE].starts_with(name)) {
                 let message: RawNetworkMessage = deserialize(&bytes).map_err(io::Error::other)?;
                 return Ok(message.into_payload());
@@ -174,8 +197,7 @@ mod tests {
     async fn handshake_times_out_without_a_pong() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut connection =
-            PeerConnection { stream: BufReader::new(stream), magic: Magic::REGTEST };
+        let mut connection = PeerConnection::new(stream, Magic::REGTEST);
         let result = timeout(2 * HANDSHAKE_TIMEOUT, connection.complete_handshake()).await;
         let error = result.expect("the handshake exceeds HANDSHAKE_TIMEOUT").unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::TimedOut);

@@ -66,13 +66,14 @@ pub fn get_template_rules(network: Network) -> &'static [&'static str] {
 /// The part of the result of [`TIP_METHOD`] that names the tip.
 #[derive(Deserialize)]
 struct TipInfo {
-    blocks: u64,
+    /// Narrower than a height of the backend, whose sums an untrusted node must not overflow.
+    blocks: u32,
     bestblockhash: NodeHash,
 }
 
 impl From<TipInfo> for BlockId {
     fn from(info: TipInfo) -> Self {
-        Self { height: info.blocks, hash: info.bestblockhash.0 }
+        Self { height: info.blocks.into(), hash: info.bestblockhash.0 }
     }
 }
 
@@ -163,15 +164,18 @@ pub async fn execute_request(
         NodeRequest::ListBranches { min_tip_height, root_heights } => {
             NodeResponse::Branches(list_branches(client, min_tip_height, root_heights).await?)
         }
-        NodeRequest::GetTransactions(hashes) => NodeResponse::Transactions(
-            get_raw_items(client, "getrawtransaction", hashes, RawTransaction).await?,
-        ),
+        NodeRequest::GetChainWork(hashes) => {
+            NodeResponse::ChainWork(get_chain_work(client, hashes).await?)
+        }
+        NodeRequest::GetTransactions(hashes) => {
+            NodeResponse::Transactions(get_mempool_transactions(client, hashes).await?)
+        }
         NodeRequest::SendTransactions(transactions) => {
             NodeResponse::Sent(send_transactions(client, network, &transactions).await?)
         }
         NodeRequest::GetTemplate => NodeResponse::Template(get_template(client, network).await?),
         NodeRequest::Flush => {
-            // A timeout would start a second scan beside the first. The health check finds a stalled node.
+            // A timeout would start a second scan beside the first. The call is supervised without one.
             let client = client.clone().with_timeout(Duration::MAX);
             client.call::<IgnoredAny>("gettxoutsetinfo", ["none"]).await?;
             confirm_flush(&client).await?;
@@ -223,6 +227,37 @@ async fn get_headers(
         Ok(header.map(|HexBytes(bytes)| RawHeader(bytes)))
     };
     hashes.iter().map(take_header).collect()
+}
+
+async fn get_chain_work(
+    client: &RpcClient,
+    hashes: Vec<Hash>,
+) -> Result<Vec<Option<u128>>, CallError> {
+    #[derive(Deserialize)]
+    struct HeaderInfo {
+        chainwork: String,
+    }
+    let parameters = hashes.into_iter().map(|hash| [NodeHash(hash)]);
+    let results = client.call_batch::<HeaderInfo>("getblockheader", parameters).await?;
+    Ok(results
+        .into_iter()
+        .map(|info| u128::from_str_radix(&info.ok()?.chainwork, 16).ok())
+        .collect())
+}
+
+/// With `-txindex`, `getrawtransaction` also returns mined transactions, even those of an invalidated block.
+async fn get_mempool_transactions(
+    client: &RpcClient,
+    hashes: Vec<Hash>,
+) -> Result<Vec<Option<RawTransaction>>, CallError> {
+    let parameters = Vec::from_iter(hashes.iter().map(|hash| [NodeHash(*hash)]));
+    let transactions = get_raw_items(client, "getrawtransaction", hashes, RawTransaction).await?;
+    let entries = client.call_batch::<IgnoredAny>("getmempoolentry", parameters).await?;
+    Ok(transactions
+        .into_iter()
+        .zip(entries)
+        .map(|(it, entry)| it.filter(|_| entry.is_ok()))
+        .collect())
 }
 
 pub(crate) async fn get_raw_items<T>(

@@ -1,18 +1,20 @@
 //! A client for the JSON-RPC 1.0 server of a Bitcoin-family node.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
+    convert::Infallible,
     error::Error,
     fmt,
     path::PathBuf,
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use base64::prelude::*;
+use futures::{StreamExt, stream::BoxStream};
 use http::{Request, StatusCode, Uri, header};
-use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::Bytes;
+use http_body_util::{BodyExt, Limited, StreamBody};
+use hyper::body::{Bytes, Frame};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
@@ -23,13 +25,21 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
 use url::{Position, Url};
 
-use crate::connector::QuickAckConnector;
+use crate::{
+    connector::QuickAckConnector,
+    supervision::{Activity, HEARTBEAT_TIMEOUT, supervise_connection},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// `invalidateblock` takes over a minute for 20,000 blocks.
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
-/// Shorter than the node's default `-rpcservertimeout`, at which it closes an idle connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Shorter than the time in which a lost connection is noticed, so that no other one from before the loss is used
+/// afterwards.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
+/// A request is written in parts of this size, each of which counts as activity.
+const UPLOAD_PART_BYTES: usize = 64 << 10;
+/// The node measures a call's duration on its own clock.
+const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
 /// Holds, in hexadecimal, two of Litecoin's largest blocks (26 MB) or 64 of its largest standard transactions (840 kB).
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// `RPC_IN_WARMUP`: the node is still loading its block index.
@@ -92,6 +102,10 @@ impl BatchReplies<'_> {
     }
 }
 
+type RequestBody = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
+
+/// A call whose connection is lost without notice fails within 15 s, whatever its timeout.
+///
 /// Clones share their connections. `Display` and `Debug` show only the host and port.
 #[derive(Clone)]
 pub struct RpcClient {
@@ -100,7 +114,7 @@ pub struct RpcClient {
     /// The credentials of the last call, unless it failed.
     cached_credentials: Arc<Mutex<Option<Vec<u8>>>>,
     timeout: Duration,
-    http: Client<QuickAckConnector, Full<Bytes>>,
+    http: Client<QuickAckConnector, RequestBody>,
 }
 
 enum Authentication {
@@ -162,8 +176,10 @@ impl RpcClient {
         method: &str,
         parameters: impl Serialize,
     ) -> Result<T, CallError> {
-        let (status, body) = self.post_request(&Call { method, params: parameters, id: 0 }).await?;
-        self.decode_reply(method, self.parse_body(status, &body)?)
+        let (call, methods) =
+            (Call { method, params: parameters, id: 0 }, BTreeSet::from([method]));
+        let (status, body) = self.post_request(&call, &methods).await?;
+        self.decode_reply(method, self.parse_body(status, &body, &methods)?)
     }
 
     /// Calls `method` once for each item of `parameters`, in order and in one request.
@@ -186,8 +202,9 @@ impl RpcClient {
         let calls = Vec::from_iter(calls.map(|(id, (method, params))| Call { method, params, id }));
         let mut replies: Vec<Reply> = Vec::new();
         if let Some(Call { method, .. }) = calls.first() {
-            let (status, body) = self.post_request(&calls).await?;
-            replies = self.parse_body(status, &body)?;
+            let methods = calls.iter().map(|call| call.method).collect();
+            let (status, body) = self.post_request(&calls, &methods).await?;
+            replies = self.parse_body(status, &body, &methods)?;
             if replies.len() != calls.len() {
                 let (actual, expected) = (replies.len(), calls.len());
                 let reason =
@@ -228,13 +245,17 @@ impl RpcClient {
         }
     }
 
-    async fn post_request(&self, body: &impl Serialize) -> Result<(StatusCode, Bytes), CallError> {
+    async fn post_request(
+        &self,
+        body: &impl Serialize,
+        methods: &BTreeSet<&str>,
+    ) -> Result<(StatusCode, Bytes), CallError> {
         let body = Bytes::from(serde_json::to_vec(body).expect("parameters have a JSON form"));
         let lock_cache = || self.cached_credentials.lock().expect("no holder panics");
         let cached_credentials = lock_cache().clone();
         let mut credentials = cached_credentials.map_or_else(|| self.read_credentials(), Ok)?;
         loop {
-            let result = self.send_request(body.clone(), &credentials).await;
+            let result = self.supervise_request(body.clone(), &credentials, methods).await;
             let response = result.inspect_err(|_| *lock_cache() = None)?;
             if response.0 != StatusCode::UNAUTHORIZED {
                 *lock_cache() = Some(credentials);
@@ -247,28 +268,97 @@ impl RpcClient {
         }
     }
 
+    /// `methods` are those that `body` calls.
+    async fn supervise_request(
+        &self,
+        body: Bytes,
+        credentials: &[u8],
+        methods: &BTreeSet<&str>,
+    ) -> Result<(StatusCode, Bytes), CallError> {
+        let (activity, start_time) = (Activity::default(), Instant::now());
+        let exchange = self.send_request(body, credentials, &activity, self.timeout);
+        let is_node_busy = || self.is_executing(credentials, methods, start_time);
+        supervise_connection(exchange, &activity, is_node_busy).await?.unwrap_or_else(|| {
+            Err(CallError::Unavailable(format!(
+                "cannot call {self}: the connection is lost, since the node neither answers nor executes {}",
+                join_methods(methods)
+            )))
+        })
+    }
+
+    /// Returns false if the node shows that it executes none of `methods` for a call sent at `start_time`.
+    async fn is_executing(
+        &self,
+        credentials: &[u8],
+        methods: &BTreeSet<&str>,
+        start_time: Instant,
+    ) -> Result<bool, CallError> {
+        #[derive(Deserialize)]
+        struct ActiveCommand {
+            method: String,
+            /// In microseconds.
+            duration: i64,
+        }
+        #[derive(Deserialize)]
+        struct RpcInfo {
+            active_commands: Vec<ActiveCommand>,
+        }
+        let body = Bytes::from_static(br#"{"method":"getrpcinfo","params":null,"id":0}"#);
+        let (status, body) =
+            self.send_request(body, credentials, &Activity::default(), HEARTBEAT_TIMEOUT).await?;
+        let result: RpcInfo =
+            match serde_json::from_slice(&body).map(|it| self.decode_reply("getrpcinfo", it)) {
+                Ok(Ok(info)) => info,
+                // The node has restarted: it is loading, or has a new cookie.
+                Ok(Err(CallError::Unavailable(_))) => return Ok(false),
+                Err(_) if status == StatusCode::UNAUTHORIZED => return Ok(false),
+                // A node with a full work queue, or a whitelist without the method, is alive and does not tell.
+                _ => return Ok(true),
+            };
+        let max_duration = (start_time.elapsed() + DURATION_TOLERANCE).as_micros() as i64;
+        Ok(result
+            .active_commands
+            .iter()
+            .any(|it| methods.contains(&*it.method) && it.duration <= max_duration))
+    }
+
     async fn send_request(
         &self,
         body: Bytes,
         credentials: &[u8],
+        activity: &Activity,
+        timeout: Duration,
     ) -> Result<(StatusCode, Bytes), CallError> {
+        let (byte_count, upload_activity) = (body.len(), activity.clone());
+        let parts =
+            futures::stream::iter((0..byte_count).step_by(UPLOAD_PART_BYTES)).map(move |offset| {
+                upload_activity.record_transfer();
+                Ok(Frame::data(body.slice(offset..byte_count.min(offset + UPLOAD_PART_BYTES))))
+            });
         let request = Request::post(&self.uri)
             .header(header::AUTHORIZATION, format!("Basic {}", BASE64_STANDARD.encode(credentials)))
             .header(header::CONTENT_TYPE, "application/json")
-            .body(Full::from(body))
+            .header(header::CONTENT_LENGTH, byte_count)
+            .body(StreamBody::new(parts.boxed()))
             .expect("the URI and the headers are valid");
         let exchange = async {
             let (head, body) = self.http.request(request).await?.into_parts();
+            let body = body.map_frame(|frame| {
+                activity.record_transfer();
+                frame
+            });
             let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?;
             Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body.to_bytes()))
         };
-        let reason = match tokio::time::timeout(self.timeout, exchange).await {
+        let reason = match tokio::time::timeout(timeout, exchange).await {
             Ok(Ok(response)) => return Ok(response),
             Ok(Err(error)) => {
                 let causes = std::iter::successors(Some(&*error as &dyn Error), |&it| it.source());
                 causes.last().expect("the chain starts with the error").to_string()
             }
-            Err(_) => format!("no reply within {:?}", self.timeout),
+            Err(_) => format!(
+                "no reply within {timeout:?}; it hangs, is cut off, or has too few -rpcthreads"
+            ),
         };
         Err(CallError::Unavailable(format!("cannot call {self}: {reason}")))
     }
@@ -277,18 +367,19 @@ impl RpcClient {
         &self,
         status: StatusCode,
         body: &'a [u8],
+        methods: &BTreeSet<&str>,
     ) -> Result<T, CallError> {
         serde_json::from_slice(body).map_err(|_| match status {
             StatusCode::UNAUTHORIZED => CallError::Misconfigured(format!(
                 "{self} refuses the credentials; check the cookie file, or the user name and password"
             )),
             StatusCode::FORBIDDEN => CallError::Misconfigured(format!(
-                "{self} refuses this client; check the node's -rpcallowip and -rpcwhitelist"
+                "{self} forbids this client to call {}; check the node's -rpcallowip and -rpcwhitelist",
+                join_methods(methods)
             )),
-            // The node answers so while it stops, and when its work queue is full.
-            _ if status.is_server_error() => {
-                CallError::Unavailable(format!("{self} answered with HTTP status {status}"))
-            }
+            _ if status.is_server_error() => CallError::Unavailable(format!(
+                "{self} answered with HTTP status {status}; it is stopping, or has too few -rpcthreads"
+            )),
             _ => CallError::Misconfigured(format!(
                 "{self} is not the RPC port of a Bitcoin-family node (HTTP status {status})"
             )),
@@ -315,6 +406,10 @@ impl RpcClient {
                 }),
         }
     }
+}
+
+fn join_methods(methods: &BTreeSet<&str>) -> String {
+    Vec::from_iter(methods.iter().copied()).join(", ")
 }
 
 impl fmt::Display for RpcClient {

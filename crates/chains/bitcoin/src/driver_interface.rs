@@ -29,6 +29,8 @@ pub enum Lane {
     Flush,
     /// Takes the blocks of the gateway's miners to the border node.
     MinedBlocks,
+    /// Reads what only the status shows.
+    Status,
 }
 
 /// The driver answers with one [`NodeReport::Response`], or ends the session. It discards a command
@@ -61,6 +63,8 @@ pub enum NodeRequest {
     /// The inactive entries of `getchaintips` within these bounds, also invalid ones. Finding a root takes
     /// one call per block. Answered by [`NodeResponse::Branches`].
     ListBranches { min_tip_height: u64, root_heights: Range<u64> },
+    /// The `chainwork` of `getblockheader` for each. Answered by [`NodeResponse::ChainWork`].
+    GetChainWork(Vec<Hash>),
     /// `getrawtransaction` for each. Answered by [`NodeResponse::Transactions`].
     GetTransactions(Vec<Hash>),
     /// `sendrawtransaction` for each, without a fee limit. Answered by [`NodeResponse::Sent`].
@@ -90,6 +94,8 @@ pub enum NodeResponse {
         block: Option<RawBlock>,
     },
     Branches(Vec<Branch>),
+    /// One entry per hash: the work of that block and its ancestors, or `None` if the block is unknown.
+    ChainWork(Vec<Option<u128>>),
     /// One entry per hash: `None` if the transaction is not in the mempool.
     Transactions(Vec<Option<RawTransaction>>),
     /// One entry per transaction: its hash if it is now in the mempool, or `None` if it was refused.
@@ -148,6 +154,10 @@ pub enum NodeReport {
     /// A request failed or timed out, or the node closed the connection. No further report of the
     /// session follows. The node may have restarted, and lost blocks.
     Disconnected,
+    /// The result of a health check, or of a failed session or attempt to start one. `fault` names what is wrong.
+    Checked {
+        fault: Option<String>,
+    },
     /// `is_isolated` is false from when an enforcing or final-only node has another peer, until that
     /// peer is no longer expected to dial again. It is true at the start of a session.
     IsolationChanged {

@@ -389,6 +389,8 @@ impl ChainBackend for DagBackend {
     fn create_summary(&self) -> StoreResult<ChainSummary> {
         let dag = &self.mirror.dag;
         Ok(ChainSummary {
+            lag_reason: None,
+            work_chain: None,
             oldest_pivot_time: dag.get_oldest_pivot_time()?,
             unfinalized_block_count: dag.count_unfinalized_blocks(),
             pending_transaction_count: self.mirror.mempool.count_pending_transactions(),

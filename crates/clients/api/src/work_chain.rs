@@ -2,7 +2,7 @@
 //! the chain's own node shows.
 
 use pawl_certificate::{Amount, BitcoinHeader, Hash, PublicKey, RawHeader, Seats};
-use pawl_status::RefusedFork;
+use pawl_status::{BorderState, RefusedFork};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,14 @@ pub struct WorkChainInfo {
     pub final_only_height: Option<u64>,
     /// Whether the final-only node is connected and its tip is final, so that one confirmation there means final.
     pub is_final_only_ready: bool,
+    /// This and the next four fields are those of `work_chain` in `pawl_getStatus`.
+    #[serde(default)]
+    pub border_state: BorderState,
+    pub fork_height: Option<u64>,
+    pub certified_branch_work: Option<String>,
+    pub border_branch_work: Option<String>,
+    #[serde(default)]
+    pub is_certified_block_rejected: bool,
     /// The least amount of a stake output.
     pub minimum_stake: Amount,
     /// The least total with which a new key is drawn.

@@ -1,10 +1,13 @@
 //! What a node reports about its finality. [`Status`] is the result of `pawl_getStatus`.
 
+mod work_chain;
+
 use std::net::SocketAddr;
 
 use pawl_certificate::{Hash, PublicKey, Seats};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+pub use work_chain::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema, Copy)]
 #[serde(rename_all = "snake_case")]
@@ -71,6 +74,8 @@ pub struct Status {
     #[serde(default)]
     pub changes: Vec<ChangeStatus>,
     pub signer: Option<SignerStatus>,
+    /// Null on the built-in chain.
+    pub work_chain: Option<WorkChainStatus>,
 }
 
 impl Status {

@@ -175,6 +175,9 @@ pub enum StakeAction {
 
 /// The chain's part of a node's status.
 pub struct ChainSummary {
+    /// Why the node is not current, if only the backend can tell. No vote or lease depends on it.
+    pub lag_reason: Option<String>,
+    pub work_chain: Option<pawl_status::WorkChainStatus>,
     /// The pivot time of the first pivot block above the checkpoint.
     pub oldest_pivot_time: Option<Duration>,
     pub unfinalized_block_count: u64,

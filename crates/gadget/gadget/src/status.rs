@@ -50,7 +50,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let reported_age = checkpoint_age.max(certified_age);
         let staleness = peers.get_leases().get_age(self.lease_time);
         let mut is_partitioned = false;
-        let (finality, mut reason) = if let Some(reason) = checkpoints.get_halt_reason() {
+        let (mut finality, mut reason) = if let Some(reason) = checkpoints.get_halt_reason() {
             (FinalityState::Conflict, reason)
         } else if let Some(reason) = find_lag_reason(self.context, self.finalizer, self.signing) {
             (FinalityState::Syncing, reason)
@@ -73,6 +73,16 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             && (is_partitioned || finality == FinalityState::Syncing)
         {
             reason = history_reason.clone();
+        }
+        if let Some(lag_reason) = &self.chain.lag_reason {
+            (finality, reason) = match finality {
+                FinalityState::Conflict => (finality, reason),
+                FinalityState::Syncing | FinalityState::Paused => {
+                    (FinalityState::Syncing, format!("{lag_reason}; {reason}"))
+                }
+                _ => (FinalityState::Syncing, lag_reason.clone()),
+            };
+            is_partitioned = false;
         }
         let refused_peers = Vec::from_iter(peers.iter_refusals().map(|refusal| RefusedPeer {
             address: refusal.address,
@@ -115,6 +125,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             pending_transaction_count: self.chain.pending_transaction_count,
             changes: list_changes(self.context, self.signing),
             signer,
+            work_chain: self.chain.work_chain.clone(),
         };
         if !checkpoints.certificates.is_trusted() {
             let genesis = checkpoints.certificates.get_genesis_checkpoint();

@@ -25,6 +25,10 @@ pub fn check_contract(mut execute: impl FnMut(NodeRequest) -> NodeResponse) {
     let genesis = checker.get_tip();
     let chain = checker.extend_chain(genesis, COINBASE_MATURITY + 2);
     checker.check_reads(&chain);
+    let tip = checker.get_tip();
+    let request = NodeRequest::GetChainWork(vec![genesis.hash, tip.hash, UNKNOWN_HASH]);
+    let expected = vec![Some(2), Some(2 + 2 * u128::from(tip.height)), None];
+    assert_eq!((checker.execute)(request), NodeResponse::ChainWork(expected));
     checker.check_rejections();
     checker.check_fork_choice();
     checker.check_late_validation();

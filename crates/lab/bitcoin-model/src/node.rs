@@ -27,6 +27,8 @@ pub const EXTENSION_MARKER: u8 = 1;
 /// A copy of a block that ends with these bytes fails to connect, and is then discarded without a mark. Litecoin
 /// Core 0.21.5 is meant to treat an altered MWEB input so. The contract test does not cover it.
 pub const ALTERED_EXTENSION: [u8; 8] = *b"\x01altered";
+/// That of every block in regtest.
+const BLOCK_WORK: u128 = 2;
 const MAX_REWARD: Amount = Amount::from_int_btc(100);
 /// `invalidateblock` returns only the transactions of this many blocks to the mempool.
 const MAX_RETURNED_BLOCKS: usize = 10;
@@ -243,6 +245,12 @@ impl ModelNode {
                 let mut branches = self.list_branches(min_tip_height);
                 branches.retain(|branch| root_heights.contains(&branch.root.height));
                 NodeResponse::Branches(branches)
+            }
+            NodeRequest::GetChainWork(hashes) => {
+                let get_work = |hash| {
+                    Some(BLOCK_WORK * u128::from(self.index.blocks.get(hash)?.id.height + 1))
+                };
+                NodeResponse::ChainWork(hashes.iter().map(get_work).collect())
             }
             NodeRequest::GetTransactions(hashes) => {
                 let get_transaction = |hash| Some(self.mempool.get_transaction(hash)?.raw.clone());

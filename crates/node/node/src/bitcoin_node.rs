@@ -5,7 +5,8 @@ use std::{path::Path, time::Duration};
 use anyhow::{Context, Result, anyhow};
 use pawl_api::Status;
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinConfig, BitcoinMessage, ClientTransaction, NodeEvent, RetentionResult,
+    BitcoinBackend, BitcoinConfig, BitcoinMessage, ClientTransaction, NodeEvent, NodeRole,
+    RetentionResult,
 };
 use pawl_bitcoin_driver::{Driver, SetupError};
 use pawl_certificate::Bls;
@@ -86,7 +87,13 @@ pub(crate) async fn start_bitcoin_node(
             RpcServer::start_beside_node(config, store, &genesis, client, retention_sender).await
         })
         .await?;
+    let endpoints = work_chain.create_endpoints()?;
     let backend_config = BitcoinConfig {
+        optional_roles: endpoints
+            .iter()
+            .map(|it| it.role)
+            .filter(|it| *it != NodeRole::Enforcing)
+            .collect(),
         may_probe: node.config.signer.is_some() && !work_chain.serves_miners,
         transaction_batch_delay: node.config.network.transaction_batch_delay,
     };
@@ -96,7 +103,7 @@ pub(crate) async fn start_bitcoin_node(
     let start_gateway =
         |it: &MiningConfig| it.start_gateway(work_chain.enforcing_node.create_client()?);
     let gateway = node.config.mining.as_ref().map(start_gateway).transpose()?;
-    let driver = Driver::start(genesis.work_chain, genesis.anchor, work_chain.create_endpoints()?);
+    let driver = Driver::start(genesis.work_chain, genesis.anchor, endpoints);
     node.into_event_loop(
         &genesis.name,
         BitcoinNode { gadget, driver, gateway, retention_requests, monitor },
@@ -159,8 +166,9 @@ impl HostedChain for BitcoinNode {
     fn handle_driver_event(&mut self, now: Duration, event: Self::DriverEvent) -> Result<()> {
         match event {
             BitcoinEvent::Node(event) => {
-                let event =
-                    event.map_err(|error| anyhow!("{}: {error}", get_section_name(error.role)))?;
+                let event = event.map_err(|error| {
+                    anyhow!("{}: {error}", get_section_name(NodeRole::Enforcing))
+                })?;
                 self.gadget.handle_event(now, event)?;
             }
             BitcoinEvent::Gateway(request) => {

@@ -29,6 +29,7 @@ mod suspend;
 mod timer;
 mod timestamp;
 mod work_chain_config;
+mod work_chain_metrics;
 
 pub use bitcoin_node::{NodeMonitor, run_monitored_node};
 pub use bootstrap::BootstrapAddress;

@@ -16,7 +16,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::format_state;
+use crate::{format_state, work_chain_metrics::add_work_chain_status};
 
 /// What accumulates between scrapes. A scrape builds the registry, so that recording an event is
 /// an addition and an unscraped node holds no metric text.
@@ -32,12 +32,12 @@ pub(crate) struct Metrics {
     input_durations: Histogram,
 }
 
-fn add_gauge(registry: &mut Registry, name: &str, help: &str, value: f64) {
+pub(crate) fn add_gauge(registry: &mut Registry, name: &str, help: &str, value: f64) {
     registry.register(name, help, ConstGauge::new(value));
 }
 
 /// Adds a gauge with one series per state, which is 1 for `current`.
-fn add_states<T: serde::Serialize + PartialEq>(
+pub(crate) fn add_states<T: serde::Serialize + PartialEq>(
     registry: &mut Registry,
     name: &str,
     states: impl IntoIterator<Item = T>,
@@ -175,6 +175,9 @@ impl Metrics {
         add_gauge(&mut registry, "block_interval_seconds", "Mean time between blocks", seconds);
         if let Some(signer) = &status.signer {
             add_signer_status(&mut registry, signer);
+        }
+        if let Some(work_chain) = &status.work_chain {
+            add_work_chain_status(&mut registry, work_chain);
         }
         let traffic = network.get_traffic();
         for (name, help, value) in [

@@ -112,8 +112,8 @@ impl RpcServer<BitcoinGadget> {
             store: store.clone(),
         });
         let register_methods = move |builder: &mut RegistryBuilder| {
-            add_lookup(builder, LookupKind::Point, move |gadget, _, _: GetWorkChain| {
-                describe_work_chain(gadget, network.to_string(), anchor)
+            add_lookup(builder, LookupKind::Point, move |gadget, status, _: GetWorkChain| {
+                describe_work_chain(gadget, status, network.to_string(), anchor)
             });
             add_lookup(builder, LookupKind::Point, get_block);
             add_lookup(builder, LookupKind::Scan, move |gadget, status, parameters| {
@@ -155,6 +155,7 @@ fn add_node_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + 
 
 fn describe_work_chain(
     gadget: &BitcoinGadget,
+    status: &Status,
     network: String,
     anchor: BlockId,
 ) -> QueryResult<WorkChainInfo> {
@@ -165,6 +166,7 @@ fn describe_work_chain(
         election.get_pending_stake().map(|it| it.compute_seat_share(parameters.seat_count));
     let term_ms =
         parameters.term_length.saturating_mul(parameters.get_block_interval().as_millis() as u64);
+    let nodes = status.work_chain.clone().unwrap_or_default();
     Ok(WorkChainInfo {
         network,
         anchor_hash: anchor.hash,
@@ -174,6 +176,11 @@ fn describe_work_chain(
         final_only_height: get_height(NodeRole::FinalOnly),
         is_final_only_ready: !gadget.get_checkpoints().is_halted()
             && gadget.get_backend().is_final_only_ready()?,
+        border_state: nodes.border_state,
+        fork_height: nodes.fork_height,
+        certified_branch_work: nodes.certified_branch_work,
+        border_branch_work: nodes.border_branch_work,
+        is_certified_block_rejected: nodes.is_certified_block_rejected,
         minimum_stake: parameters.minimum_stake,
         minimum_first_stake: parameters.minimum_stake.max(seat_share.unwrap_or(Amount(0))),
         lock_margin_ms: parameters.stake.lock_time_ms,

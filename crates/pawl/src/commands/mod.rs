@@ -21,3 +21,4 @@ pub mod verify;
 pub mod wallet;
 #[cfg(feature = "lab")]
 mod work_chain_demo;
+mod work_chain_rows;

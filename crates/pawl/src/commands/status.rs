@@ -54,6 +54,7 @@ fn list_rows(status: &Status) -> Vec<(&'static str, String)> {
         status.is_defending.then(|| ("Defense", "active against a censoring miner".into())),
     );
     rows.extend(status.pruning_blocked_reason.clone().map(|reason| ("Pruning", reason)));
+    rows.extend(status.work_chain.iter().flat_map(super::work_chain_rows::list_work_chain_rows));
     rows.extend(status.required_block.map(|hash| ("Required", hash.to_string())));
     rows.extend(status.changes.iter().map(|change| {
         let seats =

@@ -161,7 +161,9 @@ fn alert_rules_and_guide_name_only_metrics_that_exist() {
         words.filter(|word| word.starts_with("pawl_") && !word.starts_with("pawl_deposits_")),
     );
     assert!(!names.is_empty());
-    for name in names {
+    // A test beside litecoind checks the metrics of this guide.
+    let work_chain_guide = include_str!("../../../../docs/bitcoin.md");
+    for name in names.into_iter().filter(|it| !work_chain_guide.contains(&format!("| `{it}`"))) {
         assert!(metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
     }
 }

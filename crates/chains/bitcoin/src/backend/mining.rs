@@ -29,7 +29,7 @@ impl BitcoinBackend {
         self.certified.update_base(context, &mut self.mirror)?;
         let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
         let step = create_step!(self, context);
-        self.miner_admission.run_step(step, is_synchronized);
+        self.miner_admission.run_step(step, is_synchronized, &self.monitors.border_lag);
         Ok(self.miner_admission.get_grant())
     }
 

@@ -1,10 +1,12 @@
 //! Dispatches the gadget's inputs and the driver's events to the parts of the backend.
 
 mod mining;
+mod node_status;
 mod slice;
 
 use std::{collections::VecDeque, time::Duration};
 
+use node_status::NodeMonitors;
 use pawl_certificate::{BlockId, Checkpoint, Hash, Parameters, PublicKey};
 use pawl_finality::{election::Handoff, pivot_time::PivotChain, stake::Stake};
 use pawl_gadget::{
@@ -35,6 +37,8 @@ use crate::{
 /// Local settings. None affects safety.
 #[derive(Clone, Debug)]
 pub struct BitcoinConfig {
+    /// The nodes that are configured besides the enforcing one.
+    pub optional_roles: Vec<NodeRole>,
     /// Whether the enforcing node may be switched to a lighter branch for a moment, to validate it.
     /// A signer needs that to defend against a censor. Miners would get templates on that branch.
     pub may_probe: bool,
@@ -44,7 +48,11 @@ pub struct BitcoinConfig {
 
 impl Default for BitcoinConfig {
     fn default() -> Self {
-        Self { may_probe: false, transaction_batch_delay: Duration::from_millis(200) }
+        Self {
+            optional_roles: Vec::new(),
+            may_probe: false,
+            transaction_batch_delay: Duration::from_millis(200),
+        }
     }
 }
 
@@ -63,6 +71,7 @@ pub struct BitcoinBackend {
     history: HistoryReader,
     kernel_backfill: KernelBackfill,
     stall_detector: StallDetector,
+    monitors: NodeMonitors,
     miner_admission: MinerAdmission,
     mined_blocks: MinedBlocks,
     certified: CertifiedBlocks,
@@ -112,6 +121,7 @@ impl BitcoinBackend {
                 history: HistoryReader::default(),
                 kernel_backfill: KernelBackfill::open(&*store)?,
                 stall_detector: StallDetector::default(),
+                monitors: NodeMonitors::open(&*store, &config.optional_roles, now)?,
                 miner_admission: MinerAdmission::new(now),
                 mined_blocks: MinedBlocks::default(),
                 certified: CertifiedBlocks::new(now),
@@ -266,6 +276,7 @@ impl ChainBackend for BitcoinBackend {
 
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
         self.mirror.tree.advance_clock(now);
+        self.monitors.now = now;
         self.is_slice_due |= self.transactions.get_batch_time().is_some_and(|time| time <= now);
         Ok(())
     }
@@ -327,6 +338,8 @@ impl ChainBackend for BitcoinBackend {
 
     fn create_summary(&self) -> StoreResult<ChainSummary> {
         Ok(ChainSummary {
+            lag_reason: self.find_lag_reason(),
+            work_chain: Some(self.create_work_chain_status()),
             oldest_pivot_time: self.mirror.tree.get_oldest_pivot_time()?,
             unfinalized_block_count: self.mirror.tree.count_blocks() as u64,
             pending_transaction_count: self.transactions.template.count_transactions(),
@@ -424,7 +437,9 @@ impl ChainBackend for BitcoinBackend {
         context: &mut Context,
         NodeEvent { role, report }: NodeEvent,
     ) -> StoreResult<()> {
+        self.monitors.health.record_report(context.now, role, &report);
         match report {
+            NodeReport::Checked { .. } => {}
             NodeReport::Connected { session } => {
                 self.set_session(role, Some(session));
             }

@@ -61,7 +61,7 @@ impl BitcoinBackend {
         }
         let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
         let step = create_step!(self, context);
-        self.miner_admission.run_step(step, is_synchronized);
+        self.miner_admission.run_step(step, is_synchronized, &self.monitors.border_lag);
         self.delete_blocks(context, is_synchronized)?;
         self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
         self.is_slice_due |= is_synchronized && self.transactions.can_continue_scan();
@@ -127,6 +127,7 @@ impl BitcoinBackend {
         self.is_slice_due |= self.mined_blocks.run_step(step)?;
         self.border.run_step(step, &mut self.history)?;
         self.final_only.run_step(step, &mut self.history)?;
+        self.monitors.run_step(step, self.border.take_view())?;
         if context.checkpoints.is_behind() {
             self.wakeup_count += 1;
         }

@@ -6,15 +6,38 @@ use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
 use super::{Step, locator::Locator};
-use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, certified::Need};
+use crate::{
+    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, Source, certified::Need, mirror::BlockTree,
+};
 
 const ROLE: NodeRole = NodeRole::Border;
 const SOURCE: Source = Source::Node(ROLE);
 /// The time before the node is asked again, after it gave nothing of use.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
+/// How the node's active chain relates to the mirror, when it was read.
+#[derive(Clone, Copy)]
+pub(crate) struct BorderView {
+    pub tip: BlockId,
+    /// The newest block that it shares with the final chain, if it conflicts with the checkpoint.
+    pub fork: Option<BlockId>,
+    /// Whether it has blocks that the mirror lacks, rule B2 admits, and the enforcing node has not rejected.
+    pub has_admissible_blocks: bool,
+}
+
+/// Why the last attempt to import the node's next block has failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ImportFailure {
+    Unavailable,
+    Rejected,
+}
+
 #[derive(Default)]
 pub(crate) struct BorderReader {
+    view: Option<BorderView>,
+    /// The oldest block of the node's active chain that the mirror lacks.
+    next_block: Option<BlockId>,
+    failure: Option<ImportFailure>,
     read_at: Duration,
     /// The need that the outstanding request on [`Lane::History`] serves.
     need: Option<Need>,
@@ -22,8 +45,47 @@ pub(crate) struct BorderReader {
 }
 
 impl BorderReader {
-    pub(super) fn delay_reads(&mut self, now: Duration) {
+    /// Stops reading for a while, because the enforcing node has rejected a block of this one.
+    pub(super) fn record_rejection(&mut self, now: Duration) {
+        self.record_failure(now, ImportFailure::Rejected);
+    }
+
+    fn record_failure(&mut self, now: Duration, failure: ImportFailure) {
         (self.read_at, self.need_retry_at) = (now + RETRY_DELAY, now + RETRY_DELAY);
+        self.failure = Some(failure);
+    }
+
+    /// `common` is the newest block of the node's active chain that the mirror has.
+    pub(super) fn record_location(&mut self, tree: &BlockTree, locator: &Locator, common: BlockId) {
+        let next_hash = locator.iter_successors(common).next();
+        let next_block = next_hash.map(|hash| BlockId { height: common.height + 1, hash });
+        let is_admitted = next_block.is_some() && tree.find_parent(&common.hash).is_some();
+        if std::mem::replace(&mut self.next_block, next_block) != next_block || !is_admitted {
+            self.failure = None;
+        }
+        self.view = locator.get_tip().map(|tip| BorderView {
+            tip,
+            fork: (next_block.is_some() && common.height < tree.get_checkpoint().height)
+                .then_some(common),
+            has_admissible_blocks: is_admitted && self.failure != Some(ImportFailure::Rejected),
+        });
+    }
+
+    /// Returns the newest view since the last call.
+    pub(super) fn take_view(&mut self) -> Option<BorderView> {
+        self.view.take()
+    }
+
+    pub(super) fn describe_fault(&self) -> Option<String> {
+        let BlockId { height, hash } = self.next_block?;
+        Some(match self.failure? {
+            ImportFailure::Unavailable => format!(
+                "does not return its block {height}; if it has pruned that, configure a border node with -prune=0"
+            ),
+            ImportFailure::Rejected => {
+                format!("follows block {height} {hash}, which the enforcing node rejects")
+            }
+        })
     }
 
     /// Reads the blocks of the node's active chain after `common`, if rule B2 admits them.
@@ -58,10 +120,12 @@ impl BorderReader {
     ) {
         let first_hash = blocks.first().and_then(|block| block.as_ref()?.compute_hash());
         let parent = blocks.first().and_then(|block| block.as_ref()?.get_header());
-        if first_hash != hashes.first().copied()
-            || parent.is_none_or(|it| step.mirror.tree.find_parent(&it.get_parent_hash()).is_none())
-        {
-            return self.delay_reads(step.context.now);
+        if first_hash != hashes.first().copied() {
+            return self.record_failure(step.context.now, ImportFailure::Unavailable);
+        }
+        if parent.is_none_or(|it| step.mirror.tree.find_parent(&it.get_parent_hash()).is_none()) {
+            self.read_at = step.context.now + RETRY_DELAY;
+            return;
         }
         blocks
             .into_iter()

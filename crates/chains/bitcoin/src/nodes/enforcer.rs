@@ -20,6 +20,7 @@ use super::{
     flusher::Flusher,
     locator::{Location, Locator},
     probe::{ProbeRequest, ProbeStep, Prober},
+    rejection::RejectionRecord,
     sweeper::Sweeper,
 };
 use crate::{
@@ -38,8 +39,8 @@ const MAX_RELAYED_BLOCKS: usize = 4;
 
 /// Why blocks are submitted.
 enum Submission {
-    /// They are certified or required. One that was fetched has a source.
-    Certified(Vec<Option<Source>>),
+    /// They are certified or required, from this height on. One that was fetched has a source.
+    Certified(u64, Vec<Option<Source>>),
     /// The node may have lost them.
     Restored,
     Candidates(Source),
@@ -78,19 +79,22 @@ pub(crate) struct Enforcer {
     prober: Prober,
     may_probe: bool,
     flusher: Flusher,
+    pub rejection: RejectionRecord,
     last_step_at: Duration,
 }
 
 impl Enforcer {
     pub fn open(mirror: &Mirror, may_probe: bool, now: Duration) -> StoreResult<Self> {
         let (state, prober) = (SessionState::default(), Prober::open(&*mirror.store)?);
-        Ok(Self { state, prober, may_probe, flusher: Flusher::default(), last_step_at: now })
+        let (flusher, rejection) = (Flusher::default(), RejectionRecord::open(&*mirror.store)?);
+        Ok(Self { state, prober, may_probe, flusher, rejection, last_step_at: now })
     }
 
     /// Forgets all that is known of the node, whose session has ended.
     pub fn reset_session(&mut self, mirror: &mut Mirror) {
         self.state = SessionState::default();
         self.flusher.reset_session();
+        self.rejection.reset_session();
         self.prober.abort_probe(&mut mirror.tree);
         mirror.tree.set_clock_running(false);
     }
@@ -141,7 +145,7 @@ impl Enforcer {
             && !may_have_reorganized
             && !self.prober.is_probing()
             && !self.state.is_marking
-            && matches!(self.state.submission, None | Some(Submission::Certified(_)))
+            && matches!(self.state.submission, None | Some(Submission::Certified(..)))
     }
 
     /// Returns whether the node's tip is the mirror's and descends from the base.
@@ -167,6 +171,12 @@ impl Enforcer {
                 NodeRequest::InvalidateBlock(_) | NodeRequest::ReconsiderBlock(_)
             );
             step.sessions.send_request(ROLE, Lane::Chain, request);
+        }
+        if let Some(block) = self.rejection.get_block()
+            && self.has_active_block(step.mirror, block.height)
+            && step.mirror.get_chain_hash(block.height)? == Some(block.hash)
+        {
+            self.rejection.record_connection(&*step.mirror.store)?;
         }
         self.flusher.run_step(step, self.is_synchronized(step.mirror));
         Ok(())
@@ -217,13 +227,13 @@ impl Enforcer {
         has_moved: bool,
     ) -> StoreResult<()> {
         let Some(submission) = self.state.submission.take() else { return Ok(()) };
-        let is_certified = matches!(submission, Submission::Certified(_));
+        let is_certified = matches!(submission, Submission::Certified(..));
         let mut needs_delay = is_certified && !has_moved;
         for (index, (block, result)) in blocks.iter().zip(results).enumerate() {
             let Some(header) = block.get_header() else { continue };
             let hash = header.compute_hash();
             let source = match &submission {
-                Submission::Certified(sources) => sources[index],
+                Submission::Certified(_, sources) => sources[index],
                 Submission::Restored => None,
                 Submission::Candidates(source) => Some(*source),
             };
@@ -246,8 +256,12 @@ impl Enforcer {
             if source.is_none() && reason != MARKED_INVALID {
                 self.verify_copies(&mirror.tree, hash);
             }
-            if is_certified {
-                warn!(%hash, reason, ?source, "the enforcing node rejected a certified block");
+            if let Submission::Certified(first_height, _) = submission {
+                let block = BlockId { height: first_height + index as u64, hash };
+                if self.rejection.get_block().is_none() {
+                    warn!(%hash, reason, ?source, "the enforcing node rejected a certified block");
+                }
+                self.rejection.record_result(&*mirror.store, block, reason)?;
                 if reason == MARKED_INVALID {
                     self.state.queued_requests.push_back(NodeRequest::ReconsiderBlock(hash));
                     break;
@@ -491,7 +505,7 @@ impl Enforcer {
         if blocks.is_empty() {
             return Ok(None);
         }
-        self.state.submission = Some(Submission::Certified(sources));
+        self.state.submission = Some(Submission::Certified(height + 1, sources));
         Ok(Some(NodeRequest::SubmitBlocks(blocks)))
     }
 

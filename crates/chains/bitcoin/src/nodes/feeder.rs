@@ -7,7 +7,7 @@ use pawl_store::StoreResult;
 use tracing::{error, warn};
 
 use super::{
-    BorderReader, HistoryReader, MARKED_INVALID, Recipient, Step,
+    BorderReader, BorderView, HistoryReader, MARKED_INVALID, Recipient, Step,
     final_only::HiddenBlocks,
     locator::{Location, Locator},
 };
@@ -26,6 +26,8 @@ pub(crate) struct Feeder {
     accepted: Option<BlockId>,
     /// The height of the first block that is being read or submitted.
     first_height: u64,
+    /// The block that the node has rejected last, and its reason, until it has a block of that height.
+    rejection: Option<(BlockId, String)>,
     /// Blocks from the [`HistoryReader`].
     read_blocks: Vec<RawBlock>,
     retry_at: Duration,
@@ -47,6 +49,7 @@ impl Feeder {
             locator: Locator::default(),
             accepted: None,
             first_height: 0,
+            rejection: None,
             read_blocks: Vec::new(),
             retry_at: Duration::ZERO,
             hidden_blocks: HiddenBlocks::default(),
@@ -88,7 +91,20 @@ impl Feeder {
 
     /// Stops reading from a border node whose block was rejected, for a while.
     pub fn record_rejection(&mut self, now: Duration) {
-        self.reader.iter_mut().for_each(|reader| reader.delay_reads(now));
+        self.reader.iter_mut().for_each(|reader| reader.record_rejection(now));
+    }
+
+    /// Returns the newest view of the border node's chain since the last call.
+    pub fn take_view(&mut self) -> Option<BorderView> {
+        self.reader.as_mut()?.take_view()
+    }
+
+    /// Returns why blocks do not pass to or from the node, as a predicate of which that is the subject.
+    pub fn describe_fault(&self) -> Option<String> {
+        self.reader.as_ref().and_then(BorderReader::describe_fault).or_else(|| {
+            let (BlockId { height, hash }, reason) = self.rejection.as_ref()?;
+            Some(format!("rejects block {height} {hash}: {reason}"))
+        })
     }
 
     pub fn run_step(&mut self, step: &mut Step, history: &mut HistoryReader) -> StoreResult<()> {
@@ -128,8 +144,9 @@ impl Feeder {
                     if let SubmitResult::Rejected(reason) = result {
                         if self.role == NodeRole::FinalOnly && reason == MARKED_INVALID {
                             self.hidden_blocks.record_marked_block(id);
-                        } else {
+                        } else if self.rejection.as_ref().is_none_or(|(block, _)| *block != id) {
                             warn!(role = ?self.role, block = ?id, reason, "a node rejected a block");
+                            self.rejection = Some((id, reason));
                         }
                         (self.accepted, self.retry_at) = (None, step.context.now + RETRY_DELAY);
                         break;
@@ -166,6 +183,11 @@ impl Feeder {
             Location::Searching(request) => return Ok(Some(request)),
             Location::Waiting => {}
             Location::Found { common, is_tip } => {
+                if let Some(reader) = &mut self.reader {
+                    reader.record_location(&step.mirror.tree, &self.locator, common);
+                }
+                let height = self.accepted.map_or(0, |it| it.height).max(common.height);
+                self.rejection.take_if(|(block, _)| block.height <= height);
                 let successor = self.locator.iter_successors(common).next();
                 match (&mut self.reader, successor) {
                     (Some(reader), _) if !is_tip => {

@@ -4,7 +4,7 @@ use std::{mem, time::Duration};
 
 use pawl_certificate::BlockId;
 
-use super::Step;
+use super::{BorderLag, Step};
 use crate::NodeRole;
 
 /// A lease needs over a third of the seats, and mining must continue without them.
@@ -27,6 +27,8 @@ pub enum TemplateRefusal {
     NotCurrent,
     #[error("pawl has no peer and no border node, so it would hear of no other miner's block")]
     Isolated,
+    #[error("pawl lacks blocks that its border node has")]
+    BehindBorderNode,
 }
 
 pub(crate) struct MinerAdmission {
@@ -56,14 +58,15 @@ impl MinerAdmission {
     }
 
     /// `is_synchronized` tells whether the node's tip is the mirror's.
-    pub fn run_step(&mut self, step: &Step, is_synchronized: bool) {
-        self.grant = self.decide_grant(step, is_synchronized);
+    pub fn run_step(&mut self, step: &Step, is_synchronized: bool, border_lag: &BorderLag) {
+        self.grant = self.decide_grant(step, is_synchronized, border_lag);
     }
 
     fn decide_grant(
         &mut self,
         Step { context, mirror, certified, sessions, .. }: &Step,
         is_synchronized: bool,
+        border_lag: &BorderLag,
     ) -> Result<TemplateGrant, TemplateRefusal> {
         let (checkpoints, peers) = (&context.checkpoints, &context.peers);
         // After a pause, pawl knows as little as after a start.
@@ -73,6 +76,10 @@ impl MinerAdmission {
         if certified.get_max_height() > Some(mirror.tree.get_base().height) {
             self.is_admitted = false;
             return Err(TemplateRefusal::MissingCertifiedBlock);
+        }
+        if border_lag.is_behind() {
+            self.is_admitted = false;
+            return Err(TemplateRefusal::BehindBorderNode);
         }
         if !is_synchronized {
             return Err(TemplateRefusal::NodeNotSynchronized);

@@ -1,23 +1,30 @@
 //! The state machines that talk to the enforcing, the border and the final-only node.
 
 mod border;
+mod border_lag;
+mod divergence;
 mod enforcer;
 mod feeder;
 mod final_only;
 mod flusher;
+mod health;
 mod history;
 mod kernel_backfill;
 mod locator;
 mod mined_blocks;
 mod miner_admission;
 mod probe;
+mod rejection;
 mod session;
 mod stall_detector;
 mod sweeper;
 
-pub(crate) use border::BorderReader;
+pub(crate) use border::{BorderReader, BorderView};
+pub(crate) use border_lag::BorderLag;
+pub(crate) use divergence::DivergenceMonitor;
 pub(crate) use enforcer::Enforcer;
 pub(crate) use feeder::Feeder;
+pub(crate) use health::NodeHealth;
 pub(crate) use history::{HistoryReader, Recipient};
 pub(crate) use kernel_backfill::KernelBackfill;
 pub(crate) use mined_blocks::{MINER_SOURCE, MinedBlocks};

@@ -89,6 +89,12 @@ impl BitcoinSimulation {
             signer,
         };
         let settings = pawl_bitcoin::BitcoinConfig {
+            optional_roles: machine
+                .nodes
+                .keys()
+                .copied()
+                .filter(|it| *it != pawl_bitcoin::NodeRole::Enforcing)
+                .collect(),
             may_probe: machine.key.is_some() && !self.config.machines[index].serves_miners,
             ..Default::default()
         };

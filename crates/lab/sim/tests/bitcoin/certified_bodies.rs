@@ -65,6 +65,9 @@ fn count_final_blocks(attack_time: Duration, seed: u64) -> u64 {
                 }
             }
             simulation.run_for(STEP);
+            assert!(
+                !get_status(&simulation, VICTIM).work_chain.unwrap().is_certified_block_rejected
+            );
         }
         heights.push(get_status(&simulation, MINER).finalized_height);
     }

@@ -7,6 +7,7 @@ mod defense;
 mod exclusion;
 mod faults;
 mod gateway;
+mod node_status;
 mod peers;
 mod relay_slots;
 mod side_branches;

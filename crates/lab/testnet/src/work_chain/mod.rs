@@ -80,8 +80,9 @@ impl WorkChain {
     /// Returns the flags that every node of this chain needs.
     pub fn list_consensus_arguments(self) -> Vec<String> {
         let disables_mweb = self.kind == WorkChainKind::Litecoin && !self.mweb;
+        // A start time of -2 means never. Without the two heights, Litecoin Core reads uninitialized ones.
         let arguments =
-            ["-regtest"].into_iter().chain(disables_mweb.then_some("-vbparams=mweb:0:0"));
+            ["-regtest"].into_iter().chain(disables_mweb.then_some("-vbparams=mweb:-2:0:0:0"));
         arguments.map(Into::into).collect()
     }
 }

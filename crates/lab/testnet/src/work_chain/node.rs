@@ -48,7 +48,7 @@ const ENFORCEMENT_ARGUMENTS: [&str; 4] = [
     "-maxtipage=1000000000",
     "-minimumchainwork=0",
     "-whitelist=noban@127.0.0.1",
-    "-rpcthreads=12",
+    "-rpcthreads=16",
 ];
 /// These let a machine run hundreds of nodes, and a wallet pay without a fee estimate.
 const TEST_ARGUMENTS: [&str; 11] = [

@@ -2,8 +2,8 @@
 
 use std::{fs, path::Path};
 
-use pawl_bitcoin::Network;
-use pawl_bitcoin_driver::{PeerConnection, identify_network};
+use pawl_bitcoin::{Network, NodeRole};
+use pawl_bitcoin_driver::{PeerConnection, identify_network, iter_rpc_methods};
 use pawl_node::{NodeConfig, config::WorkNodeConfig};
 use pawl_testnet::{
     manifest::Manifest,
@@ -40,15 +40,20 @@ fn get_enforcing_node(config: &mut NodeConfig) -> &mut WorkNodeConfig {
 fn check_settings(directory: &Path, launcher: &NodeLauncher, node: &WorkNode) {
     let serialization_case =
         is_litecoin().then_some(("-rpcserialversion=1", "remove -rpcserialversion"));
+    let methods = iter_rpc_methods(NodeRole::Enforcing).filter(|it| *it != "waitforblockheight");
+    let whitelist = format!("-rpcwhitelist=__cookie__:{}", Vec::from_iter(methods).join(","));
     let cases = [
         ("-blocksonly", "remove -blocksonly"),
         ("-addnode=127.0.0.1:1", "is set to dial other peers"),
         ("-minimumchainwork=0xffffffff", "-minimumchainwork=0"),
+        // It leaves one inbound slot.
+        ("-maxconnections=12", "raise its -maxconnections"),
+        (&whitelist, "add waitforblockheight to its -rpcwhitelist"),
     ];
     for (argument, expected) in
         cases.into_iter().chain(serialization_case).chain([("-prune=550", "is pruned")])
     {
-        let _node = start_work_node(launcher, node, &[argument]);
+        let _node = start_work_node(launcher, node, &[argument, "-rpcwhitelistdefault=0"]);
         assert_refused(directory, expected, |_| {});
     }
 }
@@ -102,7 +107,9 @@ fn wrong_node_is_refused_with_its_cause() {
         config.work_chain.as_mut().unwrap().border_node = None;
         get_enforcing_node(config).peer_address = work_chain.border_peer_address;
     });
-    assert_refused(directory, "needs the section work_chain", |config| config.work_chain = None);
+    assert_refused(directory, "needs the section work_chain", |config| {
+        (config.work_chain, config.mining) = (None, None)
+    });
     let other_network = if is_litecoin() { Network::Litecoin } else { Network::Bitcoin };
     for (pointer, value, expected) in [
         (

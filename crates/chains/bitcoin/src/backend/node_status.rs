@@ -1,0 +1,84 @@
+//! Reports the state of the nodes, and whether this process is behind them (rules B23 to B26).
+
+use std::time::Duration;
+
+use pawl_status::WorkChainStatus;
+use pawl_store::{Store, StoreResult};
+
+use super::BitcoinBackend;
+use crate::{
+    NodeRole,
+    nodes::{BorderLag, BorderView, DivergenceMonitor, NodeHealth, Step},
+};
+
+pub(super) struct NodeMonitors {
+    /// The newest clock reading.
+    pub now: Duration,
+    pub health: NodeHealth,
+    pub border_lag: BorderLag,
+    divergence: DivergenceMonitor,
+}
+
+impl NodeMonitors {
+    pub fn open(
+        store: &dyn Store,
+        optional_roles: &[NodeRole],
+        now: Duration,
+    ) -> StoreResult<Self> {
+        let has_border_node = optional_roles.contains(&NodeRole::Border);
+        Ok(Self {
+            now,
+            health: NodeHealth::new(optional_roles),
+            border_lag: BorderLag::new(now, has_border_node),
+            divergence: DivergenceMonitor::open(store, has_border_node)?,
+        })
+    }
+
+    pub fn run_step(&mut self, step: &mut Step, view: Option<BorderView>) -> StoreResult<()> {
+        let (now, own_height) = (step.context.now, step.mirror.tree.get_tip().height);
+        self.border_lag.run_step(
+            now,
+            own_height,
+            view,
+            self.health.is_disconnected(NodeRole::Border),
+        );
+        self.divergence.run_step(step, view)
+    }
+}
+
+impl BitcoinBackend {
+    pub(super) fn create_work_chain_status(&self) -> WorkChainStatus {
+        let NodeMonitors { now, health, divergence, .. } = &self.monitors;
+        let rejected_block = self.enforcer.rejection.describe_block();
+        WorkChainStatus {
+            nodes: health
+                .list_statuses(*now, |role| (self.get_node_tip(role), self.describe_fault(role))),
+            is_certified_block_rejected: rejected_block.is_some(),
+            rejected_block,
+            ..divergence.create_status(*now)
+        }
+    }
+
+    /// Returns why this process lacks blocks that exist, if its nodes show that.
+    pub(super) fn find_lag_reason(&self) -> Option<String> {
+        if let Some(fault) = self.describe_fault(NodeRole::Enforcing) {
+            return Some(format!("the enforcing node {fault}"));
+        }
+        let reason = self.monitors.border_lag.describe_lag(self.mirror.tree.get_tip().height)?;
+        Some(match self.describe_fault(NodeRole::Border) {
+            Some(fault) => format!("{reason}, which {fault}"),
+            None => reason,
+        })
+    }
+
+    /// Returns a predicate of which the node is the subject.
+    fn describe_fault(&self, role: NodeRole) -> Option<String> {
+        match role {
+            NodeRole::Enforcing => self.enforcer.rejection.describe_block().map(|it| {
+                format!("rejects the certified block {} {}: {}", it.height, it.hash, it.reason)
+            }),
+            NodeRole::Border => self.border.describe_fault(),
+            NodeRole::FinalOnly => self.final_only.describe_fault(),
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Decides whether pawl is behind its border node's chain (rule B24). No vote depends on it.
+
+use std::time::Duration;
+
+use super::{border::BorderView, health::EVIDENCE_LIFETIME};
+
+/// Exceeds the time in which a block is read and validated. It also bounds the wait for the first view.
+const LAG_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The border node has blocks above the own tip that the enforcing node may accept.
+struct Lead {
+    /// The height of the border node's tip, and when it was last read.
+    newest: (u64, Duration),
+    /// The oldest such reading whose height the own tip has not reached.
+    target: (u64, Duration),
+    is_overdue: bool,
+}
+
+pub(crate) struct BorderLag {
+    lead: Option<Lead>,
+    /// Set from the start until the border node has been read or has failed.
+    first_view_deadline: Option<Duration>,
+}
+
+impl BorderLag {
+    pub fn new(now: Duration, has_border_node: bool) -> Self {
+        Self { lead: None, first_view_deadline: has_border_node.then_some(now + LAG_TIMEOUT) }
+    }
+
+    /// `view` is the newest reading of the border node's chain since the last call.
+    pub fn run_step(
+        &mut self,
+        now: Duration,
+        own_height: u64,
+        view: Option<BorderView>,
+        is_disconnected: bool,
+    ) {
+        if let Some(view) = view {
+            let (newest, is_overdue) = ((view.tip.height, now), self.first_view_deadline.is_some());
+            let lead = self.lead.take().unwrap_or(Lead { newest, target: newest, is_overdue });
+            self.lead = view.has_admissible_blocks.then_some(Lead { newest, ..lead });
+        }
+        self.first_view_deadline
+            .take_if(|deadline| view.is_some() || is_disconnected || now >= *deadline);
+        // A border node that has stopped must not keep miners without work.
+        self.lead
+            .take_if(|lead| own_height >= lead.newest.0 || now > lead.newest.1 + EVIDENCE_LIFETIME);
+        if let Some(lead) = &mut self.lead {
+            let is_late = now > lead.target.1 + LAG_TIMEOUT;
+            if own_height >= lead.target.0 {
+                (lead.target, lead.is_overdue) = (lead.newest, is_late);
+            } else {
+                lead.is_overdue |= is_late;
+            }
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.first_view_deadline.is_some() || self.lead.as_ref().is_some_and(|lead| lead.is_overdue)
+    }
+
+    /// Returns a reason exactly if [`Self::is_behind`].
+    pub fn describe_lag(&self, own_height: u64) -> Option<String> {
+        self.is_behind().then(|| match &self.lead {
+            Some(Lead { newest: (height, _), .. }) => {
+                format!("at block {own_height}, behind the border node at block {height}")
+            }
+            None => "the border node's tip has not been read yet".into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::{BlockId, Hash};
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(250);
+
+    /// The own tip trails a border node that gains one block per step by each of `lag_counts` in turn.
+    #[test]
+    fn node_is_behind_exactly_while_it_trails_by_more_than_the_timeout() {
+        let (mut lag, mut height, mut own_height) = (BorderLag::new(Duration::ZERO, true), 0u32, 0);
+        assert!(lag.is_behind());
+        for lag_count in [0, 1, 19, 0, 100, 22, 19, 400, 3, 22, 0] {
+            for index in 0..1000 {
+                height += 1;
+                own_height = u64::from(height - lag_count).clamp(own_height, own_height + 3);
+                let tip = BlockId { height: height.into(), hash: Hash::ZERO };
+                let view =
+                    BorderView { tip, fork: None, has_admissible_blocks: own_height < tip.height };
+                lag.run_step(STEP * height, own_height, Some(view), false);
+                if index > 500 {
+                    assert_eq!(
+                        lag.is_behind(),
+                        STEP * lag_count > LAG_TIMEOUT,
+                        "{lag_count} blocks"
+                    );
+                }
+            }
+        }
+    }
+}
