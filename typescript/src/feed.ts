@@ -1,6 +1,7 @@
 /** Rules F16, F21 and F22: a deposit stream that trusts one committee record and no node. */
 import { setMaxListeners } from "node:events";
 import { setImmediate, setTimeout } from "node:timers/promises";
+import { type ChainOrigin, fetchChainOrigin } from "./chain-origin.js";
 import { createOptionCodec, createStructCodec, createVectorCodec, type Hex } from "./codec.js";
 import { Committee, verifyParentLink } from "./committee.js";
 import { ConflictMonitor } from "./conflict-monitor.js";
@@ -13,33 +14,22 @@ import {
   ExpiredError,
   RecoveryError,
 } from "./errors.js";
-import {
-  Certificate,
-  CheckpointEntry,
-  CommitteeRecord,
-  hashRecoveryLink,
-  HistoryProof,
-  type Receipt,
-  ReceiptList,
-  RecoveryLink,
-} from "./formats.js";
+import { Certificate, CheckpointEntry, CommitteeRecord, HistoryProof, type Receipt, ReceiptList } from "./formats.js";
 import { verifyCompleteness } from "./receipts.js";
 import { readRecoveredCheckpoints } from "./recovery.js";
 import { callRpc, RpcError, runWithTimeout } from "./rpc.js";
 import { type TrustOptions, TrustPolicy } from "./trust.js";
 import { redactUrl } from "./url.js";
 
-const METHOD_NOT_FOUND_CODE = -32601;
 const NODE_SYNCING_CODE = 1001;
 const PAGE_LIMIT = 100;
-const RECOVERY_POLL_INTERVAL_MS = 1000;
+/** The receipts of every result of `pawl_getReceipts` but a checkpoint's last. */
+const RECEIPT_PAGE_SIZE = 4096;
 
 const Page = createStructCodec({
   checkpoints: createVectorCodec(CheckpointEntry),
   committee: createOptionCodec(CommitteeRecord),
 });
-
-const RecoveryStatus = createStructCodec({ links: createVectorCodec(RecoveryLink) });
 
 export interface FeedOptions extends TrustOptions {
   /** The HTTP RPC addresses of one or more nodes. */
@@ -50,7 +40,7 @@ export interface FeedOptions extends TrustOptions {
   onNodeError?: (url: string, error: unknown) => void;
   /** How long a node may hold a request that it has no checkpoint for. Default 2,000. */
   waitMs?: number;
-  /** How much longer than `waitMs` a page, or the remaining receipts of a checkpoint, may take. Default 10,000. */
+  /** How much longer than `waitMs` one request may take. Default 10,000. */
   timeoutMs?: number;
   /** The delay after every node in turn has delivered nothing. Default 250. */
   retryDelayMs?: number;
@@ -75,30 +65,19 @@ const createBatch = (cursor: Cursor & { parent_hash: Hex }, receipts: Receipt[])
   cursor: serializeCursor(cursor),
 });
 
-/** Throws a `RecoveryError` if the node shows that `chainId` continues a halted chain. */
-async function checkNoRecovery(url: string, chainId: Hex, signal: AbortSignal): Promise<void> {
-  const result = await callRpc(url, "pawl_getRecovery", {}, signal).catch((error: unknown) => {
-    if (error instanceof RpcError && error.code === METHOD_NOT_FOUND_CODE) return { links: [] };
-    throw error;
-  });
-  const link = RecoveryStatus.decode(result, "result").links.find((link) => hashRecoveryLink(link) === chainId);
-  if (link)
-    throw new RecoveryError(
-      `this chain continues the halted chain ${link.point.chain_id}: pass recoveryHistoryPath to read its deposits too, or startHeight to skip them`,
-    );
-}
-
 /** Fetches the receipts that the node's page left out, then verifies the list. The certificate must be verified. */
-async function completeReceipts(url: string, entry: CheckpointEntry, signal: AbortSignal): Promise<void> {
+async function completeReceipts(
+  entry: CheckpointEntry,
+  callNode: (method: string, params: object) => Promise<unknown>,
+): Promise<void> {
   const { height, receipt_count } = entry.certificate.checkpoint;
   while (entry.receipts.length < receipt_count) {
-    const receipts = ReceiptList.decode(
-      await callRpc(url, "pawl_getReceipts", { height, index: entry.receipts.length }, signal),
-      "receipts",
-    );
+    const index = entry.receipts.length;
+    const receipts = ReceiptList.decode(await callNode("pawl_getReceipts", { height, index }), "receipts");
+    // Each request has its own timeout, so short pages would let a node delay the feed once per receipt.
     assertValid(
-      receipts.length > 0,
-      `the node has ${entry.receipts.length} of the ${receipt_count} receipts of checkpoint ${height}`,
+      receipts.length >= Math.min(RECEIPT_PAGE_SIZE, receipt_count - index),
+      `the node has ${index + receipts.length} of the ${receipt_count} receipts of checkpoint ${height}`,
     );
     entry.receipts = entry.receipts.concat(receipts);
   }
@@ -135,10 +114,8 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
   const controller = new AbortController();
   const endSignal = AbortSignal.any([controller.signal, ...(signal ? [signal] : [])]);
   setMaxListeners(0, endSignal);
-  const runRequest = <T>(request: (signal: AbortSignal) => Promise<T>) =>
-    runWithTimeout(waitMs + timeoutMs, endSignal, request);
   const callNode = (url: string, method: string, params: object) =>
-    runRequest((signal) => callRpc(url, method, params, signal));
+    runWithTimeout(waitMs + timeoutMs, endSignal, (signal) => callRpc(url, method, params, signal));
   const reportError = (url: string, error: unknown) => options.onNodeError?.(redactUrl(url), error);
   const monitor = new ConflictMonitor(
     urls,
@@ -188,27 +165,25 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
     }
   }
 
-  let recoveryChecks: Promise<unknown> | undefined;
+  let origin: ChainOrigin | undefined;
 
-  /** Resolves after the first attempt, and repeats it in the background until the node answers. */
-  async function pollRecovery(url: string): Promise<void> {
-    try {
-      await runRequest((signal) => checkNoRecovery(url, chain_id, signal));
-    } catch (error) {
-      if (error instanceof RecoveryError) controller.abort(error);
-      if (!endSignal.aborted) void setTimeout(RECOVERY_POLL_INTERVAL_MS, url, { ref: false }).then(pollRecovery);
-    }
+  /** Rule V11. Checks that a new feed skips no halted chain, and gives a version 1 cursor its least delay. */
+  async function applyOrigin(): Promise<void> {
+    const lacksDelay = cursor.trusting_period_ms === null && cursor.min_confirmation_delay_ms === null;
+    if (origin || !(maySkipHaltedChain || lacksDelay)) return;
+    origin = await fetchChainOrigin(urls, chain_id, endSignal, callNode, reportError);
+    if (maySkipHaltedChain && origin.haltedChainId)
+      throw new RecoveryError(
+        `this chain continues the halted chain ${origin.haltedChainId}: pass recoveryHistoryPath to read its deposits too, or startHeight to skip them`,
+      );
+    if (lacksDelay) cursor = { ...cursor, min_confirmation_delay_ms: origin.version1DelayMs };
   }
 
   async function* readPage(url: string): AsyncGenerator<DepositBatch, void> {
     const include_committee = committee.hash !== cursor.committee_hash;
     const params = { height: cursor.next_height, limit: PAGE_LIMIT, include_committee, wait_ms: waitMs };
     const page = Page.decode(await callNode(url, "pawl_getCheckpoints", params), "result");
-    if (maySkipHaltedChain && cursor === policy.initialCursor && page.checkpoints.length > 0) {
-      await runRequest((signal) => checkNoRecovery(url, chain_id, signal));
-      // No node can prove that there was no recovery, so each is asked.
-      await (recoveryChecks ??= Promise.all(urls.filter((otherUrl) => otherUrl !== url).map(pollRecovery)));
-    }
+    if (page.checkpoints.length > 0) await applyOrigin();
     const isBeforeAnchor = policy.getAnchor(cursor) !== null;
     if (isBeforeAnchor) await verifyPageHistory(url, page.checkpoints);
     for (const entry of page.checkpoints) {
@@ -232,7 +207,7 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
         );
       }
       const min_confirmation_delay_ms = policy.checkConfirmationDelay(cursor, committee.record);
-      await runRequest((signal) => completeReceipts(url, entry, signal));
+      await completeReceipts(entry, (method, params) => callNode(url, method, params));
       if (entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
       // The monitor's requests need turns of the event loop, also within a long page.
       await setImmediate();

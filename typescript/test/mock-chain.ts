@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import type { TestContext } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
-import { toBytes } from "../src/codec.js";
+import { hashWithDomain, type Hex, string, toBytes, u16, u64 } from "../src/codec.js";
 import {
   type Certificate,
   type Checkpoint,
@@ -27,7 +27,7 @@ export interface TermOptions {
   round?: number;
 }
 
-function signCheckpoint(checkpoint: Checkpoint): Certificate {
+export function signCheckpoint(checkpoint: Checkpoint): Certificate {
   const checkpoint_hash = hashCheckpoint(checkpoint);
   const message = longSignatures.hash(toBytes(checkpoint_hash), "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_");
   return {
@@ -40,8 +40,20 @@ function signCheckpoint(checkpoint: Checkpoint): Certificate {
 
 export class MockChain {
   readonly certificates: Certificate[] = [];
+  readonly chainIdPreimage: Buffer;
+  readonly #chainId: Hex;
 
   constructor(private readonly terms: TermOptions[]) {
+    const { timeMs, delayMs = 1000 } = terms[0] ?? { timeMs: 0 };
+    // The fields of a genesis up to its confirmation delay.
+    const fields = [
+      u16.encode(timeMs === 0 ? 1 : 2),
+      string.encode("mock"),
+      u64.encode(1n),
+      u64.encode(BigInt(delayMs)),
+    ];
+    this.chainIdPreimage = Buffer.concat([string.encode("pawl/genesis"), ...fields]);
+    this.#chainId = hashWithDomain("pawl/genesis", ...fields);
     let parent = new Committee(this.getRecord(0)).getGenesisCheckpoint();
     terms.forEach(({ timeMs, round = 0 }, term) => {
       const record = this.getRecord(term);
@@ -68,6 +80,7 @@ export class MockChain {
     const { timeMs, delayMs = 1000 } = options;
     return {
       ...template,
+      chain_id: this.#chainId,
       version: timeMs === 0 ? 1 : 2,
       term: BigInt(term),
       first_height: BigInt(2 * term + 1),
@@ -81,7 +94,7 @@ export class MockChain {
   }
 
   /** Returns the node's URL. Its history proofs use descendants. */
-  startNode(context: TestContext): Promise<string> {
+  startNode(context: TestContext, preimage = this.chainIdPreimage): Promise<string> {
     const getTerm = (height: number | null) => Math.floor((Number(height) - 1) / 2);
     return startNode(context, {
       pawl_getCheckpoints: ({ height }) => ({
@@ -91,7 +104,10 @@ export class MockChain {
         committee: this.getRecord(getTerm(height)),
       }),
       pawl_getCertificate: ({ height }) => this.certificates[Number(height) - 1],
-      pawl_getRecovery: () => ({ links: [] }),
+      pawl_getChainIdPreimage: ({ page_index }) => ({
+        data: `0x${preimage.toString("hex", 20 * page_index, 20 * (page_index + 1))}`,
+        page_count: Math.ceil(preimage.length / 20),
+      }),
       pawl_getHistoryProof: ({ height, trusted_term }) => ({
         committee: this.getRecord(getTerm(height)),
         accumulator_path: [],

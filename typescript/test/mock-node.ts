@@ -6,7 +6,10 @@ import { listenOnLoopback } from "./support.js";
 
 type Methods = Record<
   string,
-  (params: { height: number | null; limit: number; trusted_term: number }, request: IncomingMessage) => unknown
+  (
+    params: { height: number | null; limit: number; trusted_term: number; index: number; page_index: number },
+    request: IncomingMessage,
+  ) => unknown
 >;
 
 const serializeAmount = (name: string, value: unknown) => (name === "minimum_stake" ? String(value) : value);
@@ -15,9 +18,9 @@ const serializeAmount = (name: string, value: unknown) => (name === "minimum_sta
 export async function startNode(context: TestContext, methods: Methods): Promise<string> {
   const server = createServer((request, response) => {
     void readJson(request).then(
-      (call) => {
+      async (call) => {
         const { method, params } = call as { method: string; params: Parameters<Methods[string]>[0] };
-        const result = methods[method]?.(params, request);
+        const result = await methods[method]?.(params, request);
         response.end(
           stringify(
             result === undefined ? { error: { code: 1001, message: request.url } } : { result },

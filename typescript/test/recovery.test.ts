@@ -129,8 +129,13 @@ test("two recoveries in a row", binaryTestOptions, async (context) => {
     const page = await callRpc(url, "pawl_getCheckpoints", { height: 1, include_committee: true }, context.signal);
     const lyingUrl = await startMockNode(context, {
       pawl_getCheckpoints: () => page,
-      pawl_getRecovery: () => ({ links: [] }),
+      pawl_getChainIdPreimage: () => ({ data: "0x00000000", page_count: 1 }),
     });
+    const controller = new AbortController();
+    const onNodeError = (_: string, error: unknown) => {
+      if (String(error).includes("the hash of the node's genesis")) controller.abort();
+    };
+    assert.deepEqual(await readBatches({ urls: [lyingUrl], signal: controller.signal, onNodeError }), []);
     await assert.rejects(readBatches({ urls: [lyingUrl, url] }), RecoveryError);
   });
 

@@ -217,3 +217,16 @@ test("evidence counts for the evidence_terms of the newest record", () => {
     [5n, 6n, 7n, 8n],
   );
 });
+
+test("no node can understate the delay of a version 1 chain", async (context) => {
+  const chain = new MockChain([{ ...version1Term, delayMs: 2000 }, recentTerm]);
+  const lyingUrl = await chain.startNode(context, upgradedChain.chainIdPreimage);
+  const result = await readChain(context, chain, 0, { urls: [lyingUrl] });
+  assert.deepEqual(result.heights, []);
+  assert.match(String(result.nodeError), /the hash of the node's genesis/);
+
+  const urls = [lyingUrl, await chain.startNode(context)];
+  const { heights, error } = await readChain(context, chain, 0, { urls, onNodeError: undefined });
+  assert.deepEqual(heights, [1, 2]);
+  assert.ok(error instanceof ConfirmationDelayError);
+});

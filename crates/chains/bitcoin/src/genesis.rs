@@ -66,6 +66,11 @@ impl BitcoinGenesis {
         hash_value("pawl/bitcoin-genesis", self)
     }
 
+    /// Returns the bytes whose SHA-256 hash is the chain id.
+    pub fn encode_chain_id_preimage(&self) -> Vec<u8> {
+        pawl_certificate::encode(&("pawl/bitcoin-genesis", self))
+    }
+
     /// Returns the part that the gadget reads. [`Self::validate`] has passed.
     pub fn create_gadget_genesis(&self) -> GadgetGenesis {
         let mut amounts = BTreeMap::new();

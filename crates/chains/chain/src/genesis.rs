@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     Address, Amount, BlockId, Committee, Hash, PROTOCOL_VERSION, Parameters, RecoveryLink,
-    SignatureScheme, StakeEntry, StakeRegistration, StakeTable, hash_value,
+    SignatureScheme, StakeEntry, StakeRegistration, StakeTable, encode, hash_value,
 };
 use pawl_finality::election::create_genesis_committee;
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,17 @@ impl Genesis {
     pub fn compute_chain_id(&self) -> Hash {
         self.create_recovery_link()
             .map_or_else(|| self.compute_hash(), |link| link.compute_chain_id())
+    }
+
+    /// Returns the bytes whose SHA-256 hash is the chain id.
+    pub fn encode_chain_id_preimage(&self) -> Vec<u8> {
+        match self.create_recovery_link() {
+            None => encode(&("pawl/genesis", self)),
+            Some(RecoveryLink { point, genesis_hash, tree }) => {
+                let tree_bytes = tree.as_ref().map(encode).unwrap_or_default();
+                [encode(&("pawl/recovery", point, genesis_hash)), tree_bytes].concat()
+            }
+        }
     }
 
     pub fn create_recovery_link(&self) -> Option<RecoveryLink> {

@@ -202,6 +202,13 @@ pub struct RecoveryInfo {
     pub has_history: bool,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PreimagePage {
+    /// In hexadecimal.
+    pub data: String,
+    pub page_count: u32,
+}
+
 /// An address in hexadecimal. Beside a Bitcoin-family node, also in Base58Check or Bech32.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AddressText(pub String);

@@ -15,6 +15,8 @@ pub const MAX_PAGE_SIZE: usize = 1000;
 pub const MAX_PAGE_CHECKPOINTS: usize = 100;
 /// Receipts in one result of `pawl_getCheckpoints` or `pawl_getReceipts`: 1.2 MB without memos.
 pub const MAX_PAGE_RECEIPTS: usize = 4096;
+/// Bytes in one result of `pawl_getChainIdPreimage`.
+pub const MAX_PREIMAGE_PAGE_BYTES: usize = 256 << 10;
 /// Entries of an `addresses` filter.
 pub const MAX_FILTER_ADDRESSES: usize = 10_000;
 /// Entries of `transactions` in `pawl_sendTransactions`.

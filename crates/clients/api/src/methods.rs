@@ -130,6 +130,12 @@ define_methods! {
     /// Returns the halted chains that this chain continues.
     "pawl_getRecovery" GetRecovery {} -> RecoveryInfo;
 
+    /// Returns one page of the bytes whose SHA-256 hash is the chain id.
+    "pawl_getChainIdPreimage" GetChainIdPreimage {
+        /// 0 by default.
+        pub page_index: Option<u32>,
+    } -> PreimagePage;
+
     /// Returns the final transfers after a cursor, in ledger order.
     "pawl_getDeposits" GetDeposits {
         /// Null starts at the first deposit, also of a halted chain.

@@ -2,10 +2,11 @@
 
 use std::{sync::OnceLock, time::Duration};
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use pawl_api::{CheckpointEntry, limits::MAX_PAGE_CHECKPOINTS, methods::GetHistoryProof};
 use pawl_certificate::{Bls, Committee};
 
-use tokio::{task::JoinSet, time::sleep};
+use tokio::time::sleep;
 
 use crate::{Client, SecretUrl, StreamCursor};
 
@@ -18,26 +19,39 @@ pub async fn fetch_earlier_cursor(
     anchor: StreamCursor,
     height: u64,
 ) -> StreamCursor {
-    let mut requests = JoinSet::new();
+    let anchor = Anchor::new(anchor);
+    fetch_from_any_node(clients, "the first checkpoint to read", |client| {
+        anchor.fetch_cursor(client, height)
+    })
+    .await
+}
+
+/// Repeats `fetch_value` on each of `clients` concurrently, and returns the first success.
+pub(crate) async fn fetch_from_any_node<'a, T, F: Future<Output = anyhow::Result<T>>>(
+    clients: &'a [Client],
+    subject: &str,
+    fetch_value: impl Fn(&'a Client) -> F,
+) -> T {
+    let mut requests = FuturesUnordered::new();
     for client in clients {
-        let client = client.clone();
-        requests.spawn(async move {
-            let (anchor, mut last_reason) = (Anchor::new(anchor), String::new());
+        let fetch_value = &fetch_value;
+        requests.push(async move {
+            let mut last_reason = String::new();
             loop {
-                let reason = match anchor.fetch_cursor(&client, height).await {
-                    Ok(cursor) => return cursor,
+                let reason = match fetch_value(client).await {
+                    Ok(value) => return value,
                     Err(error) => error.to_string(),
                 };
                 if reason != last_reason {
                     let url = SecretUrl::new(client.get_url());
-                    tracing::warn!(%url, height, reason, "a node has not proven the first checkpoint to read");
+                    tracing::warn!(%url, reason, "a node has not proven {subject}");
                     last_reason = reason;
                 }
                 sleep(RETRY_INTERVAL).await;
             }
         });
     }
-    requests.join_next().await.expect("clients is not empty").expect("a request does not panic")
+    requests.next().await.expect("clients is not empty")
 }
 
 /// Returns the position before the first checkpoint of a recovered chain, from its trusted `committee`

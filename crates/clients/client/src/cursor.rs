@@ -20,8 +20,8 @@ pub struct StreamCursor {
     /// `None` in protocol version 1, which has no certified time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trust: Option<CursorTrust>,
-    /// The stream ends at a term with a shorter confirmation delay. If it is `None`, as in protocol
-    /// version 1, the next record with parameters sets it. Rule F22.
+    /// The stream ends at a term with a shorter confirmation delay. If it is `None`, the genesis
+    /// sets it in protocol version 1, and otherwise the next record. Rule F22.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_confirmation_delay_ms: Option<u64>,
 }

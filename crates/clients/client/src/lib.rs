@@ -1,6 +1,7 @@
 //! A typed client for a node's JSON-RPC, and a deposit stream that trusts no node.
 
 mod anchor;
+mod chain_origin;
 mod client;
 mod conflict_monitor;
 mod conflict_proof;
@@ -11,6 +12,7 @@ mod secret_url;
 mod stream;
 
 pub use anchor::{fetch_earlier_cursor, fetch_successor_cursor};
+pub use chain_origin::{ChainOrigin, fetch_chain_origin};
 pub use client::{Client, ClientError, Notifications};
 pub use cursor::{CursorTrust, StreamCursor};
 pub use recovery::{RecoveryError, RecoveryHistory};

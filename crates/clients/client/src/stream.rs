@@ -3,7 +3,7 @@
 use std::{
     collections::{HashMap, VecDeque},
     fmt,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    Client, ClientError, SecretUrl, StreamCursor,
+    ChainOrigin, Client, ClientError, SecretUrl, StreamCursor,
     anchor::Anchor,
     conflict_monitor::{ConflictMonitor, MonitorTasks},
 };
@@ -160,6 +160,8 @@ pub struct DepositStream {
     /// Set until `cursor` has passed it.
     anchor: Option<Arc<Anchor>>,
     min_confirmation_delay: Duration,
+    /// Set before any page is used, if `cursor` is of protocol version 1 and has no least delay.
+    origin: Arc<OnceLock<ChainOrigin>>,
     /// The newest record that matched a trusted hash.
     committee: Option<Arc<Committee>>,
     nodes: Vec<Node>,
@@ -209,6 +211,7 @@ impl DepositStream {
             min_confirmation_delay: policy.min_confirmation_delay,
             monitor: ConflictMonitor::new(scheme.clone(), clients, cursor, anchor),
             monitor_tasks: None,
+            origin: Arc::default(),
             scheme,
             cursor,
             committee: None,
@@ -321,7 +324,9 @@ impl DepositStream {
     /// Rule F22. Returns the least delay that is accepted from the term of `committee` on.
     fn compute_min_delay(&self, committee: &Committee) -> Option<Duration> {
         let delay = committee.get_record().parameters.map(|it| it.get_confirmation_delay());
-        let minimum = self.cursor.min_confirmation_delay_ms.map(Duration::from_millis).or(delay)?;
+        let genesis_delay = self.origin.get().and_then(|origin| origin.version_1_delay);
+        let stored_delay = self.cursor.min_confirmation_delay_ms.map(Duration::from_millis);
+        let minimum = stored_delay.or(genesis_delay).or(delay)?;
         let precedes_anchor = self.get_trusted_cursor().committee_hash != committee.get_hash();
         Some(if precedes_anchor { minimum } else { minimum.max(self.min_confirmation_delay) })
     }
@@ -404,9 +409,16 @@ impl DepositStream {
         let (client, monitor) = (node.client.clone(), self.monitor.clone());
         let anchor =
             self.anchor.clone().filter(|it| it.cursor.committee_hash != cursor.committee_hash);
-        self.polls.spawn(async move {
-            (node_index, download_page(&client, &monitor, &scheme, cursor, committee, anchor).await)
-        });
+        let origin = self.origin.clone();
+        let lacks_delay = cursor.trust.is_none() && cursor.min_confirmation_delay_ms.is_none();
+        let poll = async move {
+            if lacks_delay && origin.get().is_none() {
+                let result = ChainOrigin::fetch(&client, cursor.chain_id).await;
+                _ = origin.set(result.map_err(|error| error.to_string())?);
+            }
+            download_page(&client, &monitor, &scheme, cursor, committee, anchor).await
+        };
+        self.polls.spawn(async move { (node_index, poll.await) });
     }
 
     fn finish_poll(&mut self, node_index: usize, result: Result<CheckpointPage, String>) {

@@ -8,8 +8,13 @@ use std::{
 use pawl_api::{
     CheckpointEntry, CheckpointPage, ConflictEvidence, FinalityState, limits::MAX_PAGE_RECEIPTS,
 };
-use pawl_certificate::{Amount, Bls, Certificate, Hash, compute_receipts_root};
-use pawl_client::{DepositStream, NodeReport, StreamCursor, StreamError, TrustPolicy};
+use pawl_certificate::{
+    Amount, Bls, Certificate, Hash, RecoveryLink, RecoveryPoint, compute_receipts_root,
+};
+use pawl_client::{
+    ChainOrigin, Client, DepositStream, NodeReport, StreamCursor, StreamError, TrustPolicy,
+    fetch_chain_origin,
+};
 use pawl_fixtures::*;
 use tokio::{net::TcpListener, time::timeout};
 
@@ -466,4 +471,62 @@ async fn successor_cursor_precedes_the_first_checkpoint_for_a_record_of_any_term
         let mut stream = DepositStream::with_policy(&[&node.url], cursor, policy).unwrap();
         receive_until(&mut stream, &chain, 8).await;
     }
+}
+
+/// Returns a node that has the checkpoints of `chain`, and the genesis of `other`.
+async fn start_node_with_genesis(chain: &TestChain, other: &TestChain) -> MockNode {
+    let mut chain = chain.clone();
+    chain.chain_id_preimage = other.chain_id_preimage.clone();
+    MockNode::start(&chain, |_| {}).await
+}
+
+#[tokio::test]
+async fn no_node_can_hide_a_recovery() {
+    let point = RecoveryPoint {
+        chain_id: Hash([1; 32]),
+        checkpoint_height: 2,
+        checkpoint_hash: Hash([3; 32]),
+    };
+    let link = RecoveryLink { point, genesis_hash: Hash::ZERO, tree: None };
+    let (chain, chain_id) =
+        (TestChain::with_recovery(&link, SKEWED_STAKES, 3), link.compute_chain_id());
+    let nodes = [
+        start_node_with_genesis(&chain, &TestChain::create_sample(0)).await,
+        MockNode::start(&chain, |_| {}).await,
+    ];
+    let clients = nodes.each_ref().map(|node| Client::new(&node.url).unwrap());
+    let error = ChainOrigin::fetch(&clients[0], chain_id).await.unwrap_err();
+    assert!(error.to_string().contains("its genesis hashes to"), "{error}");
+    assert_eq!(
+        require_completion(fetch_chain_origin(&clients, chain_id)).await.recovery_point,
+        Some(point)
+    );
+}
+
+#[tokio::test]
+async fn no_node_can_understate_the_delay_of_a_version_1_chain() {
+    let [mut chain, understated] = [200_000u64, 1].map(|delay_ms| {
+        TestChain::with_origin(
+            "pawl/genesis",
+            &(1u16, "n".repeat(64), 7u64, delay_ms),
+            SKEWED_STAKES,
+            3,
+        )
+    });
+    // The upgrade also shortens the delay, to 180 s.
+    chain.extend_sample(1);
+    chain.enable_version_2(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    chain.extend_sample(4);
+    let nodes = [
+        start_node_with_genesis(&chain, &understated).await,
+        MockNode::start(&chain, |_| {}).await,
+    ];
+    let mut stream = start_stream(&chain, &[&nodes[0].url]);
+    wait_for_report(&mut stream, |report| matches!(report.outcome, Some(Err(_)))).await;
+
+    let mut stream = start_stream(&chain, &[&nodes[0].url, &nodes[1].url]);
+    receive_until(&mut stream, &chain, 3).await;
+    assert_eq!(stream.get_cursor().min_confirmation_delay_ms, Some(200_000));
+    let result = require_completion(stream.receive_checkpoint()).await;
+    assert!(matches!(result, Err(StreamError::DelayTooShort { term: 1, .. })), "{result:?}");
 }

@@ -103,6 +103,9 @@ pub(crate) async fn start_bitcoin_node(
     let start_gateway =
         |it: &MiningConfig| it.start_gateway(work_chain.enforcing_node.create_client()?);
     let gateway = node.config.mining.as_ref().map(start_gateway).transpose()?;
+    pawl_rpc::ensure_chain_id_preimage(&*node.resources.store, || {
+        genesis.encode_chain_id_preimage()
+    })?;
     let driver = Driver::start(genesis.work_chain, genesis.anchor, endpoints);
     node.into_event_loop(
         &genesis.name,

@@ -108,8 +108,12 @@ async fn start_builtin_node(
 ) -> Result<EventLoop<Box<dyn Protocol>>> {
     let signals = Signals::install()?;
     let existing_store = DiskStore::open_existing(&config.data_directory)?;
-    // A wrapper needs the genesis with its accounts, which the stored summary lacks.
-    let summary_store = existing_store.as_ref().filter(|_| wrap_engine.is_none());
+    let has_preimage =
+        existing_store.as_ref().map(|it| pawl_rpc::has_chain_id_preimage(it)).transpose()?;
+    let needs_preimage = config.rpc.is_some() && has_preimage != Some(true);
+    // The preimage and a wrapper need the genesis with its accounts, which the stored summary lacks.
+    let summary_store =
+        existing_store.as_ref().filter(|_| wrap_engine.is_none() && !needs_preimage);
     let mut summary = GenesisSummary::load(&config.genesis_file, summary_store.map(|it| it as _))?;
     let (genesis, chain_id) = (&summary.genesis, summary.chain_id);
     remove_halted_approvals(&mut config, genesis);
@@ -133,6 +137,11 @@ async fn start_builtin_node(
     let engine =
         Engine::open_validated(engine_config, genesis, chain_id, &node.resources, Duration::ZERO)?;
     import_history(&node.config, summary.recovery_link, &*node.resources.store)?;
+    if needs_preimage {
+        pawl_rpc::ensure_chain_id_preimage(&*node.resources.store, || {
+            genesis.encode_chain_id_preimage()
+        })?;
+    }
     let context = StartContext {
         node_config: &node.config,
         engine_config: &node.engine_config,

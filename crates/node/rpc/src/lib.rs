@@ -20,6 +20,7 @@ mod address_format;
 mod balances;
 mod bitcoin;
 mod blocks;
+mod chain_id_preimage;
 mod engine_handle;
 mod feed;
 mod freshness;
@@ -42,6 +43,7 @@ mod transport;
 mod view;
 mod view_source;
 
+pub use chain_id_preimage::{ensure_chain_id_preimage, has_chain_id_preimage};
 pub use recovered_history::{
     has_first_chain, load_recovery_info, store_first_chain_id, store_recovered_entries,
     store_recovery_info,

@@ -15,7 +15,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use crate::{
     address_format::AddressFormat,
     balances::{HeldStates, get_balances},
-    blocks,
+    blocks, chain_id_preimage,
     engine_handle::{EngineClient, EngineHandle, LookupKind, QueryResult},
     feed, history, lookups,
     openrpc::{DescribeMethod, create_document, describe_method, describe_subscription},
@@ -65,6 +65,7 @@ pub(crate) fn create_registry(
     builder.add_read(history::get_stake_table);
     builder.add_method(history::get_conflict);
     builder.add_read(recovered_history::get_recovery);
+    builder.add_read(chain_id_preimage::get_chain_id_preimage);
     builder.add_method(move |handle, parameters| feed::get_deposits(handle, parameters, format));
     builder.add_method(move |handle: EngineHandle, parameters| async move {
         handle.read_view(move |view| search::find_deposits(view, parameters, format)).await

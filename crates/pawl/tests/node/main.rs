@@ -1,6 +1,7 @@
 //! `pawl node`, `pawl key` and `pawl status` as real processes.
 
 mod accounts;
+mod chain_origin;
 mod environment;
 mod fixture;
 mod guide;

@@ -67,7 +67,7 @@ pub fn recover_chain(
     let tree = has_tree.then(|| RecoveredTree::new(leaves.collect()));
     let link = RecoveryLink { point, genesis_hash: Hash::ZERO, tree };
     lines.push(RecoveryLine::Link(link));
-    TestChain::with_chain_id(link.compute_chain_id(), SKEWED_STAKES, 3)
+    TestChain::with_recovery(&link, SKEWED_STAKES, 3)
 }
 
 impl RecoverySetup {

@@ -186,6 +186,7 @@ async fn idle_connections_at_the_limit_lock_nobody_out() {
 #[tokio::test]
 async fn every_method_matches_the_openrpc_document() {
     let node = TestNode::start().await;
+    pawl_rpc::ensure_chain_id_preimage(&*node.store, || vec![1]).unwrap();
     let transfers = [node.create_transfer(0, 1), node.create_transfer(1, 1)];
     node.finalize_transactions(&transfers);
     for _ in 1..crate::node::TERM_LENGTH {
@@ -211,11 +212,11 @@ async fn every_method_matches_the_openrpc_document() {
         "limit": 5, "public_key": get_signing_key().get_public_key(), "term": 0, "wait_ms": 0,
         "transaction": encode_transfer(&node, 3), "transaction_hash": transfers[1].get_hash(),
         "transactions": [encode_transfer(&node, 4)], "trusted_term": 1, "min_height": 1,
-        "end_index": 1,
+        "end_index": 1, "page_index": 0,
     });
     let reference = include_str!("../../../../../docs/rpc.md");
     let methods = document["methods"].as_array().unwrap();
-    assert_eq!(methods.len(), 28);
+    assert_eq!(methods.len(), 29);
     for method in methods {
         let name = method["name"].as_str().unwrap();
         assert!(reference.contains(&format!("`{name}`")), "docs/rpc.md lacks {name}");
