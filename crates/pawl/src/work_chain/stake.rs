@@ -165,14 +165,12 @@ impl<'a> Staker<'a> {
             return self.repeat_lock(options, |file| Ok(is_same(&file.stake))).await;
         }
         let lock_time = self.check_lock(&registration, amount, options).await?;
-        let keys = self.wallet.list_owner_keys().await?;
-        let key =
-            keys.into_iter().find(|key| key.compute_address() == address).with_context(|| {
-                format!(
-                    "owner in {} is {address}, not this wallet's; `pawl stake owner` prints that",
-                    registration_file.display()
-                )
-            })?;
+        let key = self.wallet.find_owner_key(address).await?.with_context(|| {
+            format!(
+                "owner in {} is {address}, not this wallet's; `pawl stake owner` prints that",
+                registration_file.display()
+            )
+        })?;
         let (owner, fee_rate) = (self.wallet.load_owner(key).await?, self.select_fee_rate().await?);
         let total =
             amount.0.saturating_add(owner.compute_lock_fee(&registration, lock_time, fee_rate).0);

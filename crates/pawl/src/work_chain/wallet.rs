@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{
-    Amount, CompressedPublicKey, FeeRate, ScriptBuf, Transaction, base58,
+    Amount, CompressedPublicKey, FeeRate, ScriptBuf, Transaction, WPubkeyHash, base58,
     bip32::{DerivationPath, Xpriv},
     consensus::encode::deserialize_hex,
+    hashes::{Hash, ripemd160},
     secp256k1::{Secp256k1, SecretKey},
 };
 use pawl_bitcoin::{Network, OwnerKey, StakeOwner};
 use pawl_bitcoin_driver::{CallError, RpcClient, identify_network};
+use pawl_certificate::Address;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::json;
 
@@ -68,7 +70,7 @@ impl Wallet {
     }
 
     /// Returns the keys of the addresses with the owner's label.
-    pub async fn list_owner_keys(&self) -> Result<Vec<OwnerKey>> {
+    async fn list_owner_keys(&self) -> Result<Vec<OwnerKey>> {
         let addresses: BTreeMap<String, IgnoredAny> =
             match self.client.call("getaddressesbylabel", [OWNER_LABEL]).await {
                 Err(CallError::Refused { code: UNKNOWN_LABEL_CODE, .. }) => BTreeMap::new(),
@@ -88,6 +90,16 @@ impl Wallet {
             self.client.call::<IgnoredAny>("getnewaddress", (OWNER_LABEL, "bech32")).await?;
         }
         self.list_owner_keys().await?.first().copied().context("the wallet has no private keys")
+    }
+
+    /// Returns the wallet's key that has the address `owner`. A restored backup can lack its label.
+    pub async fn find_owner_key(&self, owner: Address) -> Result<Option<OwnerKey>> {
+        // `owner` is the SHA-256 digest of the key, and a key hash is the RIPEMD-160 digest of that.
+        let key_hash =
+            WPubkeyHash::from_byte_array(ripemd160::Hash::hash(&owner.0).to_byte_array());
+        let address = self.format_address(&ScriptBuf::new_p2wpkh(&key_hash));
+        let info: AddressInfo = self.client.call("getaddressinfo", [address]).await?;
+        Ok(info.pubkey.filter(|_| info.ismine))
     }
 
     /// Reads the secret of `key` from the wallet, which cannot sign a stake script itself.

@@ -3,7 +3,9 @@
 use std::{fs, path::Path, time::Duration};
 
 use pawl_api::methods::GetStatus;
+use pawl_bitcoin::OwnerKey;
 use pawl_bitcoin_driver::identify_network;
+use pawl_certificate::Address;
 use pawl_testnet::{
     ports::{PortRange, reserve_ports},
     process::Process,
@@ -212,4 +214,29 @@ fn assert_lock_survives_a_kill(option: &str) {
     });
     let mempool = call_node(&node, "getrawmempool", json!([]));
     assert!(mempool.as_array().unwrap().contains(&json!(hash[2..66])), "{hash}: {mempool}");
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn backup_from_before_the_owner_key_was_labelled_can_lock_stake() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, node, _process) = start_wallet(directory.path(), &[]);
+    let backup_path = directory.path().join("restored");
+    fs::create_dir(&backup_path).unwrap();
+    call_node(&node, "backupwallet", json!([backup_path.join("wallet.dat")]));
+    // This key is in the backup's key pool.
+    let address = call_node(&node, "getnewaddress", json!(["pawl stake owner", "bech32"]));
+    let key: OwnerKey = serde_json::from_value(
+        call_node(&node, "getaddressinfo", json!([address]))["pubkey"].take(),
+    )
+    .unwrap();
+    register_key(directory.path(), "second", &key.compute_address().to_string());
+    register_key(directory.path(), "foreign", &Address([7; 32]).to_string());
+    let name = call_node(&node, "listwallets", json!([]))[0].take();
+    call_node(&node, "unloadwallet", json!([name]));
+    call_node(&node, "loadwallet", json!([backup_path]));
+
+    assert_refused(directory.path(), &node, &LOCK.replace("first", "foreign"), "not this wallet's");
+    run_with_wallet(directory.path(), &node, &LOCK.replace("first", "second"), 0);
+    assert_eq!(count_pending(&node), 2);
 }
