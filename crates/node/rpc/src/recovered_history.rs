@@ -147,6 +147,17 @@ pub(crate) fn find_position(view: &NodeView, hash: &Hash) -> QueryResult<Option<
     Ok(position)
 }
 
+/// Fails if the history may omit the transaction with `hash`, which is no transfer.
+pub(crate) fn require_stake_history(view: &NodeView, hash: &Hash) -> QueryResult<()> {
+    if load_recovery_info(&*view.snapshot)?.links.iter().all(|link| link.tree.is_some()) {
+        return Ok(());
+    }
+    let message = format!(
+        "transaction {hash} may have taken effect before a recovery by release 0.2.0, which kept only transfers; check it with `pawl stake show`"
+    );
+    Err(create_error(&view.status, ErrorCode::MissingRecoveryHistory, message).into())
+}
+
 /// As [`find_position`], for a transaction that the current chain does not know: `unknown_error` says so.
 fn require_position(
     view: &NodeView,

@@ -6,7 +6,7 @@ use pawl_chain::{Transaction, ledger::FinalReader};
 use crate::{
     engine_handle::{EngineHandle, QueryError, QueryResult},
     freshness::create_state_error,
-    recovered_history::find_position,
+    recovered_history::{find_position, require_stake_history},
     retention::require_complete_history,
     submission::SubmissionResults,
     view::NodeView,
@@ -54,6 +54,9 @@ fn decide_refusal(view: &NodeView, transaction: &Transaction, error: RpcError) -
         && (reader.get_position(&hash)?.is_some() || find_position(view, &hash)?.is_some())
     {
         return Ok(());
+    }
+    if is_nonce_used && !body.action.is_transfer() {
+        require_stake_history(view, &hash)?;
     }
     if may_be_final && !error.has_code(ErrorCode::InvalidTransaction) {
         require_complete_history(&view.status, format_args!("transaction {hash}"))?;

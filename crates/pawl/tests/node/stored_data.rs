@@ -6,10 +6,12 @@ mod file_damage;
 use std::{collections::BTreeMap, fs, process::Command};
 
 use file_damage::{Damage, DirectoryImage, get_trial_count};
-use pawl_certificate::{Certificate, Hash};
+use pawl_certificate::{Amount, Certificate, Hash, encode};
+use pawl_chain::{AccountKey, Action};
 use pawl_client::RecoveryHistory;
 use pawl_disk::{DiskStore, migrate_data_directory};
 use pawl_finality::{certificate_chain::Conflict, trusted_history::CheckpointId};
+use pawl_signer::{BlsSecretKey, create_registration};
 use pawl_store::{Batch, Store, StoreError, StoreReader, Table, Write};
 use rand::{SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
@@ -520,12 +522,33 @@ fn history_of_release_0_2_0_is_complete_only_with_the_first_genesis() {
 }
 
 #[test]
-#[ignore = "a history file of release 0.2.0 has no hash of a stake transaction"]
-fn open_defect_final_lock_is_not_reported_absent_after_a_recovery_by_release_0_2_0() {
+fn final_lock_is_not_said_to_have_no_effect_after_a_recovery_by_release_0_2_0() {
     let fixture = extract_archive(RECOVERED_STAKE_ARCHIVE_PATH);
-    let parameters = json!({"transaction_hash": fixture.read_file("transactions.txt").trim()});
-    let answer = query_node(&fixture.start_node(), "pawl_getTransaction", &parameters).unwrap();
-    assert!(answer == 1014 || answer["status"] == "final", "answer: {answer}");
+    let (node, hash) = (fixture.start_node(), fixture.read_file("transactions.txt"));
+    wait_until("a lease", || node.get_status().is_current().then_some(()));
+    let halted_chain_id = crate::chain_origin::fetch_origin(&node).recovery_point.unwrap().chain_id;
+    let track = format!("wallet track {} --rpc-url {}", hash.trim(), node.rpc_url);
+    fixture.expect_exit_code(&track, 4, "release 0.2.0 kept no other transactions");
+
+    // With the content, the node can tell a stake transaction from a transfer.
+    let key = AccountKey::derive_test_key(0);
+    let registration = create_registration(&BlsSecretKey::from_seed(&[2; 32]), &key.get_address());
+    let file = json!({ "owner": key.get_address(), "registration": registration });
+    let (amount, recipient) = (Amount(1_000_000), key.get_address());
+    for (action, expected_code) in [
+        (Action::LockStake { amount, registration: registration.into() }, 1014),
+        (Action::Transfer { recipient, amount, memo: String::new() }, 1011),
+    ] {
+        let transaction = encode(&key.sign_transaction(&halted_chain_id, 0, action));
+        let parameters = json!({ "transaction": const_hex::encode_prefixed(transaction) });
+        assert_eq!(query_node(&node, "pawl_sendTransaction", &parameters).unwrap(), expected_code);
+    }
+    fixture.write_file("registration.json", &file.to_string());
+    let retry = format!(
+        "stake lock --amount {amount} --test-account 0 --nonce 0 --rpc-url {}",
+        node.rpc_url
+    );
+    fixture.expect_exit_code(&retry, 7, "an earlier attempt with nonce 0 may take effect");
 }
 
 #[test]
