@@ -8,7 +8,7 @@ from typing import Any
 
 Json = dict[str, Any]
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 STAKE_UPDATE_KINDS = {"exclude": b"\0", "resume": b"\1"}
 ZERO_SIGNATURE = "0x" + "00" * 96
 
@@ -65,7 +65,8 @@ def encode_parameters(parameters: Json) -> bytes:
         )
         + encode_fields(
             defaultdict(int, parameters),
-            "block_interval_ms:Q defense_window_ms:Q reference_depth:I is_test_network:?",
+            "block_interval_ms:Q defense_window_ms:Q reference_depth:I is_test_network:? "
+            "min_confirmation_count:I",
         )
     )
 

@@ -21,7 +21,7 @@ export interface Codec<T> {
 export type Decoded<C> = C extends Codec<infer T> ? T : never;
 
 export const MAX_SEAT_COUNT = 1024;
-const NEWEST_VERSION = 4;
+const NEWEST_VERSION = 5;
 
 export const toBytes = (hex: Hex): Uint8Array => Buffer.from(hex.slice(2), "hex");
 

@@ -55,5 +55,6 @@ export const ChainParameters = createStrictStructCodec({
   defense_window_ms: addFirstVersion(3, u64, 0n),
   reference_depth: addFirstVersion(3, u32, 0),
   is_test_network: addFirstVersion(3, boolean, false),
+  min_confirmation_count: addFirstVersion(5, u32, 0),
 });
 export type ChainParameters = Decoded<typeof ChainParameters>;

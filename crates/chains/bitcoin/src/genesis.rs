@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     ops::RangeInclusive,
 };
 
@@ -41,7 +42,7 @@ pub struct BitcoinRecovery {
 }
 
 /// Stored as JSON.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BitcoinGenesis {
     pub version: u16,
@@ -55,6 +56,16 @@ pub struct BitcoinGenesis {
     pub stakes: Vec<GenesisStake>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery: Option<BitcoinRecovery>,
+}
+
+impl BorshSerialize for BitcoinGenesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, name, work_chain, anchor, time_ms, parameters, stakes, recovery } =
+            self;
+        borsh::to_writer(&mut *writer, &(version, name, work_chain, anchor, time_ms))?;
+        parameters.write_version(*version, writer)?;
+        borsh::to_writer(writer, &(stakes, recovery))
+    }
 }
 
 fn create_error(field: impl Into<String>, reason: impl ToString) -> EngineError {

@@ -14,6 +14,8 @@ const MAX_BLOCK_INTERVAL_MS: u64 = 3600 * 1000;
 const MAX_COUNT: u64 = u32::MAX as u64;
 /// The headers of one epoch must fit one network frame.
 const MAX_EPOCH_BLOCKS: u64 = 3072;
+/// Bounds the blocks that wait for their depth. A coinbase output matures at this depth.
+const MAX_CONFIRMATION_COUNT: u64 = 100;
 /// The default time between checkpoints, if blocks are frequent.
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 /// One checkpoint must be able to cover the blocks of a height that takes this long.
@@ -87,7 +89,7 @@ impl Parameters {
             ("inclusion_grace_ms", self.inclusion_grace_ms, 0..=MAX_DURATION_MS, ""),
             ("max_epoch_blocks", self.max_epoch_blocks.into(), 2..=MAX_EPOCH_BLOCKS, ""),
             ("seat_count", seat_count.into(), 1..=MAX_SEATS.into(), ""),
-            ("cohort_count", cohort_count.into(), 1..=seat_count.into(), ""),
+            ("cohort_count", cohort_count.into(), 1..=MAX_SEATS.into(), ""),
             ("term_length", self.term_length, 2..=MAX_COUNT, ""),
             ("evidence_terms", self.evidence_terms, 0..=MAX_COUNT, ""),
             ("minimum_stake", self.minimum_stake.0, 1..=u64::MAX, ""),
@@ -147,8 +149,14 @@ impl Parameters {
             ("defense_window_ms", self.defense_window_ms, from_version_3(1..=MAX_DURATION_MS), new),
             ("reference_depth", self.reference_depth.into(), from_version_3(1..=1 << 16), new),
             ("is_test_network", self.is_test_network.into(), 0..=(version >= 3).into(), new),
+            (
+                "min_confirmation_count",
+                self.min_confirmation_count.into(),
+                0..=if version < 5 { 0 } else { MAX_CONFIRMATION_COUNT },
+                if version < 5 { "it requires version 5" } else { "" },
+            ),
         ])?;
-        if !seat_count.is_multiple_of(cohort_count) {
+        if version < 3 && !seat_count.is_multiple_of(cohort_count) {
             let reason = format!("{cohort_count} does not divide seat_count {seat_count}");
             return Err(ParameterError { field: "cohort_count", reason });
         }

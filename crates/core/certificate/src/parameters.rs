@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Amount, DefenseParameters, PROTOCOL_VERSION, Seats, version::is_default};
 
 pub(crate) const DAY_MS: u64 = 24 * 3600 * 1000;
+/// From this block interval on, a block that has waited for the delay often has no child yet.
+const SLOW_BLOCK_INTERVAL_MS: u64 = 60_000;
 
 /// Rules that all nodes of a network share.
 ///
@@ -30,7 +32,7 @@ pub struct Parameters {
     /// Upper bound on the blocks of one epoch, and of one checkpoint.
     pub max_epoch_blocks: u32,
     pub seat_count: Seats,
-    /// Must divide `seat_count`.
+    /// Must divide `seat_count` before version 3, and has no effect from then on.
     pub cohort_count: u32,
     /// Checkpoint heights per term. At least 2.
     pub term_length: u64,
@@ -58,6 +60,9 @@ pub struct Parameters {
     /// Waives the checks that protect funds, so that a test can use short locks and small limits.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_test_network: bool,
+    /// Zero before version 5. Read it with [`Self::get_min_confirmation_count`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub min_confirmation_count: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -131,6 +136,7 @@ impl Parameters {
         defense_window_ms: DAY_MS,
         reference_depth: 4096,
         is_test_network: false,
+        min_confirmation_count: 0,
     };
 
     /// The defaults of versions 1 and 2.
@@ -155,9 +161,22 @@ impl Parameters {
         Duration::from_millis(self.to_version(3).block_interval_ms)
     }
 
+    /// Returns the confirmations that a block needs to be certified in a term of `version`, its own
+    /// included. A `min_confirmation_count` of zero means 2 if blocks are slow, and otherwise 1.
+    pub fn get_min_confirmation_count(&self, version: u16) -> u32 {
+        match (version, self.min_confirmation_count) {
+            (..=4, _) => 1,
+            (_, 0) if self.block_interval_ms >= SLOW_BLOCK_INTERVAL_MS => 2,
+            (_, count) => count.max(1),
+        }
+    }
+
     /// Returns these parameters as a chain of `version` has them: without the fields that it lacks,
     /// and with the default of those that it adds.
-    pub fn to_version(self, version: u16) -> Self {
+    pub fn to_version(mut self, version: u16) -> Self {
+        if version < 5 {
+            self.min_confirmation_count = 0;
+        }
         let Self { revision, limits, stake, .. } = Self::DEFAULT;
         let with_fields_of = |source: Self| Self {
             defense: source.defense,
@@ -167,7 +186,7 @@ impl Parameters {
             is_test_network: source.is_test_network,
             ..self
         };
-        match (version, self.is_within_version(2)) {
+        match (version, Self { min_confirmation_count: 0, ..self }.is_within_version(2)) {
             (..=1, _) => Self { revision, limits, stake, ..with_fields_of(Self::VERSION_1) },
             (2, false) => with_fields_of(Self::VERSION_1),
             (3.., true) => Self {
@@ -184,10 +203,8 @@ impl Parameters {
 
     /// Returns whether every field that is added after `version` 2 or later is zero.
     pub(crate) fn is_within_version(&self, version: u16) -> bool {
-        let Self { block_interval_ms, defense_window_ms, reference_depth, is_test_network, .. } =
-            *self;
-        version >= 3
-            || is_default(&(block_interval_ms, defense_window_ms, reference_depth, is_test_network))
+        let bytes = borsh::to_vec(self).expect("writing to a vector cannot fail");
+        bytes[get_encoded_length(version.max(2))..].iter().all(|byte| *byte == 0)
     }
 
     /// Writes the encoding of `version`, which is a prefix of the newest one.
@@ -207,7 +224,8 @@ const fn get_encoded_length(version: u16) -> usize {
     match version {
         ..=1 => 60,
         2 => 120,
-        3.. => 141,
+        3 | 4 => 141,
+        5.. => 145,
     }
 }
 
@@ -221,12 +239,35 @@ mod tests {
 
     #[test]
     fn each_version_reads_what_it_writes() {
-        let parameters = Parameters { is_test_network: true, ..Parameters::DEFAULT };
-        assert_eq!(borsh::object_length(&parameters).unwrap(), get_encoded_length(3));
-        for version in [2, 3] {
+        let parameters =
+            Parameters { is_test_network: true, min_confirmation_count: 3, ..Parameters::DEFAULT };
+        assert_eq!(
+            borsh::object_length(&parameters).unwrap(),
+            get_encoded_length(PROTOCOL_VERSION)
+        );
+        for version in 2..=PROTOCOL_VERSION {
+            assert_eq!(parameters.is_within_version(version), version >= 5);
             let (expected, mut bytes) = (parameters.to_version(version), Vec::new());
             expected.write_version(version, &mut bytes).unwrap();
             assert_eq!(Parameters::read_version(version, &mut &bytes[..]).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn slow_blocks_need_two_confirmations_by_default_from_version_5() {
+        let slow = Parameters { block_interval_ms: 60_000, ..Parameters::DEFAULT };
+        assert_eq!([4, 5].map(|version| slow.get_min_confirmation_count(version)), [1, 2]);
+        assert_eq!(Parameters::DEFAULT.get_min_confirmation_count(5), 1);
+        let explicit = Parameters { min_confirmation_count: 1, ..slow };
+        assert_eq!(explicit.get_min_confirmation_count(5), 1);
+    }
+
+    #[test]
+    fn only_versions_with_cohorts_restrict_the_seat_count() {
+        for seat_count in [4, 100] {
+            let parameters = Parameters { seat_count, ..Parameters::DEFAULT };
+            assert_eq!(parameters.validate(PROTOCOL_VERSION), Ok(()));
+            assert_eq!(parameters.to_version(2).validate(2).unwrap_err().field, "cohort_count");
         }
     }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{Announcement, DefenseWindow, Hash, Parameters, StakeUpdate, StateRoot, VerifyError};
 
 /// The newest version of genesis files, checkpoints and committee records. New networks start at it.
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 
 /// Version of the header and transaction formats, which all protocol versions share.
 pub const FORMAT_VERSION: u16 = 1;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pawl_adversary::{MinerConfig, SignerConfig};
 use pawl_agreement::VoterConfig;
+use pawl_certificate::PROTOCOL_VERSION;
 use pawl_chain::Parameters;
 
 use crate::Conditions;
@@ -140,14 +141,6 @@ impl NodeConfig {
     }
 }
 
-/// The chain id covers the version, so another version would turn a recorded seed into another run.
-const FIRST_SEED_OF_VERSION_4: u64 = 100_000_000;
-
-/// Returns the newest protocol version in the random run of `seed`.
-pub(crate) fn select_protocol_version(seed: u64) -> u16 {
-    if seed < FIRST_SEED_OF_VERSION_4 { 3 } else { 4 }
-}
-
 impl Config {
     /// Returns a calm network with 300 seats, 2 blocks and 1 deposit per second, and 40 ms links.
     pub fn with_equal_signers(signer_count: usize, confirmation_delay: Duration) -> Self {
@@ -161,7 +154,7 @@ impl Config {
                 is_test_network: true,
                 ..Parameters::default()
             },
-            genesis_version: select_protocol_version(0),
+            genesis_version: PROTOCOL_VERSION,
             changes: Vec::new(),
             voter: VoterConfig::default(),
             transaction_batching: None,

@@ -139,7 +139,10 @@ fn no_partition_pause_or_restart_makes_the_key_sign_twice_or_lose_its_guard() {
     (0..12).into_par_iter().for_each(|seed| {
         let (mut simulation, mut rng) = (start_network(seed), ChaCha8Rng::seed_from_u64(seed));
         let (mut active_node, mut failover_count) = (None, 0);
-        for _ in 0..60 {
+        for fault_count in 0..120 {
+            if fault_count >= 60 && failover_count >= 2 {
+                break;
+            }
             let (node, duration) = (NODES[rng.random_range(0..2)], rng.random_range(0..4000));
             let duration = Duration::from_millis(duration);
             match rng.random_range(0..8) {

@@ -1,12 +1,25 @@
 //! Random runs: replay, a fixed set of seeds, and every seed that has ever failed.
 
-use pawl_sim::{Scale, Scenario, Signatures, run_campaign};
+use std::collections::BTreeSet;
 
+use pawl_certificate::PROTOCOL_VERSION;
+use pawl_sim::{Scale, Scenario, Signatures, run_campaign};
+use rayon::prelude::*;
+
+const FIXED_SEED_COUNT: u64 = 30;
+
+/// By the protocol version that was the newest when they failed.
 /// `journal/simulator-findings.md` gives the cause of each.
-const REGRESSION_SEEDS: &[u64] = &[
-    36, 40, 42, 118, 124, 145, 244, 410, 1203, 1317, 2379, 3212, 11366, 15907, 62442, 91879, 97338,
-    107018, 152211, 158292, 175034, 221040, 3055286, 5161085, 5162499, 6622925, 6644861, 6653133,
-    8012087, 8048910, 9079066, 31067193, 31077297, 105064748,
+const REGRESSION_SEEDS: &[(u16, &[u64])] = &[
+    (
+        3,
+        &[
+            36, 40, 42, 118, 124, 145, 244, 410, 1203, 1317, 2379, 3212, 11366, 15907, 62442,
+            91879, 97338, 107018, 152211, 158292, 175034, 221040, 3055286, 5161085, 5162499,
+            6622925, 6644861, 6653133, 8012087, 8048910, 9079066, 31067193, 31077297,
+        ],
+    ),
+    (4, &[102062589, 105064748]),
 ];
 
 fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> pawl_sim::Campaign {
@@ -30,7 +43,7 @@ fn a_seed_replays_exactly_and_other_seeds_differ() {
 
 #[test]
 fn fixed_seeds_pass_and_inject_every_kind_of_fault() {
-    let campaign = assert_seeds_pass(0..20);
+    let campaign = assert_seeds_pass(0..FIXED_SEED_COUNT);
     let expected_faults = "all_signers_crash_at_once corrupted_frame vote_loss \
         connection_resets crash_after_finality_report crash_after_signature \
         crash_at_guard_save crash_at_sync crash_at_write dead_fork_release disk_error disk_full \
@@ -70,15 +83,18 @@ fn a_seed_with_real_signatures_passes() {
 
 #[test]
 fn regression_seeds_pass() {
-    assert_seeds_pass(REGRESSION_SEEDS.iter().copied());
+    REGRESSION_SEEDS.par_iter().for_each(|&(version, seeds)| {
+        seeds.par_iter().for_each(|&seed| {
+            let scenario = Scenario::from_seed_and_version(seed, Scale::Small, version);
+            let failures = scenario.run(|_| {}).list_failures();
+            assert!(failures.is_empty(), "seed {seed} of version {version}: {failures:#?}");
+        });
+    });
 }
 
 #[test]
-fn seeds_of_protocol_version_4_pass() {
-    assert!(assert_seeds_pass(100_000_000..100_000_010).coverage.get_count("handoffs") > 0);
-}
-
-#[test]
-fn member_with_a_third_of_a_past_term_cannot_shorten_the_delay() {
-    assert_seeds_pass([102_062_589].into_iter());
+fn seeds_start_at_every_protocol_version() {
+    let get_version = |seed| Scenario::from_seed(seed, Scale::Small).config.genesis_version;
+    let versions: BTreeSet<_> = (0..FIXED_SEED_COUNT).map(get_version).collect();
+    assert_eq!(versions, (1..=PROTOCOL_VERSION).collect());
 }

@@ -96,9 +96,6 @@ struct NewArguments {
     /// Seats in a committee
     #[arg(long, default_value_t = Parameters::default().seat_count)]
     seat_count: u32,
-    /// Has no effect from protocol version 3. Must divide the seat count
-    #[arg(long, hide = true, default_value_t = Parameters::default().cohort_count)]
-    cohort_count: u32,
     /// Checkpoints per term [default: 3600, or 2 hours of a public work chain's blocks]
     #[arg(long)]
     term_length: Option<u64>,
@@ -263,7 +260,6 @@ impl NewArguments {
                 .inclusion_grace
                 .map_or(defaults.inclusion_grace_ms, to_milliseconds),
             seat_count: self.seat_count,
-            cohort_count: self.cohort_count,
             term_length: self.term_length.unwrap_or(defaults.term_length),
             evidence_terms: self.evidence_terms.unwrap_or(defaults.evidence_terms),
             minimum_stake: self.minimum_stake,

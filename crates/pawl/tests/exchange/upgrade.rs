@@ -215,8 +215,11 @@ impl Network {
 
         for version in status.protocol_version + 1..=PROTOCOL_VERSION {
             // The default is version 2 from version 1, and otherwise the newest.
-            let options = if version == 3 { " --protocol-version 3" } else { "" };
-            self.approve_change(processes, &format!("version-{version}.json"), options).await;
+            let options = match version {
+                2 | PROTOCOL_VERSION => String::new(),
+                _ => format!(" --protocol-version {version}"),
+            };
+            self.approve_change(processes, &format!("version-{version}.json"), &options).await;
             let status =
                 self.wait_for_status(0, "a new version", |it| it.protocol_version == version).await;
             self.save_record(status.term * status.term_length + 1).await;

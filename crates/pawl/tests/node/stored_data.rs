@@ -473,6 +473,14 @@ fn recovery_is_not_proven_if_the_data_directory_records_another_checkpoint() {
 }
 
 #[test]
+fn litecoin_genesis_of_version_4_keeps_its_chain_id() {
+    let fixture = Fixture::new();
+    fixture.write_file("genesis.json", include_str!("../data/litecoin-genesis-b94fd333.json"));
+    let expected = "0x0fccfd26078d095ef5fd811c50c9c8e44c2b563e8e9a8deacc86e44dfb584d21";
+    assert_eq!(fixture.run_pawl("genesis check").trim(), expected);
+}
+
+#[test]
 fn genesis_check_refuses_a_version_2_genesis_that_ends_its_chain() {
     let fixture = extract_archive(SECOND_ARCHIVE_PATH);
     let mut genesis: Value = serde_json::from_str(&fixture.read_file("genesis.json")).unwrap();

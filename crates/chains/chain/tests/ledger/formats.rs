@@ -122,7 +122,7 @@ fn genesis_errors_name_the_field() {
         ("name", |genesis| genesis.name = "a\nb".into()),
         ("name", |genesis| genesis.name = "a ".into()),
         ("parameters.difficulty", |genesis| genesis.parameters.difficulty = 0),
-        ("parameters.cohort_count", |genesis| genesis.parameters.cohort_count = 7),
+        ("parameters.cohort_count", |genesis| genesis.parameters.cohort_count = 0),
         ("parameters.term_length", |genesis| genesis.parameters.term_length = 1),
         ("parameters.max_epoch_blocks", |genesis| genesis.parameters.max_epoch_blocks = 3073),
         ("accounts[1].address", |genesis| genesis.accounts[1] = genesis.accounts[0].clone()),

@@ -5,6 +5,7 @@
 mod recovery;
 mod version_2;
 mod version_3;
+mod version_5;
 
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
@@ -260,6 +261,7 @@ fn generate_files() -> BTreeMap<String, String> {
     add_record_cases(&mut vectors, &chain);
     version_2::add_cases(&mut vectors, &chain);
     version_3::add_cases(&mut vectors);
+    version_5::add_cases(&mut vectors);
     recovery::add_cases(&mut vectors, &chain);
     vectors.files.insert("index.json".into(), format!("{:#}\n", json!(vectors.index)));
     vectors.files

@@ -65,8 +65,8 @@ fn add_format_cases(vectors: &mut Vectors) {
     }
     let earlier = chain.certify_variant(2, |checkpoint| checkpoint.time_ms = TIME_MS - 1);
     vectors.add_invalid("v2-decreasing-time", "before the parent's", (&certificates[0], earlier));
-    let unknown = chain.certify_variant(2, |checkpoint| checkpoint.version = 5);
-    vectors.add_invalid("v2-unknown-version", "version is 5", unknown);
+    let unknown = chain.certify_variant(2, |checkpoint| checkpoint.version = 6);
+    vectors.add_invalid("v2-unknown-version", "version is 6", unknown);
     let older = chain.certify_variant(2, |it| (it.version, it.time_ms) = (1, 0));
     vectors.add_invalid("v2-record-with-v1-checkpoint", "has version 1", older);
 

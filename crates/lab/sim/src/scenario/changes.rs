@@ -3,12 +3,10 @@
 use pawl_certificate::{Announcement, Parameters};
 
 use super::Generator;
-use crate::config::select_protocol_version;
 
 impl Generator {
-    pub(super) fn add_protocol_changes(&mut self) {
+    pub(super) fn add_protocol_changes(&mut self, newest_version: u16) {
         let newest = self.config.parameters;
-        let newest_version = select_protocol_version(self.config.seed);
         self.config.genesis_version = newest_version;
         if self.draw_bool(0.25) {
             self.config.genesis_version = 1;
@@ -17,6 +15,8 @@ impl Generator {
         } else if self.config.seed % 5 == 4 {
             self.config.genesis_version = 2;
             self.config.parameters = newest.to_version(2);
+        } else if self.config.seed % 10 == 8 && newest_version >= 5 {
+            self.config.genesis_version = 4;
         } else if self.config.seed % 5 == 3 {
             self.config.genesis_version = 3;
         }

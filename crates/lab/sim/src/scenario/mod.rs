@@ -78,6 +78,12 @@ impl Generator {
 
 impl Scenario {
     pub fn from_seed(seed: u64, scale: Scale) -> Self {
+        Self::from_seed_and_version(seed, scale, pawl_certificate::PROTOCOL_VERSION)
+    }
+
+    /// Draws the run that `seed` had when `newest_version` was the newest protocol version.
+    /// The chain id covers the version, so under another one the same seed is another run.
+    pub fn from_seed_and_version(seed: u64, scale: Scale, newest_version: u16) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         // Stream 0 belongs to the simulation.
         rng.set_stream(1);
@@ -91,7 +97,7 @@ impl Scenario {
         generator.add_faults();
         generator.add_slow_hardware();
         generator.add_proposer_guard_losses();
-        generator.add_protocol_changes();
+        generator.add_protocol_changes(newest_version);
         generator.add_pruned_nodes();
         let Generator { config, mut actions, duration, .. } = generator;
         actions.sort_by_key(|&(time, _)| time);

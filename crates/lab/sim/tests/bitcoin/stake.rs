@@ -210,7 +210,9 @@ fn end_of_a_later_lock_leaves_the_suspension_of_an_earlier_one() {
 #[test]
 fn seeds_of_protocol_version_4_pass() {
     for seed in 100_000_000..100_000_003 {
-        let outcome = pawl_sim::bitcoin::BitcoinScenario::from_seed(seed).run();
+        let mut scenario = pawl_sim::bitcoin::BitcoinScenario::from_seed(seed);
+        scenario.config.base.genesis_version = 4;
+        let outcome = scenario.run();
         assert_eq!(outcome.list_failures(), Vec::<String>::new(), "seed {seed}");
     }
 }

@@ -304,11 +304,11 @@ fn expiry_names_the_clocks_and_a_node_resumes_once_the_signers_have_corrected_th
 }
 
 #[test]
-#[should_panic(expected = "UnknownVersion { version: 5, height: 4 }")]
+#[should_panic(expected = "UnknownVersion { version: 6, height: 4 }")]
 fn node_stops_before_the_handoff_to_an_unknown_version() {
     let mut network = Network::new(0);
     let parameters = pawl_certificate::Parameters { revision: 1, ..network.genesis.parameters };
-    let change = pawl_certificate::Announcement { version: 5, parameters };
+    let change = pawl_certificate::Announcement { version: 6, parameters };
     network.add_node(|config| config.approved_changes = vec![change]);
     network.run_for(30.0);
 }

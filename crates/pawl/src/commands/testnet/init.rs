@@ -38,9 +38,6 @@ pub struct Arguments {
     /// Seats of the committee
     #[arg(long, default_value_t = Chain::default().seat_count)]
     seats: u32,
-    /// Cohorts of the genesis committee; must divide the seats
-    #[arg(long, default_value_t = Chain::default().cohort_count)]
-    cohorts: u32,
     /// Blocks per second of all nodes together
     #[arg(long, default_value_t = Chain::default().blocks_per_s)]
     block_rate: f64,
@@ -85,7 +82,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         blocks_per_s: if block_rate > 0.0 { block_rate } else { Chain::default().blocks_per_s },
         difficulty: arguments.difficulty,
         seat_count: arguments.seats,
-        cohort_count: arguments.cohorts,
         term_length: arguments.term_length,
         evidence_terms: arguments.evidence_terms,
         lock_time: arguments.lock_time,
