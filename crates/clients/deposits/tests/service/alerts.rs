@@ -34,6 +34,13 @@ const NODE_CASES: &[Case] = &[
     ("PawlSignerNotSigning", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 105x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 150x10"]),
     ("", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 102x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 600x10"]),
     ("PawlForkRefused", 30, &["pawl_forks_refused_total 0 1"]),
+    ("PawlWorkNodeUnhealthy", 120, &["pawl_work_node_state:healthy 0x4"]),
+    ("PawlWorkNodeUnhealthy", 300, &["pawl_work_node_state:healthy 0 1 0 1 0 1 0 1 0 1 0"]),
+    ("", 240, &["pawl_work_node_state:healthy 1x3 0 1x4"]),
+    // pawl restarts.
+    ("PawlBorderDiverged", 210, &["pawl_border_state:diverged 1x2 stale _x3 1"]),
+    ("", 120, &["pawl_border_state:diverged 1x3 0"]),
+    ("PawlCertifiedBlockRejected", 600, &["pawl_certified_block_rejected 1 stale"]),
 ];
 
 #[rustfmt::skip]
