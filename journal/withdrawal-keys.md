@@ -43,6 +43,17 @@ With `--committee` it needs a verified receipt proof of that hash.
 
 The last row first passed every seed, because the model's lagging nodes knew every pending transaction. The other rows were measured before that was changed.
 
+The unchanged wallet passed 1,500 seeds of each variant, with about 64,000 withdrawals.
+
+## On processes
+
+One run of 150 s on a shared machine had five nodes under 16 kills, pauses and partitions, and killed a fifth of the wallet commands. Each result was compared with the final ledger.
+
+| Callers | Withdrawals | Result |
+|---|---|---|
+| With keys, two workers per withdrawal, some with `--committee` or `cancel` | 155 | All decided, each correctly |
+| Written for the earlier manual: phrases, and `--nonce` alone | 175 | None paid twice. 76 ended with `an earlier attempt`, and would have to track their hashes. That is the cost of the break. |
+
 ## Tests whose interface is gone
 
 All are in `crates/pawl/tests/node`.
