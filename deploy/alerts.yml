@@ -30,6 +30,7 @@ groups:
           pawl_checkpoint_age_seconds > pawl_confirmation_delay_seconds + 120
           unless pawl_checkpoint_age_seconds < 20 * pawl_block_interval_seconds
           unless delta(pawl_checkpoint_height[2m]) > 0
+          unless pawl_activated == 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has finalized nothing for longer than the confirmation delay."

@@ -45,3 +45,5 @@ So the expiry is always on. It costs two RPC threads and a handshake every 9 s. 
 ## Mining clients
 
 Debian 12 and conda-forge have none of cpuminer, bfgminer and cgminer, so the test suite uses the project's own miner.
+As a check, cpuminer 2.5.1 was built from its public source, with `mweb` added to its rules because litecoind demands that, and run for 10 s on a chain without MWEB (measured on processes, on a shared machine).
+It had 915 blocks accepted and 915 long polls answered, with no failed call, and copied the signal into its coinbase. At regtest's difficulty it also found 967 siblings, which got `inconclusive`.

@@ -12,7 +12,7 @@ const MAX_SMALL_STAKE_PERCENT: u128 = 10;
 /// Refuses a genesis time with which no node would start, or that never expires.
 pub fn check_genesis_time(version: u16, time_ms: u64) -> Result<()> {
     ensure!(version < 3 || time_ms > 0, "time_ms is missing or 0, so trust would never expire");
-    Ok(signer_policy::check_genesis_time(time_ms, UNIX_EPOCH.elapsed()?.as_millis() as u64)?)
+    Ok(signer_policy::check_genesis_time(time_ms, false, UNIX_EPOCH.elapsed()?.as_millis() as u64)?)
 }
 
 /// Refuses stake among whose small keys an attacker could multiply its seats. Rule C19 covers later keys.

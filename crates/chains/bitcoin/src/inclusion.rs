@@ -48,6 +48,10 @@ impl InclusionSource for BitcoinBackend {
     }
 
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
+        // Rule B29. Without a view there is no evidence, no probe and no required block.
+        if !self.activation.allows_votes() {
+            return Ok(None);
+        }
         let Self { mirror, transactions, enforcer, .. } = self;
         let Some(displaced) = transactions.template.get_displaced() else { return Ok(None) };
         Ok(Some(Box::new(InclusionView { mirror, displaced, enforcer: RefCell::new(enforcer) })))
@@ -72,7 +76,8 @@ impl InclusionView<'_> {
             blocks.extend(self.list_child_records(hash));
             index += 1;
         }
-        for (hash, _) in blocks.iter().filter(|(_, record)| record.summary.has_transactions) {
+        for (hash, _) in blocks.iter().filter(|(_, record)| record.summary.flags.has_transactions())
+        {
             self.enforcer.borrow_mut().request_probe(ProbeRequest::Candidate(*hash));
         }
     }

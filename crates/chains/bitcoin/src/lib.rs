@@ -2,6 +2,7 @@
 //! `docs/protocol/bitcoin.md`. This crate has no sockets, disk or clock: a driver executes its
 //! [`NodeCommand`]s and reports [`NodeEvent`]s.
 
+mod activation;
 mod backend;
 mod block;
 mod candidates;
@@ -20,6 +21,7 @@ mod stake_script;
 mod transactions;
 mod work_chain;
 
+pub use activation::{ActivationSignal, SIGNAL_WINDOW};
 pub use backend::{BitcoinBackend, BitcoinConfig};
 pub use block::{BlockTransaction, RawBlock, RawHeader, RawTransaction};
 pub use driver_interface::{

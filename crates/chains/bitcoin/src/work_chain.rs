@@ -5,20 +5,25 @@ use std::time::Duration;
 use pawl_certificate::{BlockId, Hash, StakeUpdate};
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
-    pivot_time::{AttestedChain, PivotChain},
+    pivot_time::{AttestedChain, PivotChain, RECHECK_DELAY},
 };
 use pawl_store::StoreResult;
 
 use crate::{BitcoinBackend, ledger::limit_checkpoint, mirror::Validity};
 
 impl WorkChain for BitcoinBackend {
-    /// A block is missing until the node has connected it (rule B4).
+    /// A block is missing until the node has connected it (rule B4), and is not eligible until rule B29 holds.
     fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState> {
         let tree = &self.mirror.tree;
         Ok(match tree.get_record(hash) {
             Some(record) if record.validity == Validity::Valid => {
                 let pivot_time = tree.get_pivot_time(hash).unwrap_or_default();
-                let remaining_delay = tree.confirmation_delay.saturating_sub(pivot_time);
+                let list_children = |hash: &Hash| Ok(tree.list_valid_children(hash));
+                let mut remaining_delay =
+                    tree.compute_remaining_delay((*hash, pivot_time), &list_children)?;
+                if !self.activation.allows_votes() {
+                    remaining_delay = remaining_delay.max(RECHECK_DELAY);
+                }
                 BlockState::Live { height: record.height, remaining_delay }
             }
             None if self.is_final(hash)? => BlockState::NotLive,
@@ -31,18 +36,21 @@ impl WorkChain for BitcoinBackend {
     }
 
     fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
-        self.mirror.tree.get_newest_eligible()
+        Ok(self.forecast_eligible(Duration::ZERO)?.0)
     }
 
     fn get_time_to_next_eligible(&self) -> StoreResult<Option<Duration>> {
-        self.mirror.tree.get_time_to_next_eligible()
+        Ok(self.forecast_eligible(Duration::ZERO)?.1)
     }
 
     fn forecast_eligible(
         &self,
         lead_time: Duration,
     ) -> StoreResult<(Option<BlockId>, Option<Duration>)> {
-        self.mirror.tree.forecast_eligible(lead_time)
+        match self.activation.allows_votes() {
+            true => self.mirror.tree.forecast_eligible(lead_time),
+            false => Ok((None, None)),
+        }
     }
 
     fn get_ancestor(&self, hash: &Hash, height: u64) -> StoreResult<Option<Hash>> {

@@ -391,6 +391,7 @@ impl ChainBackend for DagBackend {
         Ok(ChainSummary {
             lag_reason: None,
             work_chain: None,
+            wait_reason: dag.describe_missing_confirmations()?,
             oldest_pivot_time: dag.get_oldest_pivot_time()?,
             unfinalized_block_count: dag.count_unfinalized_blocks(),
             pending_transaction_count: self.mirror.mempool.count_pending_transactions(),
@@ -400,6 +401,7 @@ impl ChainBackend for DagBackend {
     fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()> {
         self.mirror.parameters = *parameters;
         self.mirror.dag.set_parameters(parameters);
+        self.mirror.dag.set_min_confirmation_count(parameters.get_min_confirmation_count(version));
         self.mirror.ledger.set_parameters(version, parameters)
     }
 

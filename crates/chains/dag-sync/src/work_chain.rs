@@ -18,9 +18,13 @@ impl WorkChain for DagBackend {
         Ok(match self.mirror.dag.get_summary(hash)? {
             None => BlockState::Missing,
             Some(summary) if summary.status == BlockStatus::Live => {
-                let pivot_time = self.mirror.dag.get_pivot_time(hash)?.unwrap_or_default();
+                let dag = &self.mirror.dag;
+                let pivot_time = dag.get_pivot_time(hash)?.unwrap_or_default();
+                let list_children = |hash: &Hash| {
+                    Ok(dag.list_children(hash, usize::MAX)?.iter().map(|it| it.hash).collect())
+                };
                 let remaining_delay =
-                    self.mirror.parameters.get_confirmation_delay().saturating_sub(pivot_time);
+                    dag.compute_remaining_delay((*hash, pivot_time), &list_children)?;
                 BlockState::Live { height: summary.header.height, remaining_delay }
             }
             Some(_) => BlockState::NotLive,

@@ -69,6 +69,11 @@ pub struct WorkChainInfo {
     pub border_branch_work: Option<String>,
     #[serde(default)]
     pub is_certified_block_rejected: bool,
+    /// Whether the node has a certificate. Until then nothing is final, and it follows the heaviest chain.
+    #[serde(default)]
+    pub is_activated: bool,
+    /// Until then, the share of the last 2,016 blocks that signal, rounded down.
+    pub signal_percent: Option<u8>,
     /// The least amount of a stake output.
     pub minimum_stake: Amount,
     /// The least total with which a new key is drawn.

@@ -47,6 +47,10 @@ impl Network {
         matches!(self, Self::Litecoin | Self::LitecoinTestnet | Self::LitecoinRegtest)
     }
 
+    pub fn is_regtest(self) -> bool {
+        matches!(self, Self::LitecoinRegtest | Self::BitcoinRegtest)
+    }
+
     /// A regtest chain has no target interval, and gets the defaults of the built-in chain.
     pub fn create_default_parameters(self) -> Parameters {
         let defaults = Parameters::default();

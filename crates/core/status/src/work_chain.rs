@@ -20,6 +20,10 @@ pub struct WorkChainStatus {
     /// until that node has connected the block.
     pub is_certified_block_rejected: bool,
     pub rejected_block: Option<RejectedBlock>,
+    /// Whether the node has a certificate. Until then nothing is final, and it follows the heaviest chain.
+    pub is_activated: bool,
+    /// Until then, the share of the last 2,016 blocks that signal, rounded down.
+    pub signal_percent: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -41,9 +41,17 @@ impl PivotTimer {
     }
 }
 
+/// What an ineligible block's remaining delay is at least, if that is not known. A new block wakes the voter sooner.
+pub const RECHECK_DELAY: Duration = Duration::from_secs(1);
+
 /// The pivot chain above the checkpoint, along which pivot time never increases with height.
 pub trait PivotChain {
     fn get_confirmation_delay(&self) -> Duration;
+
+    /// Returns the length of the chain that an eligible block starts (rule T2). At least 1.
+    fn get_min_confirmation_count(&self) -> u64 {
+        1
+    }
 
     /// Returns the heights of the checkpoint's pivot block and of the tip.
     fn get_height_range(&self) -> (u64, u64);
@@ -51,15 +59,52 @@ pub trait PivotChain {
     /// Returns the block at `height`, above the checkpoint and up to the tip, and its pivot time.
     fn get_timed_block(&self, height: u64) -> StoreResult<(BlockId, Duration)>;
 
-    /// Returns the pivot time of the first block above the checkpoint.
+    /// Returns the pivot time of the first block above the checkpoint. Beyond the confirmation delay, only
+    /// the time for which it has had its confirmations counts.
     fn get_oldest_pivot_time(&self) -> StoreResult<Option<Duration>> {
         let (checkpoint_height, tip_height) = self.get_height_range();
-        (checkpoint_height < tip_height)
-            .then(|| Ok(self.get_timed_block(checkpoint_height + 1)?.1))
-            .transpose()
+        let get_time = |height| match height <= tip_height {
+            true => self.get_timed_block(height).map(|(_, time)| Some(time)),
+            false => Ok(None),
+        };
+        let confirmed_time = get_time(checkpoint_height + self.get_min_confirmation_count())?;
+        let max_time = self.get_confirmation_delay() + confirmed_time.unwrap_or_default();
+        Ok(get_time(checkpoint_height + 1)?.map(|time| time.min(max_time)))
     }
 
-    /// Returns the newest block whose pivot time has reached the confirmation delay (rule T2).
+    /// Describes the first block above the checkpoint, if it lacks only confirmations to be eligible.
+    fn describe_missing_confirmations(&self) -> StoreResult<Option<String>> {
+        let (checkpoint_height, tip_height) = self.get_height_range();
+        let (count, min_count) =
+            (tip_height - checkpoint_height, self.get_min_confirmation_count());
+        let is_waiting = count < min_count
+            && self.get_oldest_pivot_time()? >= Some(self.get_confirmation_delay());
+        Ok(is_waiting.then(|| {
+            format!("the oldest unfinalized block has {count} of {min_count} confirmations")
+        }))
+    }
+
+    /// Returns the least time after which the live block `hash` is eligible (rule T2). `list_children`
+    /// returns a block's valid children.
+    fn compute_remaining_delay(
+        &self,
+        (hash, pivot_time): (Hash, Duration),
+        list_children: &dyn Fn(&Hash) -> StoreResult<Vec<Hash>>,
+    ) -> StoreResult<Duration> {
+        let remaining_delay = self.get_confirmation_delay().saturating_sub(pivot_time);
+        let mut descendants = vec![(hash, 1)];
+        while let Some((hash, confirmation_count)) = descendants.pop() {
+            if confirmation_count >= self.get_min_confirmation_count() {
+                return Ok(remaining_delay);
+            }
+            let children = list_children(&hash)?.into_iter();
+            descendants.extend(children.map(|child| (child, confirmation_count + 1)));
+        }
+        Ok(remaining_delay.max(RECHECK_DELAY))
+    }
+
+    /// Returns the newest block that has its confirmations, and whose pivot time has reached the
+    /// confirmation delay (rule T2).
     fn get_newest_eligible(&self) -> StoreResult<Option<BlockId>> {
         Ok(self.forecast_eligible(Duration::ZERO)?.0)
     }
@@ -79,7 +124,9 @@ pub trait PivotChain {
         let delay = self.get_confirmation_delay();
         let required_time = delay - lead_time.min(delay / 4);
         let (mut eligible_height, tip_height) = self.get_height_range();
-        let (mut ineligible_height, mut step) = (tip_height + 1, 1_u64);
+        let unconfirmed_height = (tip_height + 2).saturating_sub(self.get_min_confirmation_count());
+        let (mut ineligible_height, mut step) =
+            (unconfirmed_height.max(eligible_height + 1), 1_u64);
         let (mut newest_eligible, mut remaining_time) = (None, None);
         // An exponential search from the checkpoint, so that the cost does not grow with a pause.
         while ineligible_height - eligible_height > 1 {

@@ -12,6 +12,7 @@ use crate::election::HeightContext;
 
 /// How far a certified time may be ahead of a signer's clock.
 const MAX_TIME_LEAD_MS: u64 = 10 * 60 * 1000;
+const MAX_SCHEDULE_LEAD_MS: u64 = 30 * 24 * 3600 * 1000;
 const MAX_TIME_LAG_MS: u64 = 24 * 3600 * 1000;
 /// Later rounds propose no change, so one that lacks a quorum costs at most this many rounds per term.
 const CHANGE_ROUND_COUNT: u32 = 3;
@@ -38,21 +39,26 @@ pub enum PolicyViolation {
 }
 
 /// Refuses a genesis time that is ahead of `clock_ms`. Every checkpoint would repeat it, and trust and
-/// locks would count from it. Rule U1.
-pub fn check_genesis_time(time_ms: u64, clock_ms: u64) -> Result<(), FutureGenesis> {
-    match time_ms <= clock_ms + MAX_TIME_LEAD_MS {
+/// locks would count from it. With an anchor it schedules the activation, and may be 30 days ahead. Rule U1.
+pub fn check_genesis_time(
+    time_ms: u64,
+    has_anchor: bool,
+    clock_ms: u64,
+) -> Result<(), FutureGenesis> {
+    match time_ms <= clock_ms + if has_anchor { MAX_SCHEDULE_LEAD_MS } else { MAX_TIME_LEAD_MS } {
         true => Ok(()),
-        false => Err(FutureGenesis { time_ms, clock_ms }),
+        false => Err(FutureGenesis { time_ms, has_anchor, clock_ms }),
     }
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "the time of the genesis is {}, which is in the future: this machine's clock reads {}",
-    format_time(*.time_ms), format_time(*.clock_ms)
+    "the time of the genesis is {}, which is {}in the future: this machine's clock reads {}",
+    format_time(*.time_ms), if *.has_anchor { "over 30 days " } else { "" }, format_time(*.clock_ms)
 )]
 pub struct FutureGenesis {
     time_ms: u64,
+    has_anchor: bool,
     clock_ms: u64,
 }
 

@@ -180,6 +180,8 @@ pub struct ChainSummary {
     pub work_chain: Option<pawl_status::WorkChainStatus>,
     /// The pivot time of the first pivot block above the checkpoint.
     pub oldest_pivot_time: Option<Duration>,
+    /// What the next checkpoint waits for besides that time, such as confirmations or the activation.
+    pub wait_reason: Option<String>,
     pub unfinalized_block_count: u64,
     pub pending_transaction_count: usize,
 }

@@ -91,7 +91,9 @@ impl CheckpointChain {
         chain.update_expected_root();
         chain.check_trusted_history()?;
         chain.check_next_version()?;
-        if let Some(expiry) = chain.certificates.get_expiry() {
+        if let Some(expiry) = chain.certificates.get_expiry()
+            && !(config.allows_expired_genesis && chain.get_certified_height() == 0)
+        {
             return Err(EngineError::ExpiredHistory(expiry));
         }
         Ok(chain)

@@ -44,6 +44,8 @@ pub struct GadgetConfig {
     pub trusted_checkpoint: Option<CheckpointId>,
     /// The Unix time at which the operator knew that checkpoint to be recent, or zero (rule U6).
     pub trust_confirmed_at: Duration,
+    /// Whether the node starts although its genesis has expired, if it has no certificate (rule U6).
+    pub allows_expired_genesis: bool,
     /// The changes that this signer proposes and prepares (rule U3).
     pub approved_changes: Vec<Announcement>,
     /// For how long the node keeps history. With it, an empty node starts from a snapshot (rules N1 and N3).

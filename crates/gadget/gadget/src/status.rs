@@ -169,6 +169,9 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         reported_age: Duration,
         signer: Option<&SignerStatus>,
     ) -> (FinalityState, String) {
+        if let Some(reason) = &self.chain.wait_reason {
+            return (FinalityState::Waiting, reason.clone());
+        }
         let delay = self.confirmation_delay;
         let oldest_pivot_time = self.chain.oldest_pivot_time;
         let eligible_time = oldest_pivot_time.and_then(|time| time.checked_sub(delay));

@@ -48,6 +48,8 @@ pub struct BlockBuilder {
     pub parent: BlockId,
     /// Tells siblings apart.
     pub tag: u32,
+    /// Ends the coinbase script.
+    pub coinbase_flags: Vec<u8>,
     pub reward: TxOut,
     pub transactions: Vec<Transaction>,
 }
@@ -56,7 +58,7 @@ impl BlockBuilder {
     /// Starts an empty block that pays one coin to [`create_open_script`].
     pub fn new(parent: BlockId, tag: u32) -> Self {
         let reward = TxOut { value: Amount::ONE_BTC, script_pubkey: create_open_script() };
-        Self { parent, tag, reward, transactions: Vec::new() }
+        Self { parent, tag, coinbase_flags: Vec::new(), reward, transactions: Vec::new() }
     }
 
     /// Makes the block one that a node stores, and refuses to connect.
@@ -70,8 +72,8 @@ impl BlockBuilder {
         let height = self.parent.height + 1;
         let script_sig =
             ScriptBuf::builder().push_int(height as i64).push_slice(self.tag.to_le_bytes());
-        let coinbase =
-            create_transaction(OutPoint::null(), script_sig.into_script(), vec![self.reward]);
+        let script_sig = [script_sig.into_bytes(), self.coinbase_flags].concat().into();
+        let coinbase = create_transaction(OutPoint::null(), script_sig, vec![self.reward]);
         let header = Header {
             version: Version::NO_SOFT_FORK_SIGNALLING,
             prev_blockhash: to_node_hash(self.parent.hash),

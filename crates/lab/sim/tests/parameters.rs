@@ -120,3 +120,19 @@ fn accepted_parameters_keep_finalizing() {
     let change_count: u64 = (0..CASE_COUNT).into_par_iter().map(run_case).sum();
     assert!(change_count >= CASE_COUNT / 3, "only {change_count} changes took effect");
 }
+
+#[test]
+fn final_block_has_min_confirmation_count_confirmations() {
+    let mut config = Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(1));
+    config.parameters.min_confirmation_count = 20;
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(30));
+    let confirmation_counts = (0..300).map(|_| {
+        simulation.run_for(Duration::from_millis(100));
+        let status = simulation.get_engine(0).unwrap().create_status().unwrap();
+        assert_ne!(status.finality, pawl_api::FinalityState::Paused, "{}", status.reason);
+        status.tip_height + 1 - status.finalized_height
+    });
+    assert_eq!(confirmation_counts.min(), Some(20));
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
+}

@@ -221,10 +221,8 @@ impl Layout {
             keystore_file: Some("keystore.json".into()),
             password_file: Some("password.txt".into()),
             guard_directory: Some("guard".into()),
-            address: None,
-            secret_file: None,
             checkpoint_interval: self.checkpoint_interval,
-            approved_changes: Vec::new(),
+            ..SignerConfig::default()
         });
         config
     }

@@ -87,6 +87,7 @@ impl EngineConfig {
         let remote_guard = self.remote_signer.map(GuardClient::create_initial_state);
         let guard = remote_guard.or(signer.as_ref().map(Signer::get_state));
         GadgetConfig {
+            allows_expired_genesis: false,
             links: LinkConfig {
                 chain_id,
                 node_id: self.node_id,

@@ -88,8 +88,13 @@ impl Methods {
         };
         let bytes = const_hex::decode(hex_data).map_err(|error| refuse(error.to_string()))?;
         let block = RawBlock(bytes.into());
-        block.decode_transactions().map_err(|error| refuse(error.to_string()))?;
+        let transactions =
+            block.decode_transactions().map_err(|error| refuse(error.to_string()))?;
         let hash = block.compute_hash().expect("a block that decodes has a header");
+        let signal = self.backend.get_last_grant().ok().and_then(|grant| grant.signal);
+        if signal.is_some_and(|signal| !signal.is_in_block(&transactions)) {
+            warn!(%hash, "a miner's block does not signal; its coinbase must include coinbaseaux.flags");
+        }
         let result = timeout(SUBMISSION_TIMEOUT, self.backend.submit_block(block)).await;
         let reason = match result.unwrap_or(Ok(MinedBlockResult::Inconclusive))? {
             MinedBlockResult::Accepted => None,

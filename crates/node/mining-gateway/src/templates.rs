@@ -40,6 +40,14 @@ impl Template {
     fn parse_field<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
         serde_json::from_str(self.fields.get(name)?.get()).ok()
     }
+
+    /// Pool software copies `coinbaseaux.flags` into its coinbase script (BIP 22).
+    fn add_coinbase_flags(&mut self, script: &[u8]) {
+        let mut data: BTreeMap<String, String> =
+            self.parse_field("coinbaseaux").unwrap_or_default();
+        *data.entry("flags".into()).or_default() += &const_hex::encode(script);
+        self.fields.insert("coinbaseaux".into(), encode_result(&data));
+    }
 }
 
 pub(crate) struct TemplateSource {
@@ -133,11 +141,14 @@ impl TemplateSource {
             self.node_client.call("getblocktemplate", [request]).await?
         };
         let grant = self.backend.decide_grant().await?;
-        let template = Template { parent_hash: grant.parent.hash, fields };
+        let mut template = Template { parent_hash: grant.parent.hash, fields };
         if template.parse_field("previousblockhash") != Some(NodeHash(grant.parent.hash)) {
             return Err(RpcError::unavailable(
                 "the enforcing node's template is not on pawl's tip",
             ));
+        }
+        if let Some(signal) = grant.signal {
+            template.add_coinbase_flags(&signal.to_script());
         }
         Ok(template)
     }

@@ -96,6 +96,13 @@ pub(crate) async fn start_bitcoin_node(
             .collect(),
         may_probe: node.config.signer.is_some() && !work_chain.serves_miners,
         transaction_batch_delay: node.config.network.transaction_batch_delay,
+        has_miners: node.config.mining.is_some() || work_chain.serves_miners,
+        is_activation_approved: node
+            .config
+            .signer
+            .as_ref()
+            .and_then(|it| it.is_activation_approved),
+        min_signal_percent: node.config.signer.as_ref().and_then(|it| it.min_signal_percent),
     };
     let gadget_config = node.engine_config.clone().into_gadget_config(chain_id, &node.resources);
     let gadget =

@@ -143,6 +143,9 @@ pub struct SignerConfig {
     pub checkpoint_interval: Option<Duration>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub approved_changes: Vec<crate::ApprovedChange>,
+    /// Conditions for the first checkpoint beside a `work_chain`. Their defaults depend on its network.
+    pub is_activation_approved: Option<bool>,
+    pub min_signal_percent: Option<u8>,
 }
 
 pub(crate) enum KeySource<'a> {
@@ -375,6 +378,15 @@ impl NodeConfig {
             );
             ensure!(self.history.is_none(), "history.retention exists only on the built-in chain");
             work_chain.create_endpoints()?;
+        }
+        if let Some(SignerConfig { is_activation_approved, min_signal_percent, .. }) = self.signer {
+            ensure!(
+                self.work_chain.is_some()
+                    || is_activation_approved.is_none() && min_signal_percent.is_none(),
+                "signer.is_activation_approved and signer.min_signal_percent need a work_chain"
+            );
+            let percent = min_signal_percent.unwrap_or_default();
+            ensure!(percent <= 100, "signer.min_signal_percent is {percent}, above 100");
         }
         ensure!(
             self.mining.is_none() || self.work_chain.is_some(),

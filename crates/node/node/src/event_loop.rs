@@ -123,7 +123,8 @@ impl<C: HostedChain> EventLoop<C> {
         let context = self.chain.get_gadget().get_checkpoints().get_election().get_context();
         if context.parent.height == 0 {
             let clock_ms = self.unix_time_origin.as_millis() as u64;
-            check_genesis_time(context.get_parent_time_ms(), clock_ms).context("genesis_file")?;
+            check_genesis_time(context.get_parent_time_ms(), context.anchor.is_some(), clock_ms)
+                .context("genesis_file")?;
         }
         let mut timer = Timer::new().context("cannot create the timer")?;
         let (mut busy_duration, mut priority_duration) = (Duration::ZERO, Duration::ZERO);

@@ -55,6 +55,12 @@ pub(crate) fn add_work_chain_status(registry: &mut Registry, status: &WorkChainS
             "1 while the enforcing node rejects a certified block",
             Some(status.is_certified_block_rejected.into()),
         ),
+        ("activated", "1 once the node has a certificate", Some(status.is_activated.into())),
+        (
+            "signal_ratio",
+            "Share of the last 2,016 blocks that signal, before the activation",
+            status.signal_percent.map(|percent| f64::from(percent) / 100.0),
+        ),
     ] {
         if let Some(value) = value {
             add_gauge(registry, name, help, value);

@@ -181,6 +181,8 @@ fn describe_work_chain(
         certified_branch_work: nodes.certified_branch_work,
         border_branch_work: nodes.border_branch_work,
         is_certified_block_rejected: nodes.is_certified_block_rejected,
+        is_activated: nodes.is_activated,
+        signal_percent: nodes.signal_percent,
         minimum_stake: parameters.minimum_stake,
         minimum_first_stake: parameters.minimum_stake.max(seat_share.unwrap_or(Amount(0))),
         lock_margin_ms: parameters.stake.lock_time_ms,

@@ -53,7 +53,8 @@ struct NewArguments {
     #[arg(long)]
     name: String,
     /// The time from which trust in the genesis expires, such as 2027-01-08T00:00:00Z. It is a part
-    /// of the chain id, and must not be after the launch. By default the start of today in UTC
+    /// of the chain id, and must not be after the launch. With --anchor-height it is the earliest time
+    /// of the activation, up to 30 days ahead. By default the start of today in UTC
     #[arg(long, value_parser = pawl_node::parse_timestamp)]
     time: Option<std::time::SystemTime>,
     /// A file from `pawl key register` and its initial stake. Repeat for each signer
@@ -200,7 +201,7 @@ async fn create_bitcoin_genesis(
         );
     }
     genesis.validate()?;
-    check_genesis_time(genesis.version, genesis.time_ms).context("--time")?;
+    work_chain::genesis::check_schedule(&genesis).context("--time")?;
     check_stake_sizes(&genesis.create_gadget_genesis().stake_table, genesis.parameters.seat_count)?;
     work_chain::genesis::check_against_chain(&client, &genesis).await?;
     write_genesis(&arguments.output, &genesis)?;
@@ -215,7 +216,7 @@ async fn check_bitcoin_genesis(
 ) -> Result<ExitCode> {
     let result = genesis.validate().and_then(|()| genesis.verify_registrations(&Bls::default()));
     result.with_context(|| path.display().to_string())?;
-    check_genesis_time(genesis.version, genesis.time_ms).context("time_ms")?;
+    work_chain::genesis::check_schedule(genesis).context("time_ms")?;
     match node.work_chain_url {
         Some(_) => {
             work_chain::genesis::check_against_chain(&node.create_client()?, genesis).await?

@@ -1,14 +1,17 @@
 //! The genesis of a network that joins a chain which already has a history.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use pawl_bitcoin::{BitcoinGenesis, GenesisStake};
-use pawl_bitcoin_driver::{NodeHash, RpcClient, identify_network};
+use pawl_bitcoin::{BitcoinGenesis, GenesisStake, Network};
+use pawl_bitcoin_driver::{NodeHash, RpcClient, get_tip, identify_network};
 use pawl_certificate::{BlockId, PROTOCOL_VERSION, Parameters};
+use pawl_finality::signer_policy::check_genesis_time;
 use serde::Deserialize;
 
 use super::{StakeFile, find_output, recovery::read_immature_receipts};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
 
 /// Returns the genesis at the node's block `anchor_height`. `create_parameters` receives its
 /// network's defaults.
@@ -38,6 +41,25 @@ pub async fn build_genesis(
     })
 }
 
+/// Refuses a genesis time with which no node would start, or that never expires. Rule U1.
+pub fn check_schedule(genesis: &BitcoinGenesis) -> Result<()> {
+    ensure!(genesis.time_ms > 0, "time_ms is 0, so trust would never expire");
+    Ok(check_genesis_time(genesis.time_ms, true, UNIX_EPOCH.elapsed()?.as_millis() as u64)?)
+}
+
+/// An enforcing node refuses a fork from below the anchor, also before the activation. So on a public
+/// network, an anchor that no certificate covers needs a day of blocks after it. Rule B27.
+fn check_anchor_depth(network: Network, anchor_height: u64, tip_height: u64) -> Result<()> {
+    let min_depth = DAY_MS / network.create_default_parameters().block_interval_ms;
+    let depth = tip_height.saturating_sub(anchor_height);
+    ensure!(
+        network.is_regtest() || depth >= min_depth,
+        "the anchor at height {anchor_height} has {depth} blocks after it, and needs {min_depth} on \
+         {network}; a reorg past it would leave all pools on a minority chain"
+    );
+    Ok(())
+}
+
 /// Checks that the node's chain has the anchor, and every stake unspent in the anchor or before it.
 pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -> Result<()> {
     #[derive(Deserialize)]
@@ -60,6 +82,8 @@ pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -
             recovery.immature_receipts == read_immature_receipts(client, genesis).await?,
             "recovery.immature_receipts differs from the coinbase transactions of {client}"
         );
+    } else {
+        check_anchor_depth(genesis.work_chain, anchor_height, get_tip(client).await?.height)?;
     }
     for stake @ GenesisStake { transaction_hash, output_index, .. } in &genesis.stakes {
         let name = format!("stake output {transaction_hash}:{output_index}");
@@ -74,4 +98,18 @@ pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn anchor_on_a_public_network_needs_a_day_of_blocks() {
+        for (network, min_depth) in [(Network::Litecoin, 576), (Network::BitcoinTestnet4, 144)] {
+            assert!(check_anchor_depth(network, 1000, 1000 + min_depth).is_ok());
+            assert!(check_anchor_depth(network, 1000, 999 + min_depth).is_err());
+        }
+        assert!(check_anchor_depth(Network::LitecoinRegtest, 1000, 1000).is_ok());
+    }
 }

@@ -185,10 +185,8 @@ async fn newcomer_wins_seats_and_signs_a_leaver_is_repaid_and_an_empty_node_foll
         keystore_file: Some(keystore_file),
         password_file,
         guard_directory: Some(guard_directory),
-        address: None,
-        secret_file: None,
         checkpoint_interval,
-        approved_changes: Vec::new(),
+        ..SignerConfig::default()
     };
     network.edit_config(3, |config| config.signer = Some(signer));
     network.start_nodes(0..4).await;

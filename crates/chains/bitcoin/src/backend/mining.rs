@@ -27,10 +27,13 @@ impl BitcoinBackend {
     ) -> StoreResult<Result<TemplateGrant, TemplateRefusal>> {
         // A certificate or a pause may have come since the last slice.
         self.certified.update_base(context, &mut self.mirror)?;
-        let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
-        let step = create_step!(self, context);
-        self.miner_admission.run_step(step, is_synchronized, &self.monitors.border_lag);
+        self.update_miner_admission(context, self.enforcer.is_synchronized(&self.mirror));
         Ok(self.miner_admission.get_grant())
+    }
+
+    pub(super) fn update_miner_admission(&mut self, context: &mut Context, is_synchronized: bool) {
+        let (step, border_lag) = (create_step!(self, context), &self.monitors.border_lag);
+        self.miner_admission.run_step(step, &self.activation, is_synchronized, border_lag);
     }
 
     /// Rule B22. [`Self::poll_mined_block_result`] later returns one result with the returned id.

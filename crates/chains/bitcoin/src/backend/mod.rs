@@ -21,6 +21,7 @@ use crate::{
     AncestorSearch, BitcoinGenesis, BitcoinMessage, BlockInfo, ClientTransaction, Context,
     NodeCommand, NodeEvent, NodeReport, NodeRole, RequiredOutputs, RetentionResult, Source,
     StakeOutput,
+    activation::Activation,
     candidates::Candidates,
     certified::CertifiedBlocks,
     ledger::{Execution, Stakes},
@@ -34,7 +35,7 @@ use crate::{
     transactions::{DisplacedTransactions, RetainedTransactions, TransactionRelay},
 };
 
-/// Local settings. None affects safety.
+/// Local settings.
 #[derive(Clone, Debug)]
 pub struct BitcoinConfig {
     /// The nodes that are configured besides the enforcing one.
@@ -44,6 +45,11 @@ pub struct BitcoinConfig {
     pub may_probe: bool,
     /// How long transactions from peers wait to share a request to the enforcing node.
     pub transaction_batch_delay: Duration,
+    /// Whether a pool depends on this node, which then starts also with an expired genesis (rule B27).
+    pub has_miners: bool,
+    /// A signer's conditions for the first checkpoint (rule B29). `None` selects the network's default.
+    pub is_activation_approved: Option<bool>,
+    pub min_signal_percent: Option<u8>,
 }
 
 impl Default for BitcoinConfig {
@@ -52,6 +58,9 @@ impl Default for BitcoinConfig {
             optional_roles: Vec::new(),
             may_probe: false,
             transaction_batch_delay: Duration::from_millis(200),
+            has_miners: false,
+            is_activation_approved: None,
+            min_signal_percent: None,
         }
     }
 }
@@ -62,6 +71,7 @@ pub struct BitcoinBackend {
     /// The result for the newest pivot block that was executed.
     pub(crate) execution: Option<Execution>,
     pub(crate) enforcer: Enforcer,
+    pub(crate) activation: Activation,
     pub(crate) transactions: TransactionRelay,
     pub(crate) stake_proofs: StakeProofs,
     stakes: Stakes,
@@ -96,6 +106,8 @@ impl BitcoinBackend {
         now: Duration,
     ) -> Result<Gadget<Self>, EngineError> {
         genesis.validate()?;
+        let gadget_config =
+            GadgetConfig { allows_expired_genesis: config.has_miners, ..gadget_config };
         let gadget_genesis = genesis.create_gadget_genesis();
         let (store, scheme) = (gadget_config.store.clone(), gadget_config.scheme.clone());
         let is_signer = gadget_config.guard.is_some();
@@ -107,6 +119,7 @@ impl BitcoinBackend {
                 stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
                 enforcer: Enforcer::open(&mirror, config.may_probe, now)?,
+                activation: Activation::new(genesis, &config, is_signer, &mirror.tree),
                 displaced: DisplacedTransactions::open(&*store)?,
                 mirror,
                 parameters: genesis.parameters,
@@ -213,7 +226,8 @@ impl BitcoinBackend {
 
     /// Returns whether the final-only node is connected and has caught up, and its tip is final.
     pub fn is_final_only_ready(&self) -> StoreResult<bool> {
-        self.final_only.get_resolved_tip().map_or(Ok(false), |tip| self.is_final(&tip.hash))
+        let tip = self.final_only.get_resolved_tip().filter(|_| self.activation.is_activated());
+        tip.map_or(Ok(false), |tip| self.is_final(&tip.hash))
     }
 
     pub(crate) fn is_final(&self, hash: &Hash) -> StoreResult<bool> {
@@ -285,6 +299,8 @@ impl ChainBackend for BitcoinBackend {
         self.stakes.version = version;
         self.parameters = *parameters;
         self.mirror.tree.confirmation_delay = parameters.get_confirmation_delay();
+        self.mirror.tree.min_confirmation_count =
+            parameters.get_min_confirmation_count(version).into();
         Ok(())
     }
 
@@ -337,10 +353,12 @@ impl ChainBackend for BitcoinBackend {
     }
 
     fn create_summary(&self) -> StoreResult<ChainSummary> {
+        let (tree, activation) = (&self.mirror.tree, &self.activation);
         Ok(ChainSummary {
             lag_reason: self.find_lag_reason(),
             work_chain: Some(self.create_work_chain_status()),
-            oldest_pivot_time: self.mirror.tree.get_oldest_pivot_time()?,
+            oldest_pivot_time: tree.get_oldest_pivot_time()?.filter(|_| activation.is_activated()),
+            wait_reason: activation.describe_wait().or(tree.describe_missing_confirmations()?),
             unfinalized_block_count: self.mirror.tree.count_blocks() as u64,
             pending_transaction_count: self.transactions.template.count_transactions(),
         })

@@ -55,6 +55,8 @@ impl BitcoinBackend {
                 .list_statuses(*now, |role| (self.get_node_tip(role), self.describe_fault(role))),
             is_certified_block_rejected: rejected_block.is_some(),
             rejected_block,
+            is_activated: self.activation.is_activated(),
+            signal_percent: self.activation.get_signal_percent(),
             ..divergence.create_status(*now)
         }
     }

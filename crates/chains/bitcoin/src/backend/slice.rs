@@ -60,8 +60,8 @@ impl BitcoinBackend {
             self.transactions.retained.record_mempool_loss();
         }
         let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
-        let step = create_step!(self, context);
-        self.miner_admission.run_step(step, is_synchronized, &self.monitors.border_lag);
+        self.wakeup_count += u64::from(self.activation.update_state(context, &self.mirror.tree));
+        self.update_miner_admission(context, is_synchronized);
         self.delete_blocks(context, is_synchronized)?;
         self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
         self.is_slice_due |= is_synchronized && self.transactions.can_continue_scan();

@@ -18,7 +18,7 @@ pub(crate) use stakes::{StakeEvent, Stakes};
 
 use crate::{
     BlockTransaction, map_script,
-    mirror::{BlockSummary, BlockTree, Mirror},
+    mirror::{BlockFlags, BlockSummary, BlockTree, Mirror},
 };
 
 /// A coinbase output can be spent this many blocks after its own, and has its receipt in that block.
@@ -86,7 +86,10 @@ pub(crate) fn summarize_block(
     Ok(BlockSummary {
         weight: weight as u32,
         coinbase_receipt_count: coinbase_count as u32,
-        has_transactions: transactions.iter().skip(1).any(|it| !it.is_integration),
+        flags: BlockFlags::new(
+            transactions.iter().skip(1).any(|it| !it.is_integration),
+            mirror.signal.is_in_block(transactions),
+        ),
     })
 }
 

@@ -13,9 +13,11 @@ use pawl_certificate::{BlockId, Hash, Receipt};
 use pawl_finality::receipt_tables::index_transaction;
 use pawl_gadget::RESPONSE_TARGET_BYTES;
 use pawl_store::{Batch, Store, StoreError, StoreReader, StoreResult, Table};
-pub(crate) use tree::{BlockRecord, BlockSummary, BlockTree, Validity};
+pub(crate) use tree::{BlockFlags, BlockRecord, BlockSummary, BlockTree, Validity};
 
-use crate::{BitcoinGenesis, BlockTransaction, RawBlock, ledger::summarize_block};
+use crate::{
+    ActivationSignal, BitcoinGenesis, BlockTransaction, RawBlock, ledger::summarize_block,
+};
 
 const FIRST_BODY_KEY: &[u8] = b"bitcoin/first-body";
 const MAX_DELETIONS_PER_SLICE: u64 = 256;
@@ -32,6 +34,7 @@ pub(crate) struct Mirror {
     pub finalized_bytes: usize,
     /// [`crate::BitcoinRecovery::immature_receipts`].
     pub genesis_receipts: BTreeMap<u64, Vec<Receipt>>,
+    pub signal: ActivationSignal,
 }
 
 impl Mirror {
@@ -50,6 +53,7 @@ impl Mirror {
             flushed_height: first_body_height - 1,
             finalized_bytes: 0,
             genesis_receipts: recovery.map(|it| it.immature_receipts).unwrap_or_default(),
+            signal: ActivationSignal::new(&genesis.compute_chain_id()),
             store,
         })
     }

@@ -42,8 +42,27 @@ pub(crate) struct BlockSummary {
     /// What the block counts against the limit of one checkpoint (rule B10).
     pub weight: u32,
     pub coinbase_receipt_count: u32,
-    /// Whether it has transactions that its miner did not create.
-    pub has_transactions: bool,
+    pub flags: BlockFlags,
+}
+
+/// One byte. A record from before the signal existed has only the first bit.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockFlags(u8);
+
+impl BlockFlags {
+    pub fn new(has_transactions: bool, has_signal: bool) -> Self {
+        Self(u8::from(has_transactions) | u8::from(has_signal) << 1)
+    }
+
+    /// Returns whether the block has transactions that its miner did not create.
+    pub fn has_transactions(self) -> bool {
+        self.0 & 1 != 0
+    }
+
+    /// Rule B28.
+    pub fn has_signal(self) -> bool {
+        self.0 & 2 != 0
+    }
 }
 
 /// Written with the records that it describes (rule T3).
@@ -58,6 +77,7 @@ struct TreeState {
 /// Every record descends from the checkpoint, and is an ancestor or a descendant of the base.
 pub(crate) struct BlockTree {
     pub confirmation_delay: Duration,
+    pub min_confirmation_count: u64,
     state: TreeState,
     records: BTreeMap<Hash, BlockRecord>,
     ids: BTreeSet<BlockId>,
@@ -87,6 +107,7 @@ impl BlockTree {
             store.load(Table::Metadata, STATE_KEY)?.unwrap_or((initial, anchor));
         let base = state.base;
         let mut tree = Self {
+            min_confirmation_count: 1,
             confirmation_delay: Duration::MAX,
             state: TreeState { base: state.checkpoint, ..state },
             records: BTreeMap::new(),
@@ -191,6 +212,12 @@ impl BlockTree {
         let blocks = blocks.take_while(move |block| block.height == parent.height + 1);
         let records = blocks.map(|block| (block.hash, &self.records[&block.hash]));
         records.filter(move |(_, record)| record.header.get_parent_hash() == parent.hash)
+    }
+
+    /// Returns the children of the block `hash` that the node has connected.
+    pub fn list_valid_children(&self, hash: &Hash) -> Vec<Hash> {
+        let children = self.find_block(hash).into_iter().flat_map(|it| self.iter_children(it));
+        children.filter(|it| it.1.validity == Validity::Valid).map(|(hash, _)| hash).collect()
     }
 
     /// Returns the block of the pivot chain at `height`, from the checkpoint to the tip.
@@ -456,6 +483,10 @@ impl BlockTree {
 impl PivotChain for BlockTree {
     fn get_confirmation_delay(&self) -> Duration {
         self.confirmation_delay
+    }
+
+    fn get_min_confirmation_count(&self) -> u64 {
+        self.min_confirmation_count
     }
 
     fn get_height_range(&self) -> (u64, u64) {

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use pawl_certificate::BlockId;
 
 use super::{BorderLag, Step};
-use crate::NodeRole;
+use crate::{ActivationSignal, NodeRole, activation::Activation};
 
 /// A lease needs over a third of the seats, and mining must continue without them.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -14,6 +14,8 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TemplateGrant {
     pub parent: BlockId,
+    /// What the block should signal. `None` unless pawl is current (rule B28).
+    pub signal: Option<ActivationSignal>,
 }
 
 /// Why miners get no template at present.
@@ -25,6 +27,10 @@ pub enum TemplateRefusal {
     NodeNotSynchronized,
     #[error("pawl is waiting for its peers to confirm that it has the newest certificate")]
     NotCurrent,
+    #[error(
+        "pawl's history has expired, and a peer has a later checkpoint; set trusted_checkpoint"
+    )]
+    ExpiredHistory,
     #[error("pawl has no peer and no border node, so it would hear of no other miner's block")]
     Isolated,
     #[error("pawl lacks blocks that its border node has")]
@@ -58,13 +64,20 @@ impl MinerAdmission {
     }
 
     /// `is_synchronized` tells whether the node's tip is the mirror's.
-    pub fn run_step(&mut self, step: &Step, is_synchronized: bool, border_lag: &BorderLag) {
-        self.grant = self.decide_grant(step, is_synchronized, border_lag);
+    pub fn run_step(
+        &mut self,
+        step: &Step,
+        activation: &Activation,
+        is_synchronized: bool,
+        border_lag: &BorderLag,
+    ) {
+        self.grant = self.decide_grant(step, activation, is_synchronized, border_lag);
     }
 
     fn decide_grant(
         &mut self,
         Step { context, mirror, certified, sessions, .. }: &Step,
+        activation: &Activation,
         is_synchronized: bool,
         border_lag: &BorderLag,
     ) -> Result<TemplateGrant, TemplateRefusal> {
@@ -81,6 +94,16 @@ impl MinerAdmission {
             self.is_admitted = false;
             return Err(TemplateRefusal::BehindBorderNode);
         }
+        let is_peer_ahead = || {
+            let height = checkpoints.get_certified_height();
+            peers.iter().any(|(id, it)| it.status_height > height && peers.is_trusted(id))
+        };
+        // Rule U6. Such a node accepts no certificate, and would follow any fork.
+        let is_expired = checkpoints.get_certificates().get_expiry().is_some();
+        if is_expired && is_peer_ahead() {
+            self.is_admitted = false;
+            return Err(TemplateRefusal::ExpiredHistory);
+        }
         if !is_synchronized {
             return Err(TemplateRefusal::NodeNotSynchronized);
         }
@@ -89,6 +112,7 @@ impl MinerAdmission {
             let height = checkpoints.get_certified_height();
             self.is_admitted = checkpoints.is_halted()
                 || has_lease
+                || !activation.may_be_activated()
                 || context.now >= self.lease_deadline
                     && !peers
                         .iter()
@@ -100,7 +124,9 @@ impl MinerAdmission {
         let has_block_source = has_lease
             || peers.get_leases().has_contact(context.lease_time)
             || sessions.is_connected(NodeRole::Border);
-        let grant = TemplateGrant { parent: mirror.tree.get_tip() };
+        let signal =
+            (has_lease && !is_expired && !checkpoints.is_halted()).then_some(mirror.signal);
+        let grant = TemplateGrant { parent: mirror.tree.get_tip(), signal };
         has_block_source.then_some(grant).ok_or(TemplateRefusal::Isolated)
     }
 }

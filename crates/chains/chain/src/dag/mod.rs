@@ -129,6 +129,7 @@ pub fn check_header(header: &Header, hash: &Hash, difficulty: u64) -> Result<(),
 pub struct Dag {
     store: Arc<dyn Store>,
     parameters: Parameters,
+    min_confirmation_count: u32,
     limits: Limits,
     state: State,
     retention: Retention,

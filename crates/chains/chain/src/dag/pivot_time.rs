@@ -39,6 +39,11 @@ impl Dag {
         Ok(())
     }
 
+    /// Rule T2. It is 1 until this is called.
+    pub fn set_min_confirmation_count(&mut self, count: u32) {
+        self.min_confirmation_count = count;
+    }
+
     /// Returns whether a timer waits for the next [`Self::advance_clock`] to start.
     pub fn has_unstarted_timers(&self) -> bool {
         self.first_untimed_height.is_some() || self.first_untimed_index.is_some()
@@ -64,6 +69,10 @@ impl Dag {
 impl PivotChain for Dag {
     fn get_confirmation_delay(&self) -> Duration {
         self.parameters.get_confirmation_delay()
+    }
+
+    fn get_min_confirmation_count(&self) -> u64 {
+        self.min_confirmation_count.into()
     }
 
     fn get_height_range(&self) -> (u64, u64) {

@@ -72,6 +72,7 @@ impl Dag {
             retention: Retention::load(&*store)?,
             store,
             parameters: *parameters,
+            min_confirmation_count: 1,
             limits,
             state,
             now,

@@ -19,6 +19,7 @@ const NODE_CASES: &[Case] = &[
     ("PawlNoCheckpoint", 330, &["pawl_checkpoint_age_seconds 0+30x11", "pawl_confirmation_delay_seconds 180x11", "pawl_block_interval_seconds 0.5x11", "pawl_checkpoint_height 7x11"]),
     ("", 2970, &["pawl_checkpoint_age_seconds 0+30x101", "pawl_confirmation_delay_seconds 600x101", "pawl_block_interval_seconds 150x101"]),
     ("PawlNoCheckpoint", 3030, &["pawl_checkpoint_age_seconds 0+30x101", "pawl_confirmation_delay_seconds 600x101", "pawl_block_interval_seconds 150x101"]),
+    ("", 3030, &["pawl_checkpoint_age_seconds 0+30x101", "pawl_confirmation_delay_seconds 600x101", "pawl_block_interval_seconds 150x101", "pawl_activated 0x101"]),
     // The clock is 6 minutes ahead.
     ("", 330, &["pawl_checkpoint_age_seconds 360x11", "pawl_confirmation_delay_seconds 180x11", "pawl_checkpoint_height 7+30x11"]),
     ("PawlNodeSyncing", 600, &["pawl_finality_state:syncing 1x20"]),

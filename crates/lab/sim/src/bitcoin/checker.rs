@@ -173,9 +173,21 @@ impl BitcoinSimulation {
         if !blocks.pop().is_some_and(|parent| checker.is_final(parent)) {
             return Err("does not extend its parent".into());
         }
+        if self.now < self.config.genesis_time {
+            return Err("precedes the time of the genesis".into());
+        }
         let delay = self.genesis.parameters.get_confirmation_delay();
         if blocks.iter().any(|it| self.now < checker.blocks[&it.hash].mined_at + delay) {
             return Err("covers a block that is newer than the confirmation delay".into());
+        }
+        let (pivot, genesis) = (checkpoint.get_pivot(), &self.genesis);
+        let count = u64::from(genesis.parameters.get_min_confirmation_count(genesis.version));
+        let is_confirming = |(hash, block): (&Hash, &MinedBlock)| {
+            block.height + 1 == pivot.height + count
+                && checker.is_ancestor(pivot, BlockId { height: block.height, hash: *hash })
+        };
+        if count > 1 && !blocks.is_empty() && !checker.blocks.iter().any(is_confirming) {
+            return Err(format!("has a pivot block with fewer than {count} confirmations"));
         }
         let mut named_hashes =
             blocks.iter().map(|block| &block.hash).chain(&checkpoint.required_block);

@@ -96,6 +96,9 @@ impl BitcoinSimulation {
                 .filter(|it| *it != pawl_bitcoin::NodeRole::Enforcing)
                 .collect(),
             may_probe: machine.key.is_some() && !self.config.machines[index].serves_miners,
+            has_miners: machine.block_rate > 0.0,
+            is_activation_approved: self.config.machines[index].is_activation_approved,
+            min_signal_percent: self.config.machines[index].min_signal_percent,
             ..Default::default()
         };
         let config = config.into_gadget_config(chain_id, &resources);
@@ -210,6 +213,7 @@ impl BitcoinSimulation {
             }
         }
         while let Some(command) = self.get_process(index).gadget.poll_command() {
+            self.check_command_before_activation(index, &command);
             self.send_command(index, command);
         }
         self.collect_mined_block_results(index);

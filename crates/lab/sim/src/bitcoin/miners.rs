@@ -6,7 +6,7 @@ use std::{
 };
 
 use bitcoin::Transaction;
-use pawl_bitcoin::{BitcoinMessage, MinedBlockResult, NodeRole, RawBlock};
+use pawl_bitcoin::{ActivationSignal, BitcoinMessage, MinedBlockResult, NodeRole, RawBlock};
 use pawl_bitcoin_model::{BlockBuilder, EXTENSION_MARKER};
 use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::Input;
@@ -49,12 +49,16 @@ impl BitcoinSimulation {
         }
     }
 
-    fn start_block(&mut self, parent: BlockId) -> BlockBuilder {
+    pub(super) fn start_block(&mut self, parent: BlockId) -> BlockBuilder {
         self.miners.block_count += 1;
         BlockBuilder::new(parent, self.miners.block_count)
     }
 
-    fn finish_block(&mut self, builder: BlockBuilder, is_valid: bool) -> (BlockId, RawBlock) {
+    pub(super) fn finish_block(
+        &mut self,
+        builder: BlockBuilder,
+        is_valid: bool,
+    ) -> (BlockId, RawBlock) {
         let (id, block) = builder.mine_block();
         self.checker.record_block(self.now, id, block.clone(), is_valid);
         (id, block)
@@ -118,7 +122,8 @@ impl BitcoinSimulation {
         self.schedule_block(machine);
         let MachineConfig { kind, bypasses_gateway, .. } = self.config.machines[machine];
         let uses_gateway = kind == MachineKind::Honest && !bypasses_gateway;
-        if uses_gateway && self.request_template(machine).is_none() {
+        let grant = uses_gateway.then(|| self.request_template(machine)).flatten();
+        if uses_gateway && grant.is_none() {
             return self.outcome.coverage.increment("templates_refused");
         }
         let node = &self.machines[machine].nodes[&NodeRole::Enforcing];
@@ -143,7 +148,9 @@ impl BitcoinSimulation {
             let own_tip = own_tip.filter(|it| self.checker.is_ancestor(base, *it));
             (parent, transactions) = (own_tip.unwrap_or(base), Vec::new());
         }
-        let builder = BlockBuilder { transactions, ..self.start_block(parent) };
+        let coinbase_flags = grant.and_then(|it| it.signal).map(ActivationSignal::to_script);
+        let coinbase_flags = coinbase_flags.unwrap_or_default();
+        let builder = BlockBuilder { transactions, coinbase_flags, ..self.start_block(parent) };
         let (id, block) = self.finish_block(builder, true);
         if !is_censor {
             self.outcome.coverage.increment("honest_blocks");

@@ -3,6 +3,7 @@
 //! A run uses the nodes, parameters, links, sync latency and deposit rate of a [`Config`]. Computation
 //! takes no simulated time.
 
+mod activation;
 mod checker;
 mod driver;
 mod gateway;

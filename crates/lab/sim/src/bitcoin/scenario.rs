@@ -59,6 +59,7 @@ fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> BitcoinConfig {
     config.machines[rng.random_range(0..=signer_count)].has_border_node = true;
     config.machines[signer_count + 2].kind = MachineKind::Nonenforcing;
     config.machines[signer_count + 3].kind = MachineKind::Censor;
+    config.genesis_time = Duration::from_secs(if seed % 5 == 2 { 35 } else { 0 });
     config.machines[1].bypasses_gateway = seed.is_multiple_of(3);
     config.machines[0].lock_end = rng.random_bool(0.3).then_some(Duration::from_secs(100));
     config
@@ -102,6 +103,7 @@ impl BitcoinScenario {
         base.traffic.deposits_per_second *= rate_factor;
         base.heal_timeout *= factor;
         self.duration *= factor;
+        self.config.genesis_time *= factor;
         self.config.machines.iter_mut().flat_map(|it| &mut it.lock_end).for_each(convert_lock_end);
         for (time, action) in &mut self.actions {
             *time *= factor;

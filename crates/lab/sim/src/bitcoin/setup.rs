@@ -38,6 +38,9 @@ pub struct MachineConfig {
     pub serves_miners: bool,
     /// Whether its miner calls the enforcing node instead of the gateway.
     pub bypasses_gateway: bool,
+    /// A signer's conditions for the first checkpoint. `None` is the default of regtest.
+    pub is_activation_approved: Option<bool>,
+    pub min_signal_percent: Option<u8>,
     pub has_border_node: bool,
     /// That node starts without the existing chain.
     pub has_final_only_node: bool,
@@ -52,6 +55,8 @@ pub struct BitcoinConfig {
     pub machines: Vec<MachineConfig>,
     /// The height of the anchor. At least 1.
     pub anchor_height: u64,
+    /// The simulated time for which the genesis schedules the activation.
+    pub genesis_time: Duration,
 }
 
 impl From<Config> for BitcoinConfig {
@@ -60,6 +65,7 @@ impl From<Config> for BitcoinConfig {
             machines: vec![MachineConfig::default(); base.nodes.len()],
             base,
             anchor_height: 120,
+            genesis_time: Duration::ZERO,
         }
     }
 }
@@ -127,7 +133,7 @@ impl BitcoinSimulation {
             name: format!("simulation {}", base.seed),
             work_chain: WorkChain::BitcoinRegtest,
             anchor,
-            time_ms: START_TIME.as_millis() as u64,
+            time_ms: (START_TIME + config.genesis_time).as_millis() as u64,
             parameters: base.parameters,
             stakes,
             recovery: None,

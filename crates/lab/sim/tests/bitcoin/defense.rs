@@ -61,13 +61,18 @@ fn create_slow_config(censor_share: f64) -> BitcoinConfig {
 
 #[test]
 fn chain_with_150_second_blocks_finalizes_each_block_at_the_delay() {
-    let mut simulation = BitcoinSimulation::new(create_slow_config(0.0));
-    simulation.run_for(seconds(3 * 3600));
-    let age = simulation.get_max_final_age();
-    assert!((seconds(600)..seconds(602)).contains(&age), "a block became final after {age:?}");
-    let outcome = finish_run(simulation);
-    assert_eq!(outcome.defense_start, None);
-    assert!(outcome.report.handoff_count > 0);
+    // By default a block also waits for its child, which this seed once mines over 600 s later.
+    for (min_confirmation_count, expected_ages) in [(1, 600..602), (0, 602..3000)] {
+        let mut config = create_slow_config(0.0);
+        config.base.parameters.min_confirmation_count = min_confirmation_count;
+        let mut simulation = BitcoinSimulation::new(config);
+        simulation.run_for(seconds(3 * 3600));
+        let age = simulation.get_max_final_age();
+        assert!(expected_ages.contains(&age.as_secs()), "a block became final after {age:?}");
+        let outcome = finish_run(simulation);
+        assert_eq!(outcome.defense_start, None);
+        assert!(outcome.report.handoff_count > 0);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! pawl beside model nodes of the Bitcoin family. Every run also checks P1, P3, P5 and the receipts.
 
+mod activation;
 mod altered_copies;
 mod certified_bodies;
 mod chain;

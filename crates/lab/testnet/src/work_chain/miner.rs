@@ -1,6 +1,6 @@
 //! A miner that uses only `getblocktemplate` and `submitblock`, as a pool does.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use bitcoin::{
@@ -42,6 +42,8 @@ pub struct BlockTemplate {
     pub height: u64,
     pub curtime: u32,
     pub coinbasevalue: u64,
+    /// Scripts in hexadecimal, which the coinbase includes.
+    pub coinbaseaux: BTreeMap<String, String>,
     pub transactions: Vec<TemplateTransaction>,
     pub default_witness_commitment: Option<String>,
     pub mweb: Option<String>,
@@ -108,6 +110,7 @@ impl BlockTemplate {
             height: parent.height + 1,
             curtime: (get_unix_time().as_secs() as u32).max(mediantime + 1),
             coinbasevalue: 0,
+            coinbaseaux: BTreeMap::new(),
             transactions: Vec::new(),
             default_witness_commitment: None,
             mweb: None,
@@ -122,7 +125,11 @@ impl BlockTemplate {
         let mut coinbase =
             create_transaction(vec![create_input(OutPoint::null(), Witness::new())], vec![reward]);
         let script = ScriptBuf::builder().push_int(self.height as i64);
-        coinbase.input[0].script_sig = script.push_slice(rand::random::<[u8; 8]>()).into_script();
+        let mut script = script.push_slice(rand::random::<[u8; 8]>()).into_bytes();
+        for data in self.coinbaseaux.values() {
+            script.extend(const_hex::decode(data)?);
+        }
+        coinbase.input[0].script_sig = script.into();
         if let Some(commitment) = &self.default_witness_commitment {
             coinbase.input[0].witness.push([0; 32]);
             let script_pubkey = ScriptBuf::from_hex(commitment)?;

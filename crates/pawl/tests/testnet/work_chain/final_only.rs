@@ -18,6 +18,18 @@ use super::{
 };
 use crate::support::*;
 
+/// Finalizes one block, without which no final-only node is ready, and gives it to that node and the pool.
+fn activate_network(cluster: &Cluster) {
+    let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
+    let signer = cluster.start_pawl(0);
+    mine_blocks(node, 1);
+    cluster.wait_for_final_tip(0, node);
+    stop_processes(vec![signer]);
+    for target in [&work_chain.final_only_node, &work_chain.stock_pool_node] {
+        copy_blocks(node, target, work_chain.anchor_height + 1);
+    }
+}
+
 #[track_caller]
 fn assert_not_ready(cluster: &Cluster) {
     let mut sample_count = 0;
@@ -77,6 +89,7 @@ fn final_only_node_is_not_ready_with_blocks_that_an_earlier_process_has_hidden()
         &cluster.work_chain.stock_pool_node,
     ];
     let _processes = nodes.map(|it| cluster.start_node(it));
+    activate_network(&cluster);
     let first_height = cluster.work_chain.anchor_height + 1;
     let first_hash = mine_blocks(pool, 1);
     let tip_hash = mine_blocks(pool, 2);
@@ -116,6 +129,7 @@ fn final_only_node_is_ready_once_a_final_block_conflicts_with_its_extra_headers(
     let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
     let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
     let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    activate_network(&cluster);
     for _ in 0..5 {
         let header = call_node(pool, "getblockheader", json!([mine_blocks(pool, 1), false]));
         call_node(final_only, "submitheader", json!([header]));
@@ -155,6 +169,7 @@ fn finalize_root_of_partial_download(has_stale_tip: bool, check_readiness: impl 
     let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
     let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
     let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    activate_network(&cluster);
     if has_stale_tip {
         call_node(final_only, "generatetodescriptor", json!([1, "raw(52)"]));
     }
@@ -212,6 +227,7 @@ fn final_only_node_is_not_ready_below_a_header_that_arrived_while_it_had_another
     let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
     let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
     let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    activate_network(&cluster);
     let _signer = cluster.start_pawl(0);
     let wait_for_readiness = |expected: bool| {
         wait_until(&format!("is_final_only_ready is {expected}"), || {
