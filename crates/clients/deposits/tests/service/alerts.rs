@@ -34,6 +34,8 @@ const NODE_CASES: &[Case] = &[
     // With slow blocks, a term has fewer than 60 checkpoints.
     ("PawlSignerNotSigning", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 105x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 150x10"]),
     ("", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 102x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 600x10"]),
+    ("PawlPruningBlocked", 900, &["pawl_pruning_blocked 1x30"]),
+    ("", 900, &["pawl_pruning_blocked 1x20 0 1x9"]),
     ("PawlForkRefused", 30, &["pawl_forks_refused_total 0 1"]),
     ("PawlWorkNodeUnhealthy", 120, &["pawl_work_node_state:healthy 0x4"]),
     ("PawlWorkNodeUnhealthy", 300, &["pawl_work_node_state:healthy 0 1 0 1 0 1 0 1 0 1 0"]),
