@@ -150,9 +150,37 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is behind its nodes. Check the load of the database."
 
-      # The service exits after one scrape has shown them.
-      - alert: PawlDepositsMissingRows
-        expr: last_over_time(pawl_deposits_missing_rows[1d]) > 0
+      - alert: PawlDepositsHeld
+        expr: pawl_deposits_held_transfers > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A customer may await a transfer in pawl_held_transfers of {{ $labels.instance }}. Run pawl deposits resolve."
+
+      - alert: PawlDepositsUnscanned
+        expr: pawl_deposits_unavailable_checkpoints > 0
+        for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "The database of {{ $labels.instance }} lacks credits until a restore or a complete --rescan."
+          summary: "Neither a node nor a file has checkpoints that {{ $labels.instance }} must scan. Its log names them."
+
+      - alert: PawlDepositsBackfillStalled
+        expr: >
+          pawl_deposits_rescan_checkpoints > pawl_deposits_unavailable_checkpoints
+          and resets(pawl_deposits_rescan_checkpoints[10m]) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backfill of {{ $labels.instance }} does not advance. Its log names the nodes."
+
+      - alert: PawlDepositsInvalidFile
+        expr: pawl_deposits_invalid_address_files > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} registers no new address of a file. Its log names the line."
+
+      - alert: PawlDepositsMissingRows
+        expr: pawl_deposits_missing_rows > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The database of {{ $labels.instance }} has lost rows. Its log says what to repeat."

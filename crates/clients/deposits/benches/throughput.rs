@@ -2,7 +2,7 @@
 //!
 //! The arguments are the number of checkpoints, each with 100,000 transfers to distinct recipients, and
 //! the cases to run: `stream`, `sqlite` or `postgres`. The last needs `PAWL_TEST_POSTGRES_URL`.
-//! The suffix `-deferred` adds `--defer-indexes`.
+//! The suffix `-deferred` adds `--defer-indexes`, and `-listed` registers every recipient instead.
 
 use std::{
     hint::black_box,
@@ -11,7 +11,7 @@ use std::{
 
 use pawl_certificate::{Address, Receipt, hash_value};
 use pawl_client::{DepositStream, SecretUrl, StreamCursor};
-use pawl_deposits::{ServiceConfig, run_service};
+use pawl_deposits::{DatabaseConfig, ServiceConfig, run_service};
 use pawl_fixtures::{MockNode, SKEWED_STAKES, TestChain, TestDatabase, create_receipt};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -67,37 +67,6 @@ fn create_chain(height: u64) -> TestChain {
     chain
 }
 
-fn create_config(
-    url: &str,
-    database: &TestDatabase,
-    initial_cursor: StreamCursor,
-    height: u64,
-) -> ServiceConfig {
-    ServiceConfig {
-        rpc_urls: vec![SecretUrl::new(url)],
-        database: SecretUrl::new(&database.location),
-        schema: None,
-        address_file: None,
-        should_prune_addresses: false,
-        should_defer_indexes: false,
-        initial_cursor,
-        initial_block_interval_ms: 0,
-        start_height: None,
-        pin_hash: None,
-        min_confirmation_delay: None,
-        rescan: None,
-        accepted_missing_row_count: None,
-        accepted_internal_transfers: Vec::new(),
-        external_senders: Vec::new(),
-        reversed_senders: Vec::new(),
-        recovery: None,
-        previous_chain: None,
-        until_height: Some(height),
-        stall_timeout: Duration::from_secs(30),
-        metrics_address: None,
-    }
-}
-
 fn main() {
     let mut arguments = std::env::args().skip(1).filter(|argument| argument != "--bench");
     let Some(height) = arguments.next().map(|text| text.parse::<u64>().unwrap()) else { return };
@@ -109,17 +78,17 @@ fn main() {
     );
     let transfer_count = height * CHECKPOINT_RECEIPT_COUNT;
     for case in arguments {
-        let start_time = Instant::now();
-        let report_rate = || {
+        let report_rate = |start_time: Instant| {
             println!(
                 "{case}: {:.0} transfers/s",
                 transfer_count as f64 / start_time.elapsed().as_secs_f64()
             )
         };
         if case == "stream" {
-            let mut stream = DepositStream::new(&[&url], cursor).unwrap();
+            let (mut stream, start_time) =
+                (DepositStream::new(&[&url], cursor).unwrap(), Instant::now());
             (0..height).for_each(|_| drop(runtime.block_on(stream.receive_checkpoint()).unwrap()));
-            report_rate();
+            report_rate(start_time);
             continue;
         }
         let database = if case.starts_with("postgres") {
@@ -127,16 +96,33 @@ fn main() {
         } else {
             TestDatabase::create_sqlite()
         };
+        let address_file = case.ends_with("-listed").then(|| {
+            let receipts = chain.entries.iter().flat_map(|entry| &entry.receipts);
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(
+                &file,
+                String::from_iter(receipts.map(|it| format!("{}\n", it.recipient))),
+            )
+            .unwrap();
+            file
+        });
+        let database_config =
+            DatabaseConfig { location: SecretUrl::new(&database.location), schema: None };
         let config = ServiceConfig {
             should_defer_indexes: case.ends_with("-deferred"),
-            ..create_config(&url, &database, cursor, height)
+            has_wildcard: address_file.is_none(),
+            address_file: address_file.as_ref().map(|file| file.path().into()),
+            until_height: Some(height),
+            ..ServiceConfig::new(vec![SecretUrl::new(&url)], database_config, &chain.committees[0])
         };
+        run_service(ServiceConfig { until_height: Some(0), ..config.clone() }, |_| Ok(())).unwrap();
+        let start_time = Instant::now();
         run_service(config.clone(), |credits| {
             credits.iter().for_each(|credit| drop(black_box(serde_json::to_string(credit))));
             Ok(())
         })
         .unwrap();
-        report_rate();
+        report_rate(start_time);
         let start_time = Instant::now();
         run_service(config, |_| Ok(())).unwrap();
         println!("{case}: a restart with a count of all rows takes {:.2?}", start_time.elapsed());

@@ -1,206 +1,341 @@
-//! The file of deposit addresses, which may change while the service runs.
+//! Registers the addresses of a file, which may change while the service runs.
+//!
+//! The state records which contents the registry includes. So a restart or an append parses no earlier
+//! row, instances share the work, and a restore undoes the record together with the addresses.
 
 use std::{
-    collections::{HashMap, HashSet},
     fs,
-    hash::{BuildHasher, RandomState},
+    io::Read,
     mem,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
+    thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::Address;
-use pawl_text_file::{expand_path, is_pipe};
+use pawl_certificate::Hash;
+use pawl_text_file::{TextFile, expand_path, is_pipe};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
-use crate::spreadsheet::{Layout, read_file};
+use crate::{
+    ListedAddress, Role,
+    network_check::{UnconfirmedNetwork, confirm_network},
+    nodes::Nodes,
+    position::Position,
+    registry::{
+        Entry, REGISTRATION_CHUNK_SIZE, pause_registration, sort_addresses, update_entries,
+    },
+    spreadsheet::{Layout, is_blank_list},
+    state::State,
+    store::Store,
+};
 
 /// Two writes within this time may leave a file with the same timestamps.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
+/// How long a file is not read after the nodes have failed to confirm its network.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A larger file of deposit addresses is registered beside crediting.
+const MAX_FOREGROUND_BYTES: u64 = 1 << 20;
+const MAX_RECORD_COUNT: usize = 16;
+
+/// The contents of a file whose addresses are registered.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FileRecord {
+    role: Role,
+    length: usize,
+    digest: Hash,
+    /// The last row, which an append may extend. `None` if it is the first, which decides the layout.
+    last_row: Option<Layout>,
+    /// During the registration, the number of addresses to register, and of those that are done.
+    progress: Option<(usize, usize)>,
+}
+
+/// The rows of a file that follow the contents of `base`.
+struct Additions {
+    record: FileRecord,
+    base: Option<FileRecord>,
+    addresses: Vec<ListedAddress>,
+}
 
 /// Includes the status change time, which a copy cannot preserve as it can the modification time.
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 struct FileVersion {
     inode: u64,
     length: u64,
     change_time: (i64, i64),
 }
 
-/// Checks the addresses that are not in hexadecimal, before any of them is watched.
-type TextCheck = Box<dyn FnMut(&[&str]) -> Result<()>>;
+enum Status {
+    Unread,
+    Reading(JoinHandle<Result<Additions>>),
+    Registering(Box<Additions>),
+    Registered(FileRecord),
+    Invalid(Instant),
+}
 
 pub(crate) struct AddressFile {
+    role: Role,
     path: PathBuf,
-    check_texts: TextCheck,
+    file: Arc<TextFile>,
+    is_pipe: bool,
     version: FileVersion,
     /// When `version` was first observed.
     version_time: Instant,
     /// Whether the file was read so long after `version_time` that any later write changes `version`.
     is_version_read: bool,
-    /// The last row that was read, with the length and hash of the file, so that an append costs no
-    /// parse of the earlier rows.
-    last_read: Option<(Layout, usize, u64)>,
-    hasher: RandomState,
-    addresses: HashSet<Address>,
-    /// The addresses that a file has listed in the format of a Bitcoin-family chain.
-    texts: HashMap<Address, Box<str>>,
-    /// The addresses that have entered the file, or gained a text, since the last [`Self::take_new_addresses`].
-    new_addresses: Vec<Address>,
+    status: Status,
+    /// The failure of the last completed read.
+    error: Option<anyhow::Error>,
+}
+
+/// Parses the part of `bytes` that none of `records` covers.
+fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Result<Additions> {
+    records.retain(|it| it.role == role && it.progress.is_none() && it.length <= bytes.len());
+    records.sort_by_key(|it| it.length);
+    let (mut hasher, mut hashed_length, mut base) = (Sha256::new(), 0, None);
+    let mut hash_prefix = |length| {
+        hasher.update(&bytes[mem::replace(&mut hashed_length, length)..length]);
+        Hash(hasher.clone().finalize().into())
+    };
+    for record in records {
+        base = Some(record).filter(|it| it.digest == hash_prefix(it.length)).or(base);
+    }
+    if let Some(record) = base.filter(|it| it.length == bytes.len()) {
+        return Ok(Additions { record, base, addresses: Vec::new() });
+    }
+    let last_row = base.and_then(|it| it.last_row);
+    let mut layout = if last_row.is_some() { last_row } else { Layout::detect(bytes)? };
+    let addresses = layout.as_mut().map(|it| it.read_addresses(bytes)).transpose()?;
+    let mut addresses = addresses.unwrap_or_default();
+    ensure!(
+        !addresses.is_empty()
+            || last_row.is_some()
+            || (role == Role::Own && (layout.is_some() || is_blank_list(bytes))),
+        "it holds no address"
+    );
+    let last_row = layout.filter(|_| last_row.is_some() || addresses.len() > 1);
+    sort_addresses(&mut addresses);
+    let (length, digest) = (bytes.len(), hash_prefix(bytes.len()));
+    let record = FileRecord { role, length, digest, last_row, progress: None };
+    Ok(Additions { record, base, addresses })
+}
+
+impl Additions {
+    /// Registers the next addresses. Returns whether some remain, or `None` if `state` has lost `base`.
+    fn register_chunk(&self, store: &mut Store, state: &mut State) -> Result<Option<bool>> {
+        let (records, total) = (&state.file_records, self.addresses.len());
+        if records.contains(&self.record) {
+            return Ok(Some(false));
+        }
+        if self.base.is_some_and(|base| !records.contains(&base)) {
+            return Ok(None);
+        }
+        let is_partial = |it: &FileRecord| {
+            FileRecord { progress: None, ..*it } == self.record
+                && it.progress.is_some_and(|(count, _)| count == total)
+        };
+        let start = records
+            .iter()
+            .find(|it| is_partial(it))
+            .and_then(|it| it.progress)
+            .unwrap_or_default()
+            .1;
+        let (role, end) = (self.record.role, total.min(start + REGISTRATION_CHUNK_SIZE));
+        let mut changed_addresses = Vec::new();
+        update_entries(store, state, &self.addresses[start..end], |(address, _), entry| {
+            Ok(match entry {
+                // An internal transfer can become a credit, but a credit may already be withdrawn.
+                Some(entry)
+                    if role == Role::Own && entry.role == Role::Deposit && !entry.is_explicit =>
+                {
+                    changed_addresses.push(*address);
+                    Entry { role, ..entry }
+                }
+                entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
+            })
+        })?;
+        if let Some(first_address) = changed_addresses.first() {
+            tracing::warn!(
+                address_count = changed_addresses.len(),
+                %first_address,
+                "--own-addresses changes the role of deposit addresses; pawl_invalid_credits lists their credits"
+            );
+        }
+        let (records, is_complete) = (&mut state.file_records, end == total);
+        let superseded = self.base.filter(|_| is_complete);
+        records.retain(|it| !is_partial(it) && Some(*it) != superseded);
+        records
+            .push(FileRecord { progress: (!is_complete).then_some((total, end)), ..self.record });
+        records.drain(..records.len().saturating_sub(MAX_RECORD_COUNT));
+        state.has_own_addresses |= is_complete && role == Role::Own;
+        if is_complete {
+            tracing::info!(%role, address_count = total, "registered the new rows of an address file");
+        }
+        Ok(Some(!is_complete))
+    }
 }
 
 impl AddressFile {
-    pub fn open(path: &Path, check_texts: TextCheck) -> Result<Self> {
-        let mut file = Self {
-            path: expand_path(path),
-            check_texts,
+    pub fn open(path: &Path, role: Role) -> Result<Self> {
+        let path = expand_path(path);
+        let file = (fs::metadata(&path).and_then(|_| TextFile::open(&path)))
+            .with_context(|| format!("cannot read addresses from {}", path.display()))?;
+        Ok(Self {
+            role,
+            is_pipe: is_pipe(&path),
+            path,
+            file: Arc::new(file),
             version: FileVersion::default(),
             version_time: Instant::now(),
             is_version_read: false,
-            last_read: None,
-            hasher: RandomState::new(),
-            texts: HashMap::new(),
-            addresses: HashSet::new(),
-            new_addresses: Vec::new(),
-        };
-        file.reload_addresses()?;
-        ensure!(!file.addresses.is_empty(), "{} holds no address", path.display());
-        Ok(file)
+            status: Status::Unread,
+            error: None,
+        })
     }
 
-    /// Reads the file if it may have changed. After an error the addresses are as before.
-    pub fn reload_addresses(&mut self) -> Result<()> {
-        self.read_file()
-            .with_context(|| format!("cannot read addresses from {}", self.path.display()))
+    /// Returns why the file's newest contents are not registered, if the last read failed.
+    pub fn get_error(&self) -> Option<&anyhow::Error> {
+        self.error.as_ref()
     }
 
-    fn read_file(&mut self) -> Result<()> {
-        let metadata = fs::metadata(&self.path)?;
-        if !self.addresses.is_empty() && is_pipe(&self.path) {
-            return Ok(());
-        }
-        let change_time = (metadata.ctime(), metadata.ctime_nsec());
-        let version = FileVersion { inode: metadata.ino(), length: metadata.len(), change_time };
-        if version != self.version {
+    /// Returns whether [`Self::advance_registration`] has more to do.
+    pub fn is_busy(&self) -> bool {
+        matches!(self.status, Status::Unread | Status::Reading(_) | Status::Registering(_))
+    }
+
+    /// Returns whether `state` lacks the record of the registered contents, as after a restore.
+    pub fn is_record_lost(&self, state: &State) -> bool {
+        matches!(&self.status, Status::Registered(record) if !state.file_records.contains(record))
+    }
+
+    /// Returns whether `state` has the record of any file with this role.
+    pub fn has_predecessor(&self, state: &State) -> bool {
+        state.file_records.iter().any(|it| it.role == self.role && it.progress.is_none())
+    }
+
+    fn should_read(&mut self, state: &State) -> bool {
+        let version = fs::metadata(&self.path).map_or(FileVersion::default(), |it| FileVersion {
+            inode: it.ino(),
+            length: it.len(),
+            change_time: (it.ctime(), it.ctime_nsec()),
+        });
+        if version != self.version && !self.is_pipe {
             (self.version, self.version_time, self.is_version_read) =
                 (version, Instant::now(), false);
+            return true;
         }
-        if !self.is_version_read {
-            let is_stable = self.version_time.elapsed() > TIMESTAMP_RESOLUTION;
-            self.parse_contents(&read_file(&self.path)?)?;
-            self.is_version_read = is_stable;
-        }
-        Ok(())
+        let is_due = |time: Instant| time.elapsed() >= RETRY_INTERVAL;
+        let is_unconfirmed = self.error.as_ref().is_some_and(|it| it.is::<UnconfirmedNetwork>());
+        self.is_record_lost(state)
+            || (!self.is_version_read && self.version_time.elapsed() > TIMESTAMP_RESOLUTION)
+            || matches!(self.status, Status::Unread)
+            || matches!(self.status, Status::Invalid(time) if is_unconfirmed && is_due(time))
     }
 
-    fn parse_contents(&mut self, bytes: &[u8]) -> Result<()> {
-        let hash_prefix = |length| bytes.get(..length).map(|it| self.hasher.hash_one(it));
-        // The first row decides the layout, and may have been incomplete.
-        let unchanged = self.last_read.filter(|(_, length, hash)| {
-            self.addresses.len() > 1 && hash_prefix(*length) == Some(*hash)
-        });
-        let mut layout = match unchanged {
-            Some((layout, ..)) => Some(layout),
-            None => Layout::detect(bytes)?,
+    fn start_read(&mut self, state: &State, nodes: &Nodes) -> Result<Status> {
+        self.is_version_read = self.version_time.elapsed() > TIMESTAMP_RESOLUTION;
+        let (role, file, nodes) = (self.role, self.file.clone(), nodes.clone());
+        let (records, network_name) = (state.file_records.clone(), state.network_name.clone());
+        let mut bytes = Vec::with_capacity(self.version.length as usize);
+        let read = move || {
+            file.create_reader()?.read_to_end(&mut bytes)?;
+            let additions = parse_additions(role, &bytes, records)?;
+            drop(bytes);
+            confirm_network(&additions.addresses, network_name.as_deref(), &nodes)?;
+            Ok(additions)
         };
-        let listed = layout
-            .as_mut()
-            .map(|layout| layout.read_addresses(bytes))
-            .transpose()?
-            .unwrap_or_default();
-        (self.check_texts)(&Vec::from_iter(listed.iter().filter_map(|(_, text)| text.as_deref())))?;
-        self.last_read = layout.map(|layout| (layout, bytes.len(), self.hasher.hash_one(bytes)));
-        let addresses = listed.iter().map(|(address, _)| address);
-        for (address, text) in &listed {
-            if !self.addresses.contains(address)
-                || (text.is_some() && !self.texts.contains_key(address))
-            {
-                self.new_addresses.push(*address);
+        Ok(Status::Reading(thread::Builder::new().name("address-file".into()).spawn(read)?))
+    }
+
+    fn finish_read(&mut self, result: Result<Additions>, state: &State) -> Status {
+        let previous_text = self.error.take().map(|error| format!("{error:#}"));
+        match result.with_context(|| format!("cannot read addresses from {}", self.path.display()))
+        {
+            Ok(Additions { record, .. }) if state.file_records.contains(&record) => {
+                Status::Registered(record)
+            }
+            Ok(additions) => Status::Registering(additions.into()),
+            Err(error) => {
+                if previous_text != Some(format!("{error:#}")) {
+                    tracing::warn!("the new addresses of a file are not registered: {error:#}");
+                }
+                self.error = Some(error);
+                Status::Invalid(Instant::now())
             }
         }
-        if unchanged.is_none() {
-            self.addresses.clear();
+    }
+
+    /// Registers the file if it has changed, and keeps `state` current. For a large file of deposit
+    /// addresses it takes one step, unless the database is unused. An invalid file is no failure.
+    pub fn advance_registration(
+        &mut self,
+        store: &mut Store,
+        state: &mut State,
+        nodes: &Nodes,
+    ) -> Result<()> {
+        if !matches!(self.status, Status::Reading(_) | Status::Registering(_))
+            && self.should_read(state)
+        {
+            self.status = Status::Unread;
         }
-        self.addresses.extend(addresses);
-        self.texts.extend(listed.into_iter().filter_map(|(address, text)| Some((address, text?))));
+        let is_foreground = self.role == Role::Own
+            || self.version.length <= MAX_FOREGROUND_BYTES
+            || state.is_unused();
+        while self.is_busy() {
+            self.status = match mem::replace(&mut self.status, Status::Unread) {
+                Status::Unread => self.start_read(state, nodes)?,
+                Status::Reading(thread) if is_foreground || thread.is_finished() => self
+                    .finish_read(
+                        thread.join().ok().context("the reader of a file panicked")?,
+                        state,
+                    ),
+                Status::Registering(additions) => {
+                    let has_remainder;
+                    (has_remainder, *state) = store
+                        .update_state(|store, state| additions.register_chunk(store, state))?;
+                    match has_remainder {
+                        None => Status::Unread,
+                        Some(false) => Status::Registered(additions.record),
+                        Some(true) => {
+                            pause_registration();
+                            Status::Registering(additions)
+                        }
+                    }
+                }
+                status => status,
+            };
+            if !is_foreground {
+                break;
+            }
+        }
         Ok(())
-    }
-
-    /// Returns a Unix time since which the file has listed its addresses.
-    pub fn get_change_time_ms(&self) -> u64 {
-        let (seconds, nanoseconds) = self.version.change_time;
-        (seconds * 1000 + nanoseconds / 1_000_000) as u64
-    }
-
-    pub fn has_new_addresses(&self) -> bool {
-        !self.new_addresses.is_empty()
-    }
-
-    pub fn take_new_addresses(&mut self) -> Vec<Address> {
-        mem::take(&mut self.new_addresses)
-    }
-
-    pub fn contains(&self, address: &Address) -> bool {
-        self.addresses.contains(address)
-    }
-
-    /// Returns `address` as the file has it, unless that is in hexadecimal.
-    pub fn get_text(&self, address: &Address) -> Option<&str> {
-        self.texts.get(address).map(AsRef::as_ref)
-    }
-
-    pub fn iter_addresses(&self) -> impl Iterator<Item = &Address> {
-        self.addresses.iter()
-    }
-
-    pub fn count_addresses(&self) -> usize {
-        self.addresses.len()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tempfile::NamedTempFile;
+    use pawl_certificate::Address;
 
     use super::*;
 
     #[test]
-    fn a_reload_reads_appended_extended_and_rewritten_lines() {
-        let (file, [a, b, c, d]) =
-            (NamedTempFile::new().unwrap(), [1, 2, 3, 4].map(|byte| Address([byte; 32])));
-        fs::write(&file, format!("{a}\n{b}")).unwrap();
-        let mut list = AddressFile::open(file.path(), Box::new(|_| Ok(()))).unwrap();
-        let mut reload_list = |text: String| {
-            fs::write(&file, text).unwrap();
-            list.reload_addresses()
-                .map(|()| list.take_new_addresses())
-                .map_err(|error| format!("{error:#}"))
+    fn only_appended_extended_and_rewritten_lines_are_parsed() {
+        let ([a, b, c, d], mut records) =
+            ([1, 2, 3, 4].map(|byte| Address([byte; 32])), Vec::new());
+        let mut parse_text = |text: String| {
+            let additions = parse_additions(Role::Deposit, text.as_bytes(), records.clone());
+            let additions = additions.map_err(|error| format!("{error:#}"))?;
+            records.push(additions.record);
+            Ok::<_, String>(Vec::from_iter(additions.addresses.iter().map(|(address, _)| *address)))
         };
-        assert!(reload_list(format!("{a}\n{b}{c}\n")).unwrap_err().contains("line 2"));
-        assert_eq!(reload_list(format!("{a}\n{b}\n{c}\n")), Ok(vec![a, b, c]));
-        assert!(reload_list(format!("{a}\n{b}\n{c}\nx\n")).unwrap_err().contains("line 4"));
-        assert_eq!(reload_list(format!("{d}\n{b}\n{c}\n\n")), Ok(vec![d]));
-        assert_eq!(reload_list(format!("{d}\n{b}\n{a}\n")), Ok(vec![a]));
-        assert_eq!(reload_list(format!("{d}\n{b}\n")), Ok(vec![]));
-        assert!(!list.contains(&c) && !list.contains(&a) && list.count_addresses() == 2);
-    }
-
-    #[test]
-    fn a_rewrite_that_preserves_length_and_modification_time_is_read() {
-        let (file, [first, second]) =
-            (NamedTempFile::new().unwrap(), [1, 2].map(|byte| Address([byte; 32])));
-        fs::write(&file, format!("{first}\n")).unwrap();
-        let modification_time = fs::metadata(&file).unwrap().modified().unwrap();
-        let mut list = AddressFile::open(file.path(), Box::new(|_| Ok(()))).unwrap();
-        while !list.is_version_read {
-            std::thread::sleep(TIMESTAMP_RESOLUTION);
-            list.reload_addresses().unwrap();
-        }
-        for (added, removed) in [(second, first), (first, second)] {
-            fs::write(&file, format!("{added}\n")).unwrap();
-            file.as_file().set_modified(modification_time).unwrap();
-            list.reload_addresses().unwrap();
-            assert!(list.contains(&added) && !list.contains(&removed));
-        }
+        assert_eq!(parse_text(format!("{a}\n{b}")), Ok(vec![a, b]));
+        assert!(parse_text(format!("{a}\n{b}{c}\n")).unwrap_err().contains("line 2"));
+        assert_eq!(parse_text(format!("{a}\n{b}\n{c}\n")), Ok(vec![b, c]));
+        assert!(parse_text(format!("{a}\n{b}\n{c}\nx\n")).unwrap_err().contains("line 4"));
+        assert_eq!(parse_text(format!("{d}\n{b}\n{c}\n")), Ok(vec![b, c, d]));
+        assert_eq!(parse_text(format!("{a}\n{b}\n{c}\n")), Ok(vec![]));
     }
 }

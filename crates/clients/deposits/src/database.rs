@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    path::Path,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -22,7 +23,15 @@ pub(crate) const INSERTED_COLUMNS: &str = "id, transaction_hash, checkpoint_heig
     sender, recipient, amount, memo, output_index, certified_at";
 
 /// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
-pub(crate) type TransferKey = (Hash, u32);
+pub type TransferKey = (Hash, u32);
+
+#[derive(Clone, Debug)]
+pub struct DatabaseConfig {
+    /// A `postgres://` URL, or the path of a SQLite file.
+    pub location: SecretUrl,
+    /// The PostgreSQL schema of the tables. By default `search_path` selects it.
+    pub schema: Option<String>,
+}
 
 /// A transaction of a chain without outputs counts as output 0.
 pub(crate) fn get_transfer_key(transfer: &Deposit) -> TransferKey {
@@ -51,48 +60,42 @@ pub(crate) trait Database {
     /// Creates the tables for the chain `chain_id` that are missing, and migrates older ones.
     fn create_tables(&mut self, chain_id: &str) -> Result<()>;
 
-    /// Fails if the pages of the tables are inconsistent.
-    fn check_pages(&mut self) -> Result<()>;
+    /// Fails if the pages of the tables are inconsistent. `should_check_indexes` adds a slow comparison
+    /// of each table with its indexes.
+    fn check_pages(&mut self, should_check_indexes: bool) -> Result<()>;
 
     /// Runs a `statement` whose parameters and columns are all text. `$1` must occur before `$2`.
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>>;
 
-    /// Returns the keys of those of `transfers` that have a row in `table`. May return further keys of `table`.
-    fn find_transfers(
-        &mut self,
-        table: &str,
-        transfers: &[Deposit],
-    ) -> Result<HashSet<TransferKey>>;
+    /// Returns the rows of `query` for each of `keys` as `$1`, by one lookup in an index for each.
+    fn query_each(&mut self, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>>;
 
     /// Inserts `transfers` with ascending ids of at least `first_id`, and returns the keys of those
     /// that `conflict_clause` does not skip.
     fn insert_transfers(
         &mut self,
         table: &str,
-        transfers: &[&Deposit],
+        transfers: &[Deposit],
         first_id: i64,
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>>;
 
-    fn has_index(&mut self, name: &str) -> Result<bool>;
+    /// Returns what must precede the values of an `INSERT` that assigns the column `id`.
+    fn get_explicit_id_clause(&self) -> &'static str {
+        ""
+    }
 
-    /// Appends one row for each of `addresses`, in order, to `pawl_address_changes`.
-    fn insert_address_changes(
-        &mut self,
-        addresses: &[String],
-        action: &str,
-        first_height: i64,
-    ) -> Result<()>;
+    fn has_relation(&mut self, name: &str) -> Result<bool>;
 
-    /// Makes the transaction durable.
-    fn commit_transaction(&mut self) -> Result<()>;
+    fn has_column(&mut self, table: &str, name: &str) -> Result<bool>;
 }
 
-/// Connects to a `postgres://` URL, or opens or creates the SQLite file at any other `location`.
+/// Connects to a `postgres://` URL, or opens the SQLite file at any other location.
 pub(crate) fn open_database(
-    location: &SecretUrl,
-    schema: Option<&str>,
+    config: &DatabaseConfig,
+    should_create: bool,
 ) -> Result<Box<dyn Database>> {
+    let (location, schema) = (&config.location, config.schema.as_deref());
     let text = location.expose_secret();
     if text.starts_with("postgres://") || text.starts_with("postgresql://") {
         let database = PostgresDatabase::connect(text, schema);
@@ -109,6 +112,14 @@ pub(crate) fn open_database(
             "--database resembles connection settings, expected postgres://USER@HOST/DATABASE or a file path without \"=\""
         );
     }
+    ensure!(
+        !text.starts_with(['$', '%', '{', '<']) && !text.contains("${"),
+        "--database resembles a variable that was not expanded, expected postgres://USER@HOST/DATABASE or a file path"
+    );
     ensure!(schema.is_none(), "--schema needs a postgres:// database");
+    ensure!(
+        should_create || Path::new(text).exists(),
+        "{text} does not exist; give the --database of the service, which creates it at its first start"
+    );
     Ok(Box::new(SqliteDatabase::open(text).with_context(|| format!("cannot open {text}"))?))
 }

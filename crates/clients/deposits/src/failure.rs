@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use postgres::error::SqlState;
+use postgres::error::{Severity, SqlState};
 use rusqlite::ErrorCode;
 
 /// A failure that does not depend on the configuration or the stored data.
@@ -10,17 +10,10 @@ use rusqlite::ErrorCode;
 #[error("{0}")]
 pub(crate) struct TemporaryFailure(pub String);
 
-/// The tables lack at least `count` rows that precede the cursor.
-#[derive(Debug, thiserror::Error)]
-#[error("{message}")]
-pub(crate) struct MissingRowsError {
-    pub count: u64,
-    pub message: String,
-}
-
-/// The prefixes of the SQLSTATE codes of a lost connection, a standby, an ended session, a deadlock,
-/// exhausted resources, a lock timeout, a shutdown and an I/O error.
-const TEMPORARY_SQL_STATES: [&str; 8] = ["08", "25006", "25P03", "40", "53", "55P03", "57", "58"];
+/// The prefixes of the SQLSTATE codes of a lost connection, a standby, an ended session or transaction, a
+/// deadlock, exhausted resources, an object in use, a lock timeout, a shutdown, an I/O error and an old snapshot.
+const TEMPORARY_SQL_STATES: [&str; 11] =
+    ["08", "25006", "25P03", "25P04", "40", "53", "55006", "55P03", "57", "58", "72"];
 
 /// pgbouncer reports all of its errors as 08P01, so only these parts of a message show a wrong setting.
 const POOLER_SETTING_ERRORS: [&str; 4] =
@@ -38,6 +31,10 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
                 let message = error.as_db_error().map_or("", |it| it.message());
                 !POOLER_SETTING_ERRORS.iter().any(|part| message.contains(part))
             }
+            // The server refuses the login while the database does not accept connections.
+            Some(&SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE) => {
+                error.as_db_error().is_some_and(|it| it.parsed_severity() == Some(Severity::Fatal))
+            }
             Some(state) => {
                 TEMPORARY_SQL_STATES.iter().any(|prefix| state.code().starts_with(prefix))
             }
@@ -53,11 +50,19 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     cause.is::<TemporaryFailure>()
         || matches!(
             sqlite_code,
-            Some(DatabaseBusy | DatabaseLocked | DiskFull | ReadOnly | SystemIoFailure)
+            Some(
+                DatabaseBusy
+                    | DatabaseLocked
+                    | DiskFull
+                    | FileLockingProtocolFailed
+                    | OutOfMemory
+                    | ReadOnly
+                    | SystemIoFailure
+            )
         )
 }
 
-/// Returns whether a restart with the same options can resolve `error`, which `run_service` returned.
+/// Returns whether a restart with the same options can resolve `error`.
 pub fn is_temporary_failure(error: &anyhow::Error) -> bool {
     error.chain().any(is_temporary_cause)
 }

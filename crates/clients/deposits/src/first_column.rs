@@ -6,7 +6,7 @@
 use anyhow::{Error, Result, anyhow};
 
 /// The forms of the first values of the rows that were read.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct FirstColumn {
     /// Whether a value has started with a digit.
     has_numeric_value: bool,

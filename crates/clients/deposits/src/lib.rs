@@ -1,37 +1,56 @@
-//! The reference crediting service: verified deposits to watched addresses, each stored once.
+//! The reference crediting service: verified deposits to registered addresses, each stored once.
+//!
+//! 1. Only a recipient with the role `deposit` is credited. The rule, in `scan`, reads no row of a
+//!    transfer, no clock and no node's height.
+//! 2. A registration only adds. A late or lost one delays credits, and falsifies none.
+//! 3. Each checkpoint from the database's first position up to its cursor is either scanned for the
+//!    whole registry, or in the stored set `State::unscanned`.
+//! 4. One transaction writes the rows of checkpoints and removes them from that set. New checkpoints,
+//!    registrations, rescans, missing rows and recoveries only add to it.
+//! 5. A doubtful transfer is held, and crediting continues.
 
 mod address_file;
-mod automatic_rescan;
-mod backdated_senders;
-mod classification;
+mod backfill;
+mod comparison;
 mod database;
 mod enforcing_node_check;
 mod failure;
 mod first_column;
-mod history_scan;
+mod live_stream;
 mod metrics;
 mod metrics_server;
+mod migration;
 mod network_check;
 mod nodes;
+mod operator;
+mod position;
 mod postgres;
 mod postgres_connection;
 mod postgres_url;
-mod pruning;
+mod previous_history;
 mod recovery;
-mod repair;
+mod registry;
 mod row_audit;
+mod scan;
+mod schema;
 mod service;
 mod spreadsheet;
 mod sqlite;
 mod startup;
 mod state;
 mod store;
-mod sweep_check;
-mod watch_list;
 mod watchdog;
 mod worker;
 
+pub use comparison::{Difference, DifferenceKind, parse_transfer_key, read_transfer_keys};
+pub use database::{DatabaseConfig, TransferKey};
 pub use failure::is_temporary_failure;
+pub use operator::{Operator, RegistrationStart};
+pub use position::CheckpointName;
+pub use previous_history::export_history;
 pub use recovery::RecoveryConfig;
-pub use service::{Credit, RescanRequest, ServiceConfig, run_service};
-pub use spreadsheet::{ListedAddress, read_address_list, read_balance_list};
+pub use registry::Role;
+pub use scan::Credit;
+pub use service::{RescanRequest, ServiceConfig, run_service};
+pub use spreadsheet::{ListedAddress, parse_address, read_address_list, read_balance_list};
+pub use store::TransferRow;

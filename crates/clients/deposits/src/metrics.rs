@@ -11,9 +11,8 @@ use pawl_client::StreamHealth;
 use prometheus_client::{
     encoding::prometheus_text::encode, metrics::gauge::ConstGauge, registry::Registry,
 };
-use tokio::sync::Notify;
 
-use crate::state::State;
+use crate::state::{State, count_checkpoints};
 
 /// The service is not ready while the nodes are more checkpoints ahead.
 const MAX_READY_LAG: u64 = 30;
@@ -25,23 +24,21 @@ const MAX_IDLE_REPORT_AGE: Duration = Duration::from_secs(30);
 #[derive(Default)]
 struct Values {
     state: Option<State>,
-    address_count: Option<usize>,
     /// When this instance last stored a new checkpoint, and that checkpoint's certified time.
     last_checkpoint: Option<(Instant, u64)>,
     /// The checkpoint heights that the nodes reported in their last answers, in ascending order.
     node_heights: Vec<u64>,
     /// The time of the last check of the nodes' answers, if most had nothing to credit.
     idle_time: Option<Instant>,
-    /// The missing rows that have stopped the worker.
-    fatal_missing_row_count: Option<u64>,
+    /// The unscanned checkpoints that neither a node nor a file has.
+    unavailable_count: u64,
+    invalid_file_count: u64,
 }
 
 pub(crate) struct Metrics {
     start_time: Instant,
     stall_timeout: Duration,
     values: Mutex<Values>,
-    /// Notified when a scrape reads `fatal_missing_row_count`.
-    final_scrape: Notify,
 }
 
 impl Values {
@@ -54,21 +51,21 @@ impl Values {
 
 impl Metrics {
     pub fn new(stall_timeout: Duration) -> Self {
-        Self {
-            start_time: Instant::now(),
-            stall_timeout,
-            values: Mutex::default(),
-            final_scrape: Notify::new(),
-        }
+        Self { start_time: Instant::now(), stall_timeout, values: Mutex::default() }
     }
 
     fn lock_values(&self) -> MutexGuard<'_, Values> {
         self.values.lock().expect("no holder of the values panics")
     }
 
-    pub fn record_state(&self, state: &State, address_count: Option<usize>) {
+    pub fn record_state(&self, state: &State) {
+        self.lock_values().state = Some(state.clone());
+    }
+
+    pub fn record_problems(&self, unavailable_count: u64, invalid_file_count: u64) {
         let mut values = self.lock_values();
-        (values.state, values.address_count) = (Some(state.clone()), address_count);
+        (values.unavailable_count, values.invalid_file_count) =
+            (unavailable_count, invalid_file_count);
     }
 
     pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {
@@ -108,17 +105,8 @@ impl Metrics {
                 .is_some_and(|it| it.elapsed() < self.stall_timeout.min(MAX_IDLE_REPORT_AGE))
     }
 
-    /// Reports that `count` missing rows have stopped the worker, and waits until a scrape reads that.
-    pub async fn report_missing_rows(&self, count: u64) {
-        self.lock_values().fatal_missing_row_count = Some(count);
-        self.final_scrape.notified().await
-    }
-
     /// Returns why new deposits are not being credited promptly.
     pub fn check_readiness(&self) -> Result<(), String> {
-        if self.lock_values().fatal_missing_row_count.is_some() {
-            return Err("rows are missing".into());
-        }
         if self.is_awaiting_block() {
             return Ok(());
         }
@@ -138,13 +126,7 @@ impl Metrics {
         let (is_ready, values) = (self.check_readiness().is_ok(), self.lock_values());
         let (state, checkpoint) = (values.state.as_ref(), values.last_checkpoint);
         let commit_age = checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
-        let count_rescan = |state: &State| {
-            state.rescan.map_or(0, |it| it.end.checkpoint_height - it.cursor.checkpoint_height)
-        };
         let certified_time_ms = checkpoint.map(|(_, time_ms)| time_ms).filter(|it| *it > 0);
-        if values.fatal_missing_row_count.is_some() {
-            self.final_scrape.notify_one();
-        }
         let mut registry = Registry::with_prefix("pawl_deposits");
         for (name, help, value) in [
             ("ready", "1 while the service passes /ready", Some(is_ready.into())),
@@ -184,20 +166,27 @@ impl Metrics {
                 "Rows of pawl_internal_transfers",
                 state.map(|it| it.internal_transfers.row_count),
             ),
-            (
-                "missing_rows",
-                "Rows that a rescan must write again",
-                values.fatal_missing_row_count.or(state.map(|it| it.missing_rows.compute_total())),
-            ),
+            ("held_transfers", "Rows of pawl_held_transfers", state.map(|it| it.held_count)),
+            ("missing_rows", "Rows that were found missing", state.map(State::count_missing_rows)),
             (
                 "rescan_checkpoints",
-                "Checkpoints that the rescan has yet to read",
-                state.map(count_rescan),
+                "Checkpoints below the cursor that are unscanned",
+                state.map(|it| count_checkpoints(it.unscanned.iter().cloned())),
+            ),
+            (
+                "unavailable_checkpoints",
+                "Unscanned checkpoints that neither a node nor a file has",
+                Some(values.unavailable_count),
+            ),
+            (
+                "invalid_address_files",
+                "Address files that cannot be read",
+                Some(values.invalid_file_count),
             ),
             (
                 "watched_addresses",
-                "Addresses that are watched",
-                values.address_count.map(|it| it as u64),
+                "Addresses with the role deposit or own",
+                state.map(|it| it.address_count),
             ),
         ] {
             if let Some(value) = value {
@@ -234,7 +223,8 @@ mod tests {
         let [metrics, stalled] = [Duration::MAX, Duration::ZERO].map(Metrics::new);
         assert!(metrics.check_readiness().is_err());
         for metrics in [&metrics, &stalled] {
-            metrics.record_state(&State::new(StreamCursor::from_checkpoint(&checkpoint), 1), None);
+            let cursor = StreamCursor::from_checkpoint(&checkpoint);
+            metrics.record_state(&State::new(cursor, crate::position::Position::MIN));
             metrics.record_checkpoint(&checkpoint);
             record_heights(metrics, [1, 2, 1000]);
         }

@@ -4,22 +4,23 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use pawl_api::{
-    FinalityState, RecoveryInfo,
-    methods::{GetCheckpoints, GetRecovery, GetStatus, Method},
+    methods::{GetCheckpoints, GetStatus, Method},
     work_chain::{GetWorkChain, WorkChainInfo},
 };
 use pawl_bitcoin_types::Network;
-use pawl_certificate::{Bls, Committee, HandoffProof, Hash};
+use pawl_certificate::{Bls, Certificate, Committee, HandoffProof, Hash};
 use pawl_client::{
-    Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_earlier_cursor,
+    ChainOrigin, Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_chain_origin,
+    fetch_earlier_cursor,
 };
 use tokio::{
     runtime::Handle,
+    sync::watch,
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{automatic_rescan::RescanStart, enforcing_node_check::EnforcingNodeCheck};
+use crate::{enforcing_node_check::EnforcingNodeCheck, network_check::BUILT_IN_NETWORK_NAME};
 
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other nodes may take once one has answered.
@@ -35,11 +36,10 @@ pub(crate) struct NoAnswer {
     reason: String,
 }
 
-fn find_predecessor(info: &RecoveryInfo, chain_id: Hash) -> Option<Hash> {
-    info.links
-        .iter()
-        .find(|link| link.compute_chain_id() == chain_id)
-        .map(|link| link.point.chain_id)
+/// A download of what a chain id commits to, which ends once a node has proven it.
+pub(crate) struct OriginRequest {
+    origin: watch::Receiver<Option<ChainOrigin>>,
+    _task: JoinSet<()>,
 }
 
 /// Follows the handoffs from the term that `trusted` starts. Returns the start of the last term up to
@@ -128,30 +128,21 @@ impl Nodes {
         })
     }
 
-    /// Returns the halted chain that `chain_id` continues, if a node proves that there is one.
-    pub fn find_halted_chain(&self, chain_id: Hash) -> Result<Option<Hash>, NoAnswer> {
-        let answers = self.call_nodes(GetRecovery {}, FIRST_ANSWER_TIMEOUT, |_| true)?;
-        Ok(answers.iter().flatten().find_map(|info| find_predecessor(info, chain_id)))
+    pub fn request_origin(&self, chain_id: Hash) -> OriginRequest {
+        let ((sender, origin), clients, mut task) =
+            (watch::channel(None), self.clients.clone(), JoinSet::new());
+        let fetch =
+            async move { _ = sender.send(Some(fetch_chain_origin(&clients, chain_id).await)) };
+        task.spawn_on(fetch, &self.runtime);
+        OriginRequest { origin, _task: task }
     }
 
-    /// As [`Self::find_halted_chain`], with a task for each node that ends once that node has answered.
-    pub fn start_recovery_checks(&self, chain_id: Hash) -> JoinSet<Option<Hash>> {
-        let mut checks = JoinSet::new();
-        for client in self.clients.clone() {
-            let check = async move {
-                loop {
-                    match client.call(GetRecovery {}).await {
-                        Ok(info) => return find_predecessor(&info, chain_id),
-                        Err(ClientError::Rpc(error)) if error.code == METHOD_NOT_FOUND_CODE => {
-                            return None;
-                        }
-                        Err(_) => sleep(RETRY_INTERVAL).await,
-                    }
-                }
-            };
-            checks.spawn_on(check, &self.runtime);
-        }
-        checks
+    /// Waits briefly for the result of `request`.
+    pub fn poll_origin(&self, request: &mut OriginRequest) -> Option<ChainOrigin> {
+        let wait =
+            async { _ = timeout(RETRY_INTERVAL, request.origin.wait_for(Option::is_some)).await };
+        self.runtime.block_on(wait);
+        *request.origin.borrow()
     }
 
     pub fn start_enforcing_node_check(&self) -> EnforcingNodeCheck {
@@ -172,36 +163,50 @@ impl Nodes {
         }
     }
 
-    /// Returns the greatest confirmation delay that a node of `chain_id` reports. It is not verified.
-    pub fn fetch_confirmation_delay_ms(&self, chain_id: Hash) -> Result<Option<u64>, NoAnswer> {
-        let statuses = self
-            .call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, |status| status.chain_id == chain_id)?;
-        Ok(statuses.iter().flatten().map(|status| status.confirmation_delay_ms).max())
-    }
-
-    /// Returns the greatest checkpoint height that a current node of `chain_id` reports. It is not verified.
-    pub fn fetch_checkpoint_height(&self, chain_id: Hash) -> Result<u64, NoAnswer> {
-        let statuses = self.call_nodes(GetStatus {}, FIRST_ANSWER_TIMEOUT, |status| {
-            status.chain_id == chain_id
-                && status.finality != FinalityState::Syncing
-                && !status.is_partitioned
-        })?;
-        Ok(statuses.iter().flatten().map(|status| status.checkpoint_height).max().unwrap_or(0))
-    }
-
-    /// Returns the network that each answering node reports, or `None` for the built-in chain.
-    pub fn fetch_networks(
+    /// Returns the name of the network that each answering node reports.
+    pub fn fetch_network_names(
         &self,
         should_await_slow_nodes: bool,
-    ) -> Result<Vec<Option<Network>>, NoAnswer> {
-        let find_network = |info: &WorkChainInfo| {
-            Network::ALL.into_iter().find(|it| it.to_string() == info.network)
-        };
+    ) -> Result<Vec<String>, NoAnswer> {
+        let is_known =
+            |info: &WorkChainInfo| Network::ALL.iter().any(|it| it.to_string() == info.network);
         let timeout =
             if should_await_slow_nodes { FIRST_ANSWER_TIMEOUT } else { OTHER_ANSWERS_TIMEOUT };
-        let results =
-            self.call_nodes(GetWorkChain {}, timeout, |info| find_network(info).is_some())?;
-        Ok(results.iter().map(|info| find_network(info.as_ref()?)).collect())
+        let results = self.call_nodes(GetWorkChain {}, timeout, is_known)?.into_iter();
+        Ok(results.map(|info| info.map_or(BUILT_IN_NETWORK_NAME.into(), |it| it.network)).collect())
+    }
+
+    /// Returns the position before the checkpoint of `cursor`, if a node has that checkpoint.
+    async fn fetch_parent_cursor(&self, cursor: StreamCursor) -> Option<StreamCursor> {
+        let (height, hash) = (cursor.checkpoint_height, cursor.checkpoint_hash?);
+        let fetch = |client: Client| async move { client.get_certificate(height).await };
+        let mut calls = JoinSet::from_iter(self.clients.iter().cloned().map(fetch));
+        loop {
+            if let Ok(Ok(Certificate { checkpoint, .. })) = calls.join_next().await?
+                && checkpoint.compute_hash() == hash
+            {
+                return Some(StreamCursor {
+                    checkpoint_height: height - 1,
+                    checkpoint_hash: Some(checkpoint.parent_hash),
+                    committee_hash: checkpoint.committee_hash,
+                    ..cursor
+                });
+            }
+        }
+    }
+
+    /// As [`Self::fetch_earlier_cursor`], with a timeout, since the nodes may prune `height` meanwhile.
+    pub async fn try_earlier_cursor(
+        &self,
+        anchor: StreamCursor,
+        height: u64,
+    ) -> Option<StreamCursor> {
+        let fetch = async {
+            // After a handoff, a proof for the anchor's own record may need the next checkpoint.
+            let anchor = self.fetch_parent_cursor(anchor).await.unwrap_or(anchor);
+            fetch_earlier_cursor(&self.clients, anchor, height).await
+        };
+        timeout(FIRST_ANSWER_TIMEOUT, fetch).await.ok()
     }
 
     /// Waits for a proof of the position before `height`, from the trusted `anchor` after it.
@@ -237,8 +242,7 @@ impl Nodes {
     }
 
     /// Returns `height`, or if every answering node has pruned it, the first height that one retains.
-    /// Also returns whether a node that did not answer may retain more.
-    async fn find_retained_height(&self, height: u64) -> (u64, bool) {
+    pub async fn find_retained_height(&self, height: u64) -> u64 {
         let mut calls = JoinSet::new();
         for client in self.clients.clone() {
             let request =
@@ -255,45 +259,13 @@ impl Nodes {
                 Ok(Ok(Ok(first_height))) if first_height > height => {
                     retained_heights.push(first_height)
                 }
-                Ok(Ok(Ok(_))) => return (height, false),
+                Ok(Ok(Ok(_))) => return height,
                 Ok(Ok(Err(ClientError::Rpc(error)))) => {
                     retained_heights.extend(error.data.and_then(|it| it.first_retained_height))
                 }
                 _ => {}
             }
         }
-        let is_uncertain = retained_heights.len() < self.clients.len();
-        (retained_heights.into_iter().min().unwrap_or(0).max(height), is_uncertain)
-    }
-
-    /// Waits until a node has the checkpoint at `height`, or every node has pruned it.
-    pub async fn wait_for_retention_answers(self, height: u64) {
-        while self.find_retained_height(height).await.1 {
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    /// Waits for a proof of the position before the first retained checkpoint from `height` on. Returns
-    /// at most `anchor`. Like it, `trusted` needs no proof.
-    pub async fn fetch_retained_cursor(
-        self,
-        anchor: StreamCursor,
-        trusted: StreamCursor,
-        height: u64,
-    ) -> RescanStart {
-        loop {
-            let (height, is_uncertain) = self.find_retained_height(height).await;
-            if height > anchor.checkpoint_height {
-                return RescanStart { cursor: anchor, is_uncertain };
-            }
-            if height == trusted.checkpoint_height + 1 {
-                return RescanStart { cursor: trusted, is_uncertain };
-            }
-            // The nodes may prune `height` during this wait.
-            let fetch = fetch_earlier_cursor(&self.clients, anchor, height);
-            if let Ok(cursor) = timeout(FIRST_ANSWER_TIMEOUT, fetch).await {
-                return RescanStart { cursor, is_uncertain };
-            }
-        }
+        retained_heights.into_iter().min().unwrap_or(0).max(height)
     }
 }

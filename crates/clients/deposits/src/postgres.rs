@@ -20,13 +20,15 @@ use crate::{
         TransferKey, format_certified_time, get_transfer_key,
     },
     postgres_connection::connect_client,
+    store::parse_key,
 };
 
 /// The timeouts release the lock of an instance that is suspended or disconnected within a
-/// transaction, and end the wait of one that has exited.
+/// transaction, and end the wait of one that has exited. Compilation takes longer than any lookup.
 const SET_TRANSACTION_OPTIONS: &str = "
     SET LOCAL idle_in_transaction_session_timeout = '30s';
     SET LOCAL lock_timeout = '60s';
+    SET LOCAL jit = off;
     SELECT set_config('synchronous_commit', 'on', true)
         WHERE current_setting('synchronous_commit') = 'off';";
 
@@ -72,8 +74,9 @@ const TRANSFER_COLUMNS: &str = "
 const ADD_VERSION_3_COLUMNS: &str =
     "ADD COLUMN output_index bigint NOT NULL DEFAULT 0, ADD COLUMN certified_at timestamptz";
 
-const SELECT_OUTPUT_COLUMN: &str = "
-    SELECT attname::text FROM pg_attribute WHERE attrelid = $1::regclass AND attname = 'output_index'";
+/// A publication refuses a `DELETE` from a table with neither a primary key nor a replica identity.
+const SELECT_DEFAULT_IDENTITY: &str = "
+    SELECT relname::text FROM pg_class WHERE oid = 'pawl_conflicts'::regclass AND relreplident = 'd'";
 
 /// Returns the constraint on `transaction_hash` that versions 1 and 2 had, unless a foreign key
 /// needs it. It holds on every chain that those versions could read.
@@ -157,7 +160,7 @@ impl PostgresDatabase {
     }
 
     /// Inserts all `transfers`. The server parses some while the next ones are formatted.
-    fn copy_transfers(&mut self, table: &str, transfers: &[&Deposit], first_id: i64) -> Result<()> {
+    fn copy_transfers(&mut self, table: &str, transfers: &[Deposit], first_id: i64) -> Result<()> {
         let mut writer =
             self.client.copy_in(&format!("COPY {table} ({INSERTED_COLUMNS}) FROM STDIN"))?;
         for (id, transfer @ Deposit { receipt, checkpoint_height, index, .. }) in
@@ -193,21 +196,18 @@ impl PostgresDatabase {
         }
     }
 
-    fn query_keys(
+    fn query_typed(
         &mut self,
         statement: &str,
         parameters: &[(&(dyn ToSql + Sync), Type)],
-    ) -> Result<HashSet<TransferKey>> {
-        let parse_key = |row: &Row| {
-            let hash = row.try_get::<_, &str>(0)?.parse().map_err(anyhow::Error::msg)?;
-            Ok((hash, row.try_get::<_, i64>(1)?.try_into()?))
-        };
-        self.client.query_typed(statement, parameters)?.iter().map(parse_key).collect()
+    ) -> Result<Vec<Vec<String>>> {
+        let read_row = |row: &Row| (0..row.len()).map(|index| Ok(row.try_get(index)?)).collect();
+        self.client.query_typed(statement, parameters)?.iter().map(read_row).collect()
     }
 }
 
-fn collect_column<'a, T>(rows: &[&'a Deposit], get_field: impl Fn(&'a Deposit) -> T) -> Vec<T> {
-    rows.iter().copied().map(get_field).collect()
+fn collect_column<'a, T>(rows: &'a [Deposit], get_field: impl Fn(&'a Deposit) -> T) -> Vec<T> {
+    rows.iter().map(get_field).collect()
 }
 
 impl Database for PostgresDatabase {
@@ -247,57 +247,55 @@ impl Database for PostgresDatabase {
             }
         }
         for table in TRANSFER_TABLES {
-            if self.query_rows(SELECT_OUTPUT_COLUMN, &[table])?.is_empty() {
+            if !self.has_column(table, "output_index")? {
                 (self.migrate_transfer_table(table)).with_context(|| {
                     format!("cannot migrate {table}; start once as the role that owns it")
                 })?;
             }
         }
+        if !self.query_rows(SELECT_DEFAULT_IDENTITY, &[])?.is_empty() {
+            (self.client.batch_execute("ALTER TABLE pawl_conflicts REPLICA IDENTITY FULL"))
+                .context("cannot migrate pawl_conflicts; start once as the role that owns it")?;
+        }
         Ok(())
     }
 
     /// The server refuses a write-ahead log that does not belong to its data files.
-    fn check_pages(&mut self) -> Result<()> {
+    fn check_pages(&mut self, _should_check_indexes: bool) -> Result<()> {
         Ok(())
     }
 
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
         let parameters: Vec<(&(dyn ToSql + Sync), Type)> =
             parameters.iter().map(|text| (text as _, Type::TEXT)).collect();
-        (self.client.query_typed(statement, &parameters)?.iter())
-            .map(|row| (0..row.len()).map(|index| Ok(row.try_get(index)?)).collect())
-            .collect()
+        self.query_typed(statement, &parameters)
     }
 
-    fn find_transfers(
-        &mut self,
-        table: &str,
-        transfers: &[Deposit],
-    ) -> Result<HashSet<TransferKey>> {
+    /// `OFFSET 0` keeps the planner from choosing a join that scans a table without statistics.
+    fn query_each(&mut self, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>> {
+        let query = query.replace("$1", "lookup.key");
         let query = format!(
-            "SELECT transaction_hash, output_index FROM {table} WHERE transaction_hash = ANY($1)"
+            "SELECT found.* FROM unnest($1) AS lookup (key), LATERAL ({query} OFFSET 0) AS found"
         );
-        let hashes =
-            Vec::from_iter(transfers.iter().map(|row| row.receipt.transaction_hash.to_string()));
-        self.query_keys(&query, &[(&hashes, Type::TEXT_ARRAY)])
+        self.query_typed(&query, &[(&keys, Type::TEXT_ARRAY)])
     }
 
     fn insert_transfers(
         &mut self,
         table: &str,
-        transfers: &[&Deposit],
+        transfers: &[Deposit],
         first_id: i64,
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
         if conflict_clause.is_empty() {
             self.copy_transfers(table, transfers, first_id)?;
-            return Ok(transfers.iter().copied().map(get_transfer_key).collect());
+            return Ok(transfers.iter().map(get_transfer_key).collect());
         }
         let statement = format!(
             "INSERT INTO {table} ({INSERTED_COLUMNS}) OVERRIDING SYSTEM VALUE
              SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7::numeric[], $8, $9, $10::timestamptz[])
              {conflict_clause}
-             RETURNING transaction_hash, output_index"
+             RETURNING transaction_hash, output_index::text"
         );
         let ids = Vec::from_iter((first_id..).take(transfers.len()));
         let hashes = collect_column(transfers, |row| row.receipt.transaction_hash.to_string());
@@ -309,7 +307,7 @@ impl Database for PostgresDatabase {
         let memos = collect_column(transfers, |row| row.receipt.memo.as_bytes());
         let output_indexes = collect_column(transfers, |row| i64::from(get_transfer_key(row).1));
         let times = collect_column(transfers, format_certified_time);
-        self.query_keys(
+        let rows = self.query_typed(
             &statement,
             &[
                 (&ids, Type::INT8_ARRAY),
@@ -323,28 +321,23 @@ impl Database for PostgresDatabase {
                 (&output_indexes, Type::INT8_ARRAY),
                 (&times, Type::TEXT_ARRAY),
             ],
-        )
+        )?;
+        rows.iter().map(|row| parse_key(&row[0], &row[1])).collect()
     }
 
-    fn has_index(&mut self, name: &str) -> Result<bool> {
-        let query = "SELECT indexname::text FROM pg_indexes WHERE schemaname = current_schema() AND indexname = $1";
+    fn get_explicit_id_clause(&self) -> &'static str {
+        "OVERRIDING SYSTEM VALUE"
+    }
+
+    fn has_relation(&mut self, name: &str) -> Result<bool> {
+        let query = "SELECT relname::text FROM pg_class WHERE relname = $1 AND relnamespace =
+            (SELECT relnamespace FROM pg_class WHERE oid = to_regclass('pawl_cursor'))";
         Ok(!self.query_rows(query, &[name])?.is_empty())
     }
 
-    fn insert_address_changes(
-        &mut self,
-        addresses: &[String],
-        action: &str,
-        first_height: i64,
-    ) -> Result<()> {
-        self.client.query_typed(
-            "INSERT INTO pawl_address_changes (address, action, first_height) SELECT unnest($1), $2, $3",
-            &[(&addresses, Type::TEXT_ARRAY), (&action, Type::TEXT), (&first_height, Type::INT8)],
-        )?;
-        Ok(())
-    }
-
-    fn commit_transaction(&mut self) -> Result<()> {
-        Ok(self.client.batch_execute("COMMIT")?)
+    fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {
+        let query =
+            "SELECT attname::text FROM pg_attribute WHERE attrelid = $1::regclass AND attname = $2";
+        Ok(!self.query_rows(query, &[table, name])?.is_empty())
     }
 }

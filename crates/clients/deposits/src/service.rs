@@ -3,44 +3,38 @@
 use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result};
-use pawl_api::Deposit;
-use pawl_certificate::{Address, Hash};
+use pawl_certificate::{Committee, Hash};
 use pawl_client::{SecretUrl, StreamCursor};
 use tokio::{
     net::TcpListener,
     runtime,
     signal::unix::{SignalKind, signal},
     sync::{oneshot, watch},
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 use crate::{
-    RecoveryConfig, failure::MissingRowsError, metrics::Metrics, metrics_server::serve_metrics,
-    watchdog::Watchdog, worker::run_worker,
+    CheckpointName, Credit, DatabaseConfig, RecoveryConfig, metrics::Metrics,
+    metrics_server::serve_metrics, watchdog::Watchdog, worker::run_worker,
 };
 
 /// How long a transaction in progress may delay the exit after a signal.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the exit waits for a scrape that shows missing rows.
-const SCRAPE_TIMEOUT: Duration = Duration::from_secs(65);
-/// The time in which the response to that scrape is sent.
-const RESPONSE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct ServiceConfig {
     pub rpc_urls: Vec<SecretUrl>,
-    /// A `postgres://` URL, or the path of a SQLite file.
-    pub database: SecretUrl,
-    /// The PostgreSQL schema of the tables. By default `search_path` selects it.
-    pub schema: Option<String>,
-    /// The file of addresses to watch. Without one, every transfer is credited.
+    pub database: DatabaseConfig,
+    /// A file whose unknown addresses get the role `deposit`.
     pub address_file: Option<PathBuf>,
-    /// Whether to stop watching the addresses that `address_file` lacks at the start.
-    pub should_prune_addresses: bool,
+    /// A file whose addresses get the role `own`, unless `set-role` has chosen another.
+    pub own_address_file: Option<PathBuf>,
+    /// Whether every unregistered address has the role `deposit`.
+    pub has_wildcard: bool,
     /// Drops the indexes of `pawl_credits` until a start without this setting. An index on random
     /// keys costs one page write per row, so this makes sustained crediting several times faster. It
     /// is off because lookups by hash or recipient then scan the table. Turn it on if the service
-    /// falls behind without an `address_file`. See `journal/crediting-throughput.md`.
+    /// falls behind with `has_wildcard`. See `journal/throughput.md`.
     pub should_defer_indexes: bool,
     /// The start of the trusted record's term. It authenticates every earlier position.
     pub initial_cursor: StreamCursor,
@@ -53,19 +47,14 @@ pub struct ServiceConfig {
     /// Replaces the stored least confirmation delay. The service fails at a term with a shorter one.
     pub min_confirmation_delay: Option<Duration>,
     pub rescan: Option<RescanRequest>,
-    /// Continues although exactly this many missing rows have not been written again.
-    pub accepted_missing_row_count: Option<u64>,
-    /// The transaction hash and output index of each ambiguous transfer that the operator declares internal.
-    pub accepted_internal_transfers: Vec<(Hash, u32)>,
-    /// Pruned addresses that are not the operator's, so that their transfers are credits.
-    pub external_senders: Vec<Address>,
-    /// The senders whose credits the operator has reversed, so that a rescan may write their earlier deposits.
-    pub reversed_senders: Vec<Address>,
     /// The history of the halted chains that the one of `initial_cursor` continues.
     pub recovery: Option<RecoveryConfig>,
     /// The halted network beside the same Bitcoin-family chain, and the height of its last checkpoint.
     pub previous_chain: Option<(Hash, u64)>,
-    /// The checkpoint after which to return, once no rescan is pending.
+    /// The checkpoints of such networks, as `export_history` has written them.
+    pub previous_history_files: Vec<PathBuf>,
+    /// The checkpoint after which to return, once all up to it are scanned. It is an error if some have no
+    /// source, or if an address file is invalid.
     pub until_height: Option<u64>,
     /// How long the service may wait for anything before a warning is logged.
     pub stall_timeout: Duration,
@@ -74,20 +63,30 @@ pub struct ServiceConfig {
 }
 
 impl ServiceConfig {
-    /// Only a complete rescan can write every missing row again.
-    pub(crate) fn is_repair(&self) -> bool {
-        self.rescan == Some(RescanRequest::Complete)
+    /// Returns the settings of a service that has no address file, and runs until a signal.
+    pub fn new(rpc_urls: Vec<SecretUrl>, database: DatabaseConfig, committee: &Committee) -> Self {
+        let parameters = committee.get_record().parameters;
+        Self {
+            rpc_urls,
+            database,
+            address_file: None,
+            own_address_file: None,
+            has_wildcard: false,
+            should_defer_indexes: false,
+            initial_cursor: StreamCursor::from_committee(committee),
+            initial_block_interval_ms: parameters.map_or(0, |it| it.block_interval_ms),
+            start_height: None,
+            pin_hash: None,
+            min_confirmation_delay: None,
+            rescan: None,
+            recovery: None,
+            previous_chain: None,
+            previous_history_files: Vec::new(),
+            until_height: None,
+            stall_timeout: Duration::from_secs(30),
+            metrics_address: None,
+        }
     }
-}
-
-/// A new row of `pawl_credits`.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
-pub struct Credit {
-    #[serde(flatten)]
-    pub deposit: Deposit,
-    /// The recipient as the address file has it, if that is in the format of a Bitcoin-family chain.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub address: Option<String>,
 }
 
 /// What a rescan must cover.
@@ -95,7 +94,8 @@ pub struct Credit {
 pub enum RescanRequest {
     /// Every checkpoint that the database has scanned.
     Complete,
-    FromHeight(u64),
+    /// The checkpoints from this one on, which the database then covers for good.
+    From(CheckpointName),
 }
 
 /// Credits deposits until `until_height`, SIGINT or SIGTERM, and passes each group of new credits
@@ -120,7 +120,6 @@ pub fn run_service(
                 .with_context(|| format!("cannot listen on --metrics-address {address}"))?;
             tokio::spawn(serve_metrics(listener, metrics.clone()));
         }
-        let served_metrics = config.metrics_address.is_some().then(|| metrics.clone());
         let (shutdown_sender, shutdown_receiver) = watch::channel(());
         let (result_sender, result_receiver) = oneshot::channel();
         let (worker_runtime, worker_watchdog) = (runtime.clone(), watchdog.clone());
@@ -138,19 +137,7 @@ pub fn run_service(
         })?;
         let mut result = Box::pin(async { result_receiver.await.context("the worker panicked")? });
         tokio::select! {
-            result = &mut result => {
-                if let (Err(error), Some(metrics)) = (&result, served_metrics)
-                    && let Some(MissingRowsError { count, .. }) = error.downcast_ref()
-                {
-                    tracing::error!("exiting after the next scrape of /metrics: {error:#}");
-                    tokio::select! {
-                        _ = timeout(SCRAPE_TIMEOUT, metrics.report_missing_rows(*count)) => sleep(RESPONSE_DELAY).await,
-                        _ = interrupt.recv() => {}
-                        _ = terminate.recv() => {}
-                    }
-                }
-                return result;
-            }
+            result = &mut result => return result,
             error = watchdog.wait_for_timeout(stall_timeout) => return Err(error),
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}

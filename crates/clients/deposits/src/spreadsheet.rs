@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
 use pawl_certificate::{Address, Amount};
 use pawl_text_file::open_text_file;
+use serde::{Deserialize, Serialize};
 
 use crate::first_column::{FirstColumn, create_ambiguity_error};
 
@@ -22,7 +23,7 @@ const MIN_SPLIT_ADDRESS_LENGTH: usize = 32;
 const MAX_LINE_BYTES: usize = 1 << 20;
 
 /// Returns the contents of `path`, converted from UTF-16 if necessary.
-pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {
+fn read_file(path: &Path) -> Result<Vec<u8>> {
     let (mut reader, mut bytes) = (open_text_file(path)?, Vec::new());
     bytes.reserve_exact(fs::metadata(path).map_or(0, |metadata| metadata.len() as usize));
     reader.read_to_end(&mut bytes)?;
@@ -134,7 +135,8 @@ pub(crate) fn parse_outpoint(text: &str) -> Option<Address> {
     Some(pawl_bitcoin_types::map_outpoint(hash.parse().ok()?, index.parse().ok()?))
 }
 
-fn parse_address(text: &str) -> Result<ListedAddress> {
+/// Reads one address in any form that a list may have.
+pub fn parse_address(text: &str) -> Result<ListedAddress> {
     if let Some(address) = parse_outpoint(text) {
         return Ok((address, Some(text.into())));
     }
@@ -156,7 +158,7 @@ fn parse_address(text: &str) -> Result<ListedAddress> {
 }
 
 /// Where the data of a file starts, and how its rows are split.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Layout {
     /// `None` for one address per line.
     delimiter: Option<u8>,
@@ -394,6 +396,13 @@ impl Layout {
 
 fn remove_comment(text: &[u8]) -> &[u8] {
     text.split(|byte| *byte == b'#').next().unwrap_or_default()
+}
+
+/// Returns whether `bytes` has only empty lines, comments and the header `address`.
+pub(crate) fn is_blank_list(bytes: &[u8]) -> bool {
+    let mut lines =
+        bytes.split(|byte| b"\r\n".contains(byte)).map(|it| trim_field(remove_comment(it)));
+    lines.all(|text| text.is_empty() || text.eq_ignore_ascii_case("address"))
 }
 
 /// Returns the addresses of the file at `path`, in its order.

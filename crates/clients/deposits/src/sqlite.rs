@@ -11,19 +11,23 @@ use std::{
 
 use anyhow::{Result, ensure};
 use pawl_api::Deposit;
-use rusqlite::{Connection, ErrorCode, params, params_from_iter};
+use rusqlite::{Connection, ErrorCode, Row, Statement, params, params_from_iter};
 
 use crate::{
     database::{
         CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
         TransferKey, format_certified_time, get_transfer_key,
     },
+    failure::TemporaryFailure,
     watchdog::OPERATION_TIMEOUT,
 };
 
 /// A transaction whose changed pages exceed the cache writes them repeatedly. Each one starts with
 /// an empty cache, so only a large one uses this much.
 const MAX_CACHE_KIB: i64 = 512 << 10;
+
+/// SQLite's own handler backs off to 100 ms, and then misses the pauses of a busy writer.
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// `amount` is text, because SQLite's integers end at 2^63.
 const TRANSFER_COLUMNS: &str = "
@@ -79,15 +83,24 @@ impl SqliteDatabase {
     pub fn open(path: &str) -> Result<Self> {
         // An absolute path is never one of SQLite's names for a temporary database.
         let path = path::absolute(path)?;
-        let connection = Connection::open(&path)?;
-        connection.busy_timeout(OPERATION_TIMEOUT)?;
+        let mut connection = Connection::open(&path).map_err(|error| {
+            // With a valid path, the volume is full or read-only, or the process has no free descriptor.
+            match path.parent().is_some_and(|it| it.is_dir()) && !path.exists() {
+                true => TemporaryFailure(format!("cannot create the file: {error}")).into(),
+                false => anyhow::Error::from(error),
+            }
+        })?;
+        connection.busy_handler(Some(|attempt_count: i32| {
+            thread::sleep(LOCK_POLL_INTERVAL);
+            LOCK_POLL_INTERVAL * attempt_count.unsigned_abs() < OPERATION_TIMEOUT
+        }))?;
         // The busy timeout does not cover two processes that switch a new file to WAL at once.
         let deadline = Instant::now() + OPERATION_TIMEOUT;
         while let Err(error) = connection.pragma_update(None, "journal_mode", "WAL") {
             // The database file is open, so the path is valid. The volume may have no free inode.
             if error.sqlite_error_code() == Some(ErrorCode::CannotOpen) {
                 let message = format!("cannot create the -wal and -shm files: {error}");
-                return Err(crate::failure::TemporaryFailure(message).into());
+                return Err(TemporaryFailure(message).into());
             }
             if error.sqlite_error_code() != Some(ErrorCode::DatabaseBusy)
                 || Instant::now() > deadline
@@ -134,6 +147,19 @@ impl SqliteDatabase {
     }
 }
 
+fn append_rows(
+    statement: &mut Statement,
+    parameters: &[&str],
+    rows: &mut Vec<Vec<String>>,
+) -> Result<()> {
+    let column_count = statement.column_count();
+    let read_row = |row: &Row| (0..column_count).map(|index| row.get(index)).collect();
+    for row in statement.query_map(params_from_iter(parameters), read_row)? {
+        rows.push(row?);
+    }
+    Ok(())
+}
+
 impl Database for SqliteDatabase {
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
         // Cached pages would hide that a backup was copied over the file.
@@ -153,8 +179,7 @@ impl Database for SqliteDatabase {
             self.connection.execute_batch(&statement)?;
         }
         for table in TRANSFER_TABLES {
-            let query = "SELECT name FROM pragma_table_info($1) WHERE name = 'output_index'";
-            if self.query_rows(query, &[table])?.is_empty() {
+            if !self.has_column(table, "output_index")? {
                 self.drop_hash_constraint(table)?;
                 for column in VERSION_3_COLUMNS {
                     self.connection
@@ -165,41 +190,31 @@ impl Database for SqliteDatabase {
         Ok(())
     }
 
-    fn check_pages(&mut self) -> Result<()> {
+    fn check_pages(&mut self, should_check_indexes: bool) -> Result<()> {
+        let pragma = if should_check_indexes { "integrity_check" } else { "quick_check" };
         for (table, _) in TABLES {
-            let problems = self.query_rows(&format!("PRAGMA quick_check({table})"), &[])?.concat();
+            let problems = self.query_rows(&format!("PRAGMA {pragma}({table})"), &[])?.concat();
             ensure!(problems == ["ok"], "{table} is corrupt: {}", problems[0]);
         }
         Ok(())
     }
 
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
-        let mut statement = self.connection.prepare(statement)?;
-        let column_count = statement.column_count();
-        let rows = statement.query_map(params_from_iter(parameters), |row| {
-            (0..column_count).map(|index| row.get(index)).collect()
-        })?;
-        Ok(rows.collect::<Result<_, _>>()?)
+        let mut rows = Vec::new();
+        append_rows(&mut self.connection.prepare(statement)?, parameters, &mut rows)?;
+        Ok(rows)
     }
 
-    fn find_transfers(
-        &mut self,
-        table: &str,
-        transfers: &[Deposit],
-    ) -> Result<HashSet<TransferKey>> {
-        let query =
-            format!("SELECT 1 FROM {table} WHERE transaction_hash = ? AND output_index = ?");
-        let (mut statement, mut found) = (self.connection.prepare_cached(&query)?, HashSet::new());
-        for key @ (hash, output_index) in transfers.iter().map(get_transfer_key) {
-            found.extend(statement.exists(params![hash.to_string(), output_index])?.then_some(key));
-        }
-        Ok(found)
+    fn query_each(&mut self, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>> {
+        let (mut statement, mut rows) = (self.connection.prepare_cached(query)?, Vec::new());
+        keys.iter().try_for_each(|key| append_rows(&mut statement, &[key], &mut rows))?;
+        Ok(rows)
     }
 
     fn insert_transfers(
         &mut self,
         table: &str,
-        transfers: &[&Deposit],
+        transfers: &[Deposit],
         first_id: i64,
         conflict_clause: &str,
     ) -> Result<HashSet<TransferKey>> {
@@ -226,28 +241,13 @@ impl Database for SqliteDatabase {
         Ok(inserted)
     }
 
-    fn has_index(&mut self, name: &str) -> Result<bool> {
-        let query = "SELECT name FROM sqlite_schema WHERE type = 'index' AND name = $1";
-        Ok(!self.query_rows(query, &[name])?.is_empty())
+    fn has_relation(&mut self, name: &str) -> Result<bool> {
+        Ok(!self.query_rows("SELECT name FROM sqlite_schema WHERE name = $1", &[name])?.is_empty())
     }
 
-    fn insert_address_changes(
-        &mut self,
-        addresses: &[String],
-        action: &str,
-        first_height: i64,
-    ) -> Result<()> {
-        let mut statement = self.connection.prepare_cached(
-            "INSERT INTO pawl_address_changes (address, action, first_height) VALUES (?, ?, ?)",
-        )?;
-        for address in addresses {
-            statement.execute(params![address, action, first_height])?;
-        }
-        Ok(())
-    }
-
-    fn commit_transaction(&mut self) -> Result<()> {
-        Ok(self.connection.execute_batch("COMMIT")?)
+    fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {
+        let query = "SELECT name FROM pragma_table_info($1) WHERE name = $2";
+        Ok(!self.query_rows(query, &[table, name])?.is_empty())
     }
 }
 

@@ -257,12 +257,6 @@ fn marked_row_with_a_shifted_address_is_an_error_below_a_header() {
 }
 
 #[test]
-#[ignore = "the value `#tag` equals the value `tag` of a row that is commented out"]
-fn open_defect_row_with_an_unquoted_hashtag_is_read() {
-    assert_both_addresses("name,address\nAlice,$1\n#tag,$2\n");
-}
-
-#[test]
 fn row_with_a_marked_hexadecimal_id_and_a_shifted_address_is_an_error() {
     let (address, id) = (format!("0x{}", "1a".repeat(32)), "3f2b8c1e9d4a4b7e8a6f0c5d2e1b9a77");
     for value in [format!("#{id}"), format!("#{id}{id}"), format!("# 0x{id}")] {

@@ -209,11 +209,15 @@ impl Demo<'_> {
 
     fn start_crediting(&self, network_directory: &Path, addresses: &[String]) -> Result<Process> {
         write_bytes(&self.directory.join("addresses.txt"), addresses.join("\n") + "\n")?;
+        // The demo's exchange has no hot wallet.
+        write_bytes(&self.directory.join("own-addresses.txt"), "")?;
         let mut command = Command::new(std::env::current_exe()?);
         command.current_dir(self.directory).args(["deposits", "--rpc-url", self.pawl.get_url()]);
         command.args([
             "--addresses",
             "addresses.txt",
+            "--own-addresses",
+            "own-addresses.txt",
             "--database",
             "deposits.sqlite",
             "--committee",

@@ -121,6 +121,8 @@ message=$(pawl wallet balance --test-account 0 2>&1) && exit 1
 call_rpc pawl_getCommittee '"height":1' | jq .result > committee.json
 echo bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4 > addresses.txt
 (pawl deposits --committee committee.json --addresses addresses.txt --rpc-url "$PAWL_RPC_URL") 2> service.log && exit 1
+grep 'add --own-addresses' service.log
+(pawl deposits --committee committee.json --addresses addresses.txt --own-addresses /dev/null --rpc-url "$PAWL_RPC_URL") 2> service.log && exit 1
 grep 'it is not an address of litecoin-regtest' service.log
 printf '%s\n' "$HOT_ADDRESS" "$DEPOSIT_ADDRESS" "$SWEPT_ADDRESS" > addresses.txt
 # This output precedes the anchor, and is spent before the database exists.
@@ -134,7 +136,7 @@ litecoin-cli() {
 }
 start_service
 unset -f litecoin-cli
-grep null addresses.txt && exit 1
+grep null own-addresses.txt && exit 1
 litecoin-cli lockunspent true
 mine_rewritten_payment "${old_output[@]}" "$DEPOSIT_ADDRESS" 6.9
 read -ra new_output < <(find_output "$DEPOSIT_ADDRESS")
@@ -145,6 +147,7 @@ read -ra swept_output < <(find_output "$SWEPT_ADDRESS")
 lock_output "${swept_output[@]}"
 wait_until has_rows pawl_internal_transfers 3
 has_rows pawl_credits 0
+has_rows pawl_held_transfers 2
 stop_process "$service_id"
 
 (set +x; while sleep 0.2; do mine_blocks 1; done) &

@@ -2,6 +2,7 @@
 
 mod crediting;
 mod database_lock;
+mod deposit_commands;
 mod failover;
 mod guides;
 mod secrets;

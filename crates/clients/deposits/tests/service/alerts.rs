@@ -55,9 +55,13 @@ const SERVICE_CASES: &[Case] = &[
     ("", 900, &["up 1x30", "pawl_deposits_checkpoint_height 7x30", "pawl_deposits_checkpoint_age_seconds 0+30x30", "pawl_deposits_awaiting_block 1x29 0"]),
     ("PawlDepositsStalled", 900, &["pawl_deposits_checkpoint_age_seconds 0+30x30", "pawl_deposits_awaiting_block 1x27 0x2"]),
     ("PawlDepositsBehind", 600, &["pawl_deposits_lag_checkpoints 31x20"]),
-    // The service has exited.
-    ("PawlDepositsMissingRows", 900, &["pawl_deposits_missing_rows 0 1 stale"]),
-    ("", 90, &["pawl_deposits_missing_rows 0 1 stale 0"]),
+    ("PawlDepositsMissingRows", 30, &["pawl_deposits_missing_rows 0 1"]),
+    ("", 60, &["pawl_deposits_missing_rows 0 1 0"]),
+    ("PawlDepositsHeld", 30, &["pawl_deposits_held_transfers 0 1"]),
+    ("PawlDepositsUnscanned", 300, &["pawl_deposits_unavailable_checkpoints 5x10"]),
+    ("PawlDepositsBackfillStalled", 1800, &["pawl_deposits_rescan_checkpoints 5x60", "pawl_deposits_unavailable_checkpoints 0x60"]),
+    ("", 1800, &["pawl_deposits_rescan_checkpoints 900-5x60", "pawl_deposits_unavailable_checkpoints 0x60"]),
+    ("PawlDepositsInvalidFile", 60, &["pawl_deposits_invalid_address_files 1x2"]),
 ];
 
 fn assert_case(job: &str, case @ (alert, seconds, series): &Case) {

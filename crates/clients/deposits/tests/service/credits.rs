@@ -6,7 +6,7 @@ use pawl_certificate::Receipt;
 use pawl_deposits::{RescanRequest, ServiceConfig};
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, run_with, sort_receipts};
+use crate::*;
 
 test_on_each_database!(
     credits_are_exact_and_resume_from_the_cursor,
@@ -15,8 +15,8 @@ test_on_each_database!(
     concurrent_instances_report_each_credit_once,
     another_chain_or_fork_is_refused,
     a_proven_conflict_stops_every_instance_until_its_row_is_deleted,
-    a_missing_row_stops_the_service_until_a_rescan,
-    a_repair_gives_no_id_to_another_deposit,
+    missing_rows_are_written_again,
+    reader_of_ids_misses_no_row_after_a_restore_or_a_repair,
     each_output_of_a_transaction_is_credited_once,
     a_credit_has_its_certified_time,
     an_older_cursor_causes_no_second_row_without_indexes,
@@ -79,18 +79,21 @@ fn a_missing_row_of_a_large_database_is_found_beside_crediting(database: TestDat
     let mut chain = TestChain::create_sample(0);
     chain.append_checkpoint(create_receipts(0..10_001));
     let setup = Setup::new(chain);
-    (0..2).for_each(|_| drop(setup.run_until(&database, 1).unwrap()));
-    database.execute_sql("DELETE FROM pawl_credits WHERE id = 5000");
-    // The service never reaches checkpoint 2, so that error comes from the background.
-    for until_height in [1, 2] {
-        assert_error(setup.run_until(&database, until_height), "pawl_credits has 10000 rows");
-    }
+    setup.run_until(&database, 1).unwrap();
+    delete_credit(&database, 5000);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), [create_receipt(5000)]);
+    // The service never reaches checkpoint 2, so that row comes from the background.
+    delete_credit(&database, 6000);
+    let result = pawl_deposits::run_service(setup.create_config(&database, 2), |credits| {
+        anyhow::bail!("{:?}", credits[0].deposit.receipt)
+    });
+    assert_error(result, &format!("{:?}", create_receipt(6000)));
 }
 
 fn instances_without_indexes_credit_once_and_a_later_start_builds_them(database: TestDatabase) {
     let setup = Setup::new(TestChain::create_sample(30));
     setup.run_until(&database, 2).unwrap();
-    let config = ServiceConfig { address_file: None, ..setup.create_config(&database, 30) };
+    let config = enable_wildcard(setup.create_config(&database, 30));
     let deferred = ServiceConfig { should_defer_indexes: true, ..config.clone() };
     std::thread::scope(|scope| {
         (0..4).for_each(|_| drop(scope.spawn(|| run_with(deferred.clone(), |_| {}).unwrap())))
@@ -135,12 +138,10 @@ fn a_failed_write_leaves_neither_credit_nor_cursor(database: TestDatabase) {
 fn a_database_restored_while_running_gets_every_credit_again(database: TestDatabase) {
     let setup = Setup::new(TestChain::create_sample(7));
     setup.run_until(&database, 1).unwrap();
-    database.execute_sql("CREATE TABLE backup AS SELECT * FROM pawl_cursor");
-    let restore = "DELETE FROM pawl_credits WHERE checkpoint_height > 1; DELETE FROM pawl_cursor;
-                   INSERT INTO pawl_cursor SELECT * FROM backup";
+    create_backup(&database, 0);
     let restore_once = |commit_count| {
         if commit_count == 1 {
-            database.execute_sql(restore);
+            restore_backup(&database, 0);
         }
     };
     run_with(setup.create_config(&database, 7), restore_once).unwrap();
@@ -192,49 +193,59 @@ fn a_proven_conflict_stops_every_instance_until_its_row_is_deleted(database: Tes
     assert_eq!(database.read_credits(), setup.list_receipts(9));
 }
 
-fn a_missing_row_stops_the_service_until_a_rescan(database: TestDatabase) {
+fn missing_rows_are_written_again(database: TestDatabase) {
     let setup = Setup::new(TestChain::create_sample(7));
     let delete_last = "DELETE FROM pawl_credits WHERE id = (SELECT max(id) FROM pawl_credits)";
-    let result = run_with(setup.create_config(&database, 7), |_| database.execute_sql(delete_last));
-    assert_error(result, "pawl_credits lacks row 6");
-    setup.run_rescan(&database, 7).unwrap();
-    for (statement, expected) in [
-        (delete_last, "pawl_credits lacks row"),
-        ("DELETE FROM pawl_credits WHERE id = 2", "pawl_credits has 11 rows"),
-        ("DELETE FROM pawl_address_changes WHERE id = 2", "pawl_address_changes does not match"),
-        ("DELETE FROM pawl_cursor", "pawl_cursor has lost its row"),
-    ] {
+    let delete_once = |commit_count| {
+        if commit_count == 1 {
+            database.execute_sql(delete_last);
+        }
+    };
+    run_with(setup.create_config(&database, 7), delete_once).unwrap();
+    let assert_credits = || {
+        assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(7)))
+    };
+    assert_credits();
+    for statement in [delete_last, "DELETE FROM pawl_credits WHERE checkpoint_height = 2"] {
         database.execute_sql(statement);
-        assert_error(setup.run_until(&database, 7), expected);
-        let mut config = setup.create_config(&database, 7);
-        config.rescan = Some(RescanRequest::FromHeight(7));
-        assert_error(run_with(config, |_| {}), expected);
-        setup.run_rescan(&database, 7).unwrap();
-        assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(7)));
+        setup.run_until(&database, 7).unwrap();
+        assert_credits();
     }
+    assert_eq!(read_state(&database)["missing_transfers"][0], 4);
+    // A new cursor does not know the original start.
+    database.execute_sql(&format!("DELETE FROM pawl_cursor; {delete_last}"));
+    assert_error(setup.run_until(&database, 7), "pawl_cursor has lost its row");
+    assert_eq!(setup.run_rescan(&database, 7).unwrap().len(), 1);
+    assert_credits();
 }
 
-fn a_repair_gives_no_id_to_another_deposit(database: TestDatabase) {
+/// A late address changes which deposit follows the backup. The last case loses the whole database.
+fn reader_of_ids_misses_no_row_after_a_restore_or_a_repair(database: TestDatabase) {
     let setup = Setup::new(TestChain::create_sample(9));
-    setup.watch_recipients(&[0, 1, 3]);
-    setup.run_until(&database, 6).unwrap();
-    let query = "SELECT CAST(id AS text) AS id_text, transaction_hash FROM pawl_credits WHERE id <= 6 ORDER BY id";
-    let original_rows = database.query_rows(query);
-    assert_eq!(original_rows.len(), 6);
-    // A restore of the table alone also restores its sequence.
-    database.execute_sql("DELETE FROM pawl_credits WHERE id > 3");
-    if database.is_postgres() {
-        database.execute_sql("ALTER TABLE pawl_credits ALTER id RESTART WITH 4");
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    let drop_tables =
+        "DROP VIEW pawl_held_transfers; DROP VIEW pawl_invalid_credits; DROP TABLE pawl_credits;
+                       DROP TABLE pawl_cursor; DELETE FROM pawl_address_changes";
+    for statement in ["", "DELETE FROM pawl_credits", drop_tables] {
+        restore_backup(&database, 0);
+        setup.watch_recipients(&[0, 1, 3]);
+        setup.run_until(&database, 6).unwrap();
+        let last_id = &database.query_rows("SELECT CAST(max(id) AS text) FROM pawl_credits")[0][0];
+        match statement {
+            "" => restore_backup(&database, 0),
+            statement => database.execute_sql(statement),
+        }
+        setup.watch_recipients(&[0, 1, 2, 3]);
+        setup.run_until(&database, 9).unwrap();
+        let rows = database.read_transfers(&format!("pawl_credits WHERE id > {last_id}"));
+        assert_eq!(sort_receipts(rows), sort_receipts(setup.list_receipts(9)));
     }
-    setup.watch_recipients(&[0, 1, 2, 3]);
-    setup.run_rescan(&database, 9).unwrap();
-    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
-    let rows = database.query_rows(query);
-    assert!(rows.iter().all(|row| original_rows.contains(row)), "{rows:?}");
 }
 
 #[test]
-fn a_sqlite_backup_that_is_copied_beside_a_newer_log_is_refused() {
+fn a_sqlite_backup_that_is_copied_beside_a_newer_log_gets_every_credit_again() {
     let (setup, database) =
         (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
     let (log_path, mut log) = (format!("{}-wal", database.location), Vec::new());
@@ -245,27 +256,26 @@ fn a_sqlite_backup_that_is_copied_beside_a_newer_log_is_refused() {
     run_with(setup.create_config(&database, 4), |_| log = fs::read(&log_path).unwrap()).unwrap();
     fs::write(&database.location, &backup).unwrap();
     fs::write(&log_path, log).unwrap();
-    for _ in 0..2 {
-        assert_error(setup.run_until(&database, 5), "pawl_credits lacks row 6");
-    }
-    fs::write(&database.location, backup).unwrap();
     setup.run_until(&database, 5).unwrap();
-    assert_eq!(database.read_credits(), setup.list_receipts(5));
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(5)));
 }
 
 #[test]
-fn a_sqlite_file_that_is_overwritten_or_deleted_while_running_is_refused() {
+fn a_sqlite_file_that_is_overwritten_while_running_is_repaired_and_a_deleted_one_is_refused() {
     let (setup, database) =
         (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
     setup.run_until(&database, 1).unwrap();
     let backup = fs::read(&database.location).unwrap();
     setup.run_until(&database, 3).unwrap();
     setup.node.set_final_height(4);
-    let result = run_with(setup.create_config(&database, 9), |_| {
-        fs::write(&database.location, &backup).unwrap();
-        setup.node.set_final_height(9);
-    });
-    assert_error(result, "pawl_credits lacks row 6");
+    let overwrite_once = |commit_count| {
+        if commit_count == 1 {
+            fs::write(&database.location, &backup).unwrap();
+            setup.node.set_final_height(9);
+        }
+    };
+    run_with(setup.create_config(&database, 9), overwrite_once).unwrap();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(9)));
     fs::write(&database.location, backup).unwrap();
     let delete_file = |_| fs::remove_file(&database.location).unwrap();
     assert_error(run_with(setup.create_config(&database, 9), delete_file), "deleted or replaced");
@@ -278,6 +288,9 @@ fn postgres_settings_do_not_name_a_sqlite_file() {
         "host=/absent dbname=exchange",
         "postgres:/absent/exchange",
         "user:password@absent/exchange",
+        "${DATABASE_URL}",
+        "$DATABASE_URL",
+        "{{database_url}}",
     ] {
         assert_error(
             setup.run_until(&TestDatabase::open_postgres(location.into()), 0),
@@ -289,8 +302,8 @@ fn postgres_settings_do_not_name_a_sqlite_file() {
 fn an_older_cursor_causes_no_second_row_without_indexes(database: TestDatabase) {
     let setup = Setup::new(TestChain::create_sample(9));
     let run_until = |height, should_defer_indexes| {
-        let config = setup.create_config(&database, height);
-        run_with(ServiceConfig { address_file: None, should_defer_indexes, ..config }, |_| {})
+        let config = enable_wildcard(setup.create_config(&database, height));
+        run_with(ServiceConfig { should_defer_indexes, ..config }, |_| {})
     };
     run_until(1, true).unwrap();
     database.execute_sql("CREATE TABLE backup AS SELECT * FROM pawl_cursor");
@@ -345,4 +358,27 @@ fn a_read_only_sqlite_file_is_a_temporary_failure() {
     fs::write(&database.location, bytes).unwrap();
     let error = setup.run_until(&database, 2).unwrap_err();
     assert!(pawl_deposits::is_temporary_failure(&error), "{error:#}");
+}
+
+#[test]
+fn sqlite_file_that_cannot_be_created_is_a_temporary_failure_unless_its_directory_is_missing() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    // Root ignores file modes, so a dangling link stands for a full or read-only volume.
+    std::os::unix::fs::symlink(format!("{}.absent/file", database.location), &database.location)
+        .unwrap();
+    assert!(pawl_deposits::is_temporary_failure(&setup.run_until(&database, 1).unwrap_err()));
+    let absent = TestDatabase::open_postgres(format!("{}.absent/file", database.location));
+    assert!(!pawl_deposits::is_temporary_failure(&setup.run_until(&absent, 1).unwrap_err()));
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn database_that_accepts_no_connections_is_a_temporary_failure() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_postgres());
+    let (_, name) = database.location.rsplit_once("dbname=").unwrap();
+    TestDatabase::open_postgres(std::env::var("PAWL_TEST_POSTGRES_URL").unwrap())
+        .execute_sql(&format!("ALTER DATABASE \"{name}\" ALLOW_CONNECTIONS false"));
+    assert!(pawl_deposits::is_temporary_failure(&setup.run_until(&database, 1).unwrap_err()));
 }

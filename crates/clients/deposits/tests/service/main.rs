@@ -1,24 +1,26 @@
 //! The crediting service on each database, against a mock node.
 
-mod added_addresses;
-mod addresses;
 mod alerts;
-mod classification_model;
+mod comparison;
 mod credits;
 mod migration;
 mod min_delay;
+mod model;
 mod monitoring;
-mod open_defects;
 mod postgres_sessions;
 mod recovery;
-mod repaired_tables;
+mod registration;
+mod roles;
 
-use std::{fmt::Debug, fs, sync::mpsc, thread, time::Duration};
+use std::{fmt::Debug, fs, sync::mpsc, thread};
 
 use anyhow::Result;
-use pawl_certificate::{Address, Hash, Receipt};
-use pawl_client::{SecretUrl, StreamCursor};
-use pawl_deposits::{RescanRequest, ServiceConfig, run_service};
+use pawl_certificate::{Address, Receipt};
+use pawl_client::SecretUrl;
+use pawl_deposits::{
+    CheckpointName, DatabaseConfig, Operator, RegistrationStart, RescanRequest, Role,
+    ServiceConfig, TransferKey, TransferRow, run_service,
+};
 use pawl_fixtures::*;
 use tempfile::NamedTempFile;
 use tokio::runtime::Runtime;
@@ -27,23 +29,26 @@ struct Setup {
     chain: TestChain,
     node: MockNode,
     address_file: NamedTempFile,
-    _runtime: Runtime,
+    own_address_file: NamedTempFile,
+    runtime: Runtime,
 }
 
 impl Setup {
     fn new(chain: TestChain) -> Self {
         let runtime = Runtime::new().unwrap();
         let node = runtime.block_on(MockNode::start_honest(&chain));
-        let setup =
-            Self { chain, node, address_file: NamedTempFile::new().unwrap(), _runtime: runtime };
+        let [address_file, own_address_file] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+        let setup = Self { chain, node, address_file, own_address_file, runtime };
         setup.watch_recipients(&[0, 1, 2, 3]);
         setup
     }
 
     fn watch_recipients(&self, bytes: &[u8]) {
-        let lines: String =
-            bytes.iter().map(|&byte| format!("{}\n", Address([byte; 32]))).collect();
-        fs::write(&self.address_file, lines).unwrap();
+        write_addresses(&self.address_file, bytes.iter().map(|byte| Address([*byte; 32])));
+    }
+
+    fn list_own_addresses(&self, bytes: &[u8]) {
+        write_addresses(&self.own_address_file, bytes.iter().map(|byte| Address([*byte; 32])));
     }
 
     fn list_receipts(&self, until_height: usize) -> Vec<Receipt> {
@@ -51,28 +56,12 @@ impl Setup {
     }
 
     fn create_config(&self, database: &TestDatabase, until_height: u64) -> ServiceConfig {
+        let urls = vec![SecretUrl::new(&self.node.url)];
         ServiceConfig {
-            rpc_urls: vec![SecretUrl::new(&self.node.url)],
-            database: SecretUrl::new(&database.location),
-            schema: None,
             address_file: Some(self.address_file.path().into()),
-            should_prune_addresses: false,
-            should_defer_indexes: false,
-            initial_cursor: StreamCursor::from_committee(&self.chain.committees[0]),
-            initial_block_interval_ms: 0,
-            pin_hash: None,
-            min_confirmation_delay: None,
-            start_height: None,
-            accepted_missing_row_count: None,
-            accepted_internal_transfers: Vec::new(),
-            external_senders: Vec::new(),
-            reversed_senders: Vec::new(),
-            metrics_address: None,
-            rescan: None,
-            recovery: None,
-            previous_chain: None,
+            own_address_file: Some(self.own_address_file.path().into()),
             until_height: Some(until_height),
-            stall_timeout: Duration::from_secs(30),
+            ..ServiceConfig::new(urls, create_database_config(database), &self.chain.committees[0])
         }
     }
 
@@ -116,6 +105,69 @@ fn sort_receipts(mut receipts: Vec<Receipt>) -> Vec<Receipt> {
     receipts
 }
 
-fn get_transfer_key(receipt: &Receipt) -> (Hash, u32) {
+fn get_transfer_key(receipt: &Receipt) -> TransferKey {
     (receipt.transaction_hash, receipt.output_index.unwrap_or(0))
+}
+
+fn write_addresses(file: &NamedTempFile, addresses: impl IntoIterator<Item = Address>) {
+    fs::write(file, String::from_iter(addresses.into_iter().map(|it| format!("{it}\n")))).unwrap();
+}
+
+fn enable_wildcard(config: ServiceConfig) -> ServiceConfig {
+    ServiceConfig { address_file: None, has_wildcard: true, ..config }
+}
+
+fn create_database_config(database: &TestDatabase) -> DatabaseConfig {
+    DatabaseConfig { location: SecretUrl::new(&database.location), schema: None }
+}
+
+fn open_operator(database: &TestDatabase) -> Operator {
+    Operator::open(&create_database_config(database)).unwrap()
+}
+
+fn register(
+    database: &TestDatabase,
+    byte: u8,
+    role: Role,
+    start: RegistrationStart,
+) -> Result<CheckpointName> {
+    open_operator(database).register_addresses(vec![(Address([byte; 32]), None)], role, start)
+}
+
+fn set_role(database: &TestDatabase, byte: u8, role: Role) -> Vec<TransferRow> {
+    open_operator(database).set_role((Address([byte; 32]), None), role).unwrap()
+}
+
+fn read_state(database: &TestDatabase) -> serde_json::Value {
+    serde_json::from_str(&database.query_rows("SELECT cursor FROM pawl_cursor")[0][0]).unwrap()
+}
+
+fn edit_state(database: &TestDatabase, edit: impl FnOnce(&mut serde_json::Value)) {
+    let mut state = read_state(database);
+    edit(&mut state);
+    database.execute_sql(&format!("UPDATE pawl_cursor SET cursor = '{state}'"));
+}
+
+const TABLES: [&str; 4] =
+    ["pawl_cursor", "pawl_credits", "pawl_internal_transfers", "pawl_address_changes"];
+
+fn create_backup(database: &TestDatabase, index: u64) {
+    let statements =
+        TABLES.map(|it| format!("CREATE TABLE backup_{index}_{it} AS SELECT * FROM {it};"));
+    database.execute_sql(&statements.concat());
+}
+
+/// Keeps the connections of running instances, as a failover behind a connection pool does.
+fn restore_backup(database: &TestDatabase, index: u64) {
+    let clause = if database.is_postgres() { "OVERRIDING SYSTEM VALUE" } else { "" };
+    let statements = TABLES.map(|it| {
+        format!("DELETE FROM {it}; INSERT INTO {it} {clause} SELECT * FROM backup_{index}_{it};")
+    });
+    database.execute_sql(&format!("BEGIN; {} COMMIT", statements.concat()));
+}
+
+/// Deletes the credit of `create_receipt(id)`.
+fn delete_credit(database: &TestDatabase, id: u64) {
+    let hash = create_receipt(id).transaction_hash;
+    database.execute_sql(&format!("DELETE FROM pawl_credits WHERE transaction_hash = '{hash}'"));
 }

@@ -1,21 +1,27 @@
 //! Databases that earlier releases wrote, from the first 5 checkpoints of the sample chain: version 1
-//! by release 0.1.0, version 2 by release 0.2.0, and version 3, without recipient 2, by release 0.3.0.
+//! by release 0.1.0, version 2 by release 0.2.0, version 3, without recipient 2, by release 0.3.0, and
+//! version 4 by commit b94fd333.
 
 use std::fs;
 
 use pawl_certificate::Receipt;
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, sort_receipts};
+use crate::{
+    recovery::{RecoverySetup, recover_chain},
+    *,
+};
 
 test_on_each_database!(
     a_database_of_version_1_migrates,
     a_database_of_version_2_migrates_with_the_objects_of_its_operator,
     foreign_keys_survive_the_migration,
     a_database_of_version_3_gets_the_deposits_of_a_skipped_address,
+    a_database_of_version_4_keeps_its_rows_and_its_pending_rescan,
+    rows_that_were_lost_before_the_migration_are_written_again,
 );
 
-fn restore_fixture(database: &TestDatabase, version: u32) {
+pub fn restore_fixture(database: &TestDatabase, version: &str) {
     let path = format!("{}/tests/service/fixtures/version-{version}", env!("CARGO_MANIFEST_DIR"));
     if database.is_postgres() {
         database.execute_sql(&fs::read_to_string(format!("{path}.sql")).unwrap());
@@ -44,19 +50,16 @@ fn assert_migration(setup: &Setup, database: &TestDatabase) {
 }
 
 fn a_database_of_version_1_migrates(database: TestDatabase) {
-    restore_fixture(&database, 1);
+    restore_fixture(&database, "1");
     let setup = create_setup();
-    setup.watch_recipients(&[0, 1, 3]);
-    assert_error(setup.run_until(&database, 7), "lacks 1 of the recipients");
-    setup.watch_recipients(&[0, 1, 2, 3]);
     assert_migration(&setup, &database);
     assert_eq!(setup.run_until(&database, 8).unwrap().len(), 2);
     database.execute_sql("DELETE FROM pawl_credits WHERE id = 1");
-    assert_error(setup.run_until(&database, 8), "pawl_credits has 13 rows");
+    assert_eq!(setup.run_until(&database, 8).unwrap(), [create_receipt(10)]);
 }
 
 fn a_database_of_version_2_migrates_with_the_objects_of_its_operator(database: TestDatabase) {
-    restore_fixture(&database, 2);
+    restore_fixture(&database, "2");
     database.execute_sql(
         "ALTER TABLE pawl_credits ADD COLUMN note text; UPDATE pawl_credits SET note = 'booked';
          CREATE INDEX by_sender ON pawl_credits (sender);
@@ -78,7 +81,7 @@ fn a_database_of_version_2_migrates_with_the_objects_of_its_operator(database: T
 }
 
 fn foreign_keys_survive_the_migration(database: TestDatabase) {
-    restore_fixture(&database, 2);
+    restore_fixture(&database, "2");
     let insert_bookings = "INSERT INTO bookings SELECT transaction_hash FROM pawl_credits";
     database.execute_sql(&format!(
         "CREATE TABLE bookings (hash text REFERENCES pawl_credits (transaction_hash) ON DELETE CASCADE); {insert_bookings}"
@@ -89,7 +92,7 @@ fn foreign_keys_survive_the_migration(database: TestDatabase) {
 }
 
 fn a_database_of_version_3_gets_the_deposits_of_a_skipped_address(database: TestDatabase) {
-    restore_fixture(&database, 3);
+    restore_fixture(&database, "3");
     let (setup, original) = (create_setup(), database.read_credits());
     let skipped = [10, 30, 50].map(create_receipt);
     assert_eq!(setup.run_until(&database, 5).unwrap(), skipped);
@@ -101,12 +104,86 @@ fn a_database_of_version_3_gets_the_deposits_of_a_skipped_address(database: Test
 #[test]
 fn added_address_gets_no_deposit_from_before_the_unknown_start_of_version_1() {
     let (setup, database) = (create_setup(), TestDatabase::create_sqlite());
-    restore_fixture(&database, 1);
+    restore_fixture(&database, "1");
     let recipient = pawl_certificate::Address([2; 32]);
     database.execute_sql(&format!("DELETE FROM pawl_credits WHERE recipient = '{recipient}'"));
-    for recipients in [&[0, 1, 3][..], &[0, 1, 2, 3]] {
+    // Its first credit is then in checkpoint 2.
+    for (recipients, ids) in [(&[0, 1, 3][..], &[][..]), (&[0, 1, 2, 3], &[30, 50])] {
         setup.watch_recipients(recipients);
-        assert_eq!(setup.run_until(&database, 5).unwrap(), []);
+        assert_eq!(
+            setup.run_until(&database, 5).unwrap(),
+            Vec::from_iter(ids.iter().map(|id| create_receipt(*id)))
+        );
     }
-    assert_ne!(setup.run_rescan(&database, 5).unwrap(), []);
+    let rescan = Some(RescanRequest::From(1.into()));
+    let config = ServiceConfig { rescan, ..setup.create_config(&database, 5) };
+    assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(10)]);
+}
+
+/// The release listed recipients 0, 1 and 3 and a hot wallet, which paid receipt 20. It pruned recipient 3
+/// after checkpoint 3, and stopped with the automatic rescan for recipient 2 pending.
+fn a_database_of_version_4_keeps_its_rows_and_its_pending_rescan(database: TestDatabase) {
+    restore_fixture(&database, "4");
+    let (setup, hot_address) = (create_setup(), create_receipt(20).sender);
+    let read_ids = || {
+        ["pawl_credits", "pawl_internal_transfers"].map(|table| {
+            database.query_rows(&format!(
+                "SELECT CAST(id AS text), transaction_hash FROM {table} WHERE id < 99 ORDER BY 1"
+            ))
+        })
+    };
+    let (expected_ids, original) = (read_ids(), database.read_credits());
+    write_addresses(&setup.address_file, [hot_address]);
+    let config = ServiceConfig { own_address_file: None, ..setup.create_config(&database, 7) };
+    assert_error(run_with(config.clone(), |_| {}), "add --own-addresses");
+    // The earlier release can still open it.
+    assert_eq!(database.query_rows("SELECT CAST(version AS text) FROM pawl_cursor"), [["4"]]);
+    write_addresses(&setup.own_address_file, [hot_address]);
+    assert_eq!(setup.run_until(&database, 5).unwrap(), [10, 30, 50].map(create_receipt));
+    assert_eq!(run_with(config, |_| {}).unwrap(), [60, 61, 70, 72].map(create_receipt));
+    assert_eq!(setup.run_rescan(&database, 7).unwrap(), []);
+    assert_eq!((read_ids(), &database.read_credits()[..3]), (expected_ids, &original[..]));
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), [create_receipt(20)]);
+    for view in ["pawl_held_transfers", "pawl_invalid_credits"] {
+        assert_eq!(database.read_transfers(view), []);
+    }
+    let roles = database.query_rows("SELECT role FROM pawl_address_roles ORDER BY role");
+    assert_eq!(roles.concat(), ["deposit", "deposit", "deposit", "own"]);
+    assert_eq!(read_state(&database)["address_count"], 4);
+}
+
+fn rows_that_were_lost_before_the_migration_are_written_again(database: TestDatabase) {
+    restore_fixture(&database, "3");
+    delete_credit(&database, 21);
+    database.execute_sql("DELETE FROM pawl_address_changes WHERE id = 1");
+    let setup = create_setup();
+    setup.watch_recipients(&[1, 3]);
+    assert_eq!(setup.run_until(&database, 5).unwrap(), [create_receipt(21)]);
+    let state = read_state(&database);
+    assert_eq!([&state["missing_transfers"][0], &state["missing_change_count"]], [1, 1]);
+}
+
+/// Each release started at checkpoint 4 with recipient 0, and then moved to the recovered chain.
+#[test]
+fn moved_database_covers_the_halted_chain_from_its_start() {
+    for version in [2, 3, 4] {
+        let setup = RecoverySetup::with_history(TestChain::create_sample(9), |previous, lines| {
+            recover_chain(previous, 6, version > 2, lines)
+        });
+        let database = TestDatabase::create_sqlite();
+        restore_fixture(&database, &format!("{version}-moved"));
+        let mut config = setup.create_config(&database, None);
+        if version == 2 {
+            // It did not store its start, and an earlier one would credit deposits that the operator skipped.
+            assert_eq!(run_with(config.clone(), |_| {}).unwrap(), create_receipts(501..504));
+            let chain_id = Some(setup.previous.chain.committees[0].get_record().chain_id);
+            config.rescan = Some(RescanRequest::From(CheckpointName { chain_id, height: 4 }));
+        } else {
+            assert_error(setup.next.run_until(&database, 1), "add --recovery-history");
+        }
+        run_with(config, |_| {}).unwrap();
+        let expected =
+            [&setup.previous.list_receipts(6)[6..], &setup.next.list_receipts(1)].concat();
+        assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected), "{version}");
+    }
 }

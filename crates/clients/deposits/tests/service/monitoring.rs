@@ -13,7 +13,7 @@ use pawl_certificate::Receipt;
 use pawl_deposits::ServiceConfig;
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, recovery::edit_state, run_with};
+use crate::{Setup, delete_credit, edit_state, roles::create_transfers, run_with};
 
 /// Returns the metrics address. No other test uses the loopback `host`, so the port stays free.
 fn start_service(
@@ -42,16 +42,36 @@ fn wait_for_metrics(address: &str, is_expected: impl Fn(&str) -> bool) {
 }
 
 #[test]
-fn the_next_scrape_shows_missing_rows() {
-    for id in [2, 3] {
-        let (setup, database) =
-            (Setup::new(TestChain::create_sample(2)), TestDatabase::create_sqlite());
-        setup.run_until(&database, 2).unwrap();
-        database.execute_sql(&format!("DELETE FROM pawl_credits WHERE id = {id}"));
-        let (address, service) = start_service(setup.create_config(&database, 3), "127.0.26.1");
-        wait_for_metrics(&address, |text| text.contains("\npawl_deposits_missing_rows 1"));
-        assert_error(service.join().unwrap(), "the database is inconsistent");
-    }
+fn metrics_show_missing_rows_held_transfers_pruned_checkpoints_and_an_invalid_file() {
+    let ((setup, _), database) =
+        (create_transfers([(9, 0), (0, 1), (9, 0), (9, 0), (9, 0)]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 3).unwrap();
+    delete_credit(&database, 0);
+    setup.node.set_final_height(3);
+    setup.node.set_first_retained_height(3);
+    std::fs::write(&setup.address_file, "0x12").unwrap();
+    let (address, service) = start_service(setup.create_config(&database, 5), "127.0.26.1");
+    let wait_for_values = |values: [u64; 5]| {
+        let names = [
+            "missing_rows",
+            "held_transfers",
+            "unavailable_checkpoints",
+            "invalid_address_files",
+            "credits",
+        ];
+        let lines = Vec::from_iter(
+            names.iter().zip(values).map(|(name, it)| format!("\npawl_deposits_{name} {it}.0")),
+        );
+        wait_for_metrics(&address, |text| lines.iter().all(|line| text.contains(line)));
+    };
+    wait_for_values([1, 1, 2, 1, 1]);
+    setup.node.set_first_retained_height(0);
+    setup.watch_recipients(&[0]);
+    let key = crate::get_transfer_key(&create_receipt(1));
+    crate::open_operator(&database).resolve_transfer(key, true).unwrap();
+    wait_for_values([1, 0, 0, 0, 3]);
+    setup.node.set_final_height(5);
+    service.join().unwrap().unwrap();
 }
 
 #[test]
@@ -64,7 +84,7 @@ fn service_is_ready_between_slow_blocks_until_finality_pauses() {
     let finality = Arc::new(Mutex::new(FinalityState::Waiting));
     let shared = finality.clone();
     let start = MockNode::start(&setup.chain, move |page| page.finality = *shared.lock().unwrap());
-    setup.node = setup._runtime.block_on(start);
+    setup.node = setup.runtime.block_on(start);
     setup.node.set_final_height(4);
     setup.node.set_network("litecoin");
     let config = ServiceConfig {
@@ -94,12 +114,10 @@ fn upgraded_database_awaits_a_block_before_its_first_checkpoint() {
     let (mut setup, database) =
         (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
     let start = MockNode::start(&setup.chain, |page| page.finality = FinalityState::Waiting);
-    setup.node = setup._runtime.block_on(start);
+    setup.node = setup.runtime.block_on(start);
     setup.node.set_final_height(4);
     setup.run_until(&database, 4).unwrap();
-    edit_state(&database, |state| {
-        state.remove("block_interval_ms");
-    });
+    edit_state(&database, |state| state["block_interval_ms"] = 0.into());
     let config =
         ServiceConfig { initial_block_interval_ms: 150_000, ..setup.create_config(&database, 5) };
     let (address, service) = start_service(config, "127.0.26.3");

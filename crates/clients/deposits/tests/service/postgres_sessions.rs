@@ -2,7 +2,6 @@
 
 use std::{env, net::TcpListener};
 
-use pawl_deposits::ServiceConfig;
 use pawl_fixtures::*;
 
 use crate::{Setup, assert_error, run_with};
@@ -19,8 +18,9 @@ fn settings_apply_to_each_transaction_behind_pgbouncer() {
         "ALTER DATABASE \"{name}\" SET synchronous_commit = off; CREATE SCHEMA exchange"
     ));
     let run_until = |height| {
-        let schema = Some("exchange".into());
-        run_with(ServiceConfig { schema, ..setup.create_config(&pooled, height) }, |_| {}).unwrap()
+        let mut config = setup.create_config(&pooled, height);
+        config.database.schema = Some("exchange".into());
+        run_with(config, |_| {}).unwrap()
     };
     run_until(1);
     database.execute_sql(
@@ -50,8 +50,9 @@ fn a_changed_search_path_creates_no_second_tables() {
     database.execute_sql(&format!("ALTER DATABASE \"{name}\" SET search_path = \"Other one\""));
     assert_error(setup.run_until(&database, 9), "public.pawl_cursor is outside search_path");
     let run_in_schema = |schema: &str| {
-        let schema = Some(schema.into());
-        run_with(ServiceConfig { schema, ..setup.create_config(&database, 6) }, |_| {})
+        let mut config = setup.create_config(&database, 6);
+        config.database.schema = Some(schema.into());
+        run_with(config, |_| {})
     };
     assert_error(run_in_schema("absent"), "does not exist");
     assert_eq!(run_in_schema("public").unwrap(), create_receipts(60..62));

@@ -2,14 +2,14 @@
 
 use std::{fs, time::UNIX_EPOCH};
 
-use pawl_api::{RecoveredEntry, RecoveryInfo, RecoveryLine};
+use pawl_api::{RecoveredEntry, RecoveryLine};
 use pawl_certificate::{Address, Hash, Receipt, RecoveredTree, RecoveryLink, RecoveryPoint};
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
-use pawl_deposits::{RecoveryConfig, RescanRequest, ServiceConfig};
+use pawl_deposits::{RecoveryConfig, RescanRequest, ServiceConfig, export_history};
 use pawl_fixtures::*;
 use tempfile::NamedTempFile;
 
-use crate::{Setup, assert_error, run_with, sort_receipts};
+use crate::*;
 
 const RECOVERY_HEIGHT: usize = 6;
 
@@ -20,15 +20,12 @@ test_on_each_database!(
     a_lost_internal_transfer_is_counted,
     a_start_height_skips_the_halted_chain,
     a_recovery_that_a_node_has_denied_is_credited_later,
-    a_database_with_a_missing_row_does_not_move,
+    a_database_with_a_missing_row_says_that_its_list_of_lost_credits_is_incomplete,
     rows_from_before_a_recovery_are_missing_until_the_history_restores_them,
     a_database_moves_across_two_recoveries,
-    a_late_deposit_of_the_history_does_not_offset_a_missing_row,
     a_rescan_omits_the_history_that_the_database_has_skipped,
     a_recovery_keeps_the_delay_that_the_nodes_reported,
     an_added_address_gets_its_deposits_of_the_halted_chain,
-    a_rescan_covers_the_history_before_the_first_credit,
-    a_rescan_asks_for_an_unknown_start_of_the_history,
 );
 
 pub struct RecoverySetup {
@@ -71,7 +68,7 @@ pub fn recover_chain(
 }
 
 impl RecoverySetup {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self::with_history(TestChain::create_sample(9), |previous, lines| {
             recover_chain(previous, RECOVERY_HEIGHT, true, lines)
         })
@@ -108,12 +105,11 @@ impl RecoverySetup {
             history_file: self.file.path().into(),
             first_chain_id: Some(self.previous.create_config(database, 1).initial_cursor.chain_id),
             accepted_lost_credit_count,
-            history_start: None,
         });
         ServiceConfig { recovery, ..self.next.create_config(database, 1) }
     }
 
-    fn run_recovery(
+    pub fn run_recovery(
         &self,
         database: &TestDatabase,
         accepted_lost_credit_count: Option<u64>,
@@ -193,37 +189,22 @@ fn a_lost_internal_transfer_is_counted(database: TestDatabase) {
 fn rows_from_before_a_recovery_are_missing_until_the_history_restores_them(database: TestDatabase) {
     let setup = RecoverySetup::new();
     setup.previous.run_until(&database, 7).unwrap();
-    // The rescan then finds a late deposit to recipient 9, which must not count as a restored row.
-    let mut next = setup.next.chain.clone();
-    next.append_checkpoint(vec![Receipt { recipient: Address([9; 32]), ..create_receipt(600) }]);
-    let setup = RecoverySetup { next: Setup::new(next), ..setup };
     setup.run_recovery(&database, Some(3)).unwrap();
-    setup.next.run_until(&database, 2).unwrap();
-    setup.next.watch_recipients(&[0, 1, 2, 3, 9]);
-    // Row 10 is a lost credit, which no history has.
-    database.execute_sql("DELETE FROM pawl_credits WHERE id IN (2, 10)");
-    assert_error(setup.next.run_rescan(&database, 2), "add --recovery-history");
-    assert_error(setup.next.run_until(&database, 2), "the database is inconsistent");
-    let config = ServiceConfig {
-        rescan: Some(RescanRequest::Complete),
-        ..setup.create_config(&database, None)
-    };
-    assert_error(run_with(config, |_| {}), "--accept-missing-rows 1");
-    assert_error(setup.next.run_until(&database, 2), "1 precede a recovery");
-    let accept_rows = |count| {
-        run_with(
-            ServiceConfig {
-                accepted_missing_row_count: Some(count),
-                ..setup.next.create_config(&database, 2)
-            },
-            |_| {},
-        )
-    };
-    assert_error(accept_rows(2), "--accept-missing-rows 1");
-    accept_rows(1).unwrap();
-    let mut expected = [setup.previous.list_receipts(7), setup.next.list_receipts(2)].concat();
-    expected.remove(9);
+    // Receipt 70 is a lost credit, which no history has.
+    [20, 70].into_iter().for_each(|id| delete_credit(&database, id));
+    assert_error(setup.next.run_until(&database, 1), "add --recovery-history");
+    let key = get_transfer_key(&create_receipt(20));
+    assert_error(open_operator(&database).compare_keys(&[key], Some(0)), "after the backfill");
+    setup.run_recovery(&database, None).unwrap();
+    let mut expected = [setup.previous.list_receipts(7), setup.next.list_receipts(1)].concat();
+    let booked_keys = Vec::from_iter(expected.iter().map(get_transfer_key));
+    let lost_receipt = expected.remove(9);
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+    let differences = open_operator(&database).compare_keys(&booked_keys, None).unwrap();
+    assert_eq!(
+        Vec::from_iter(differences.iter().map(|it| it.transaction_hash)),
+        [lost_receipt.transaction_hash]
+    );
 }
 
 fn a_database_moves_across_two_recoveries(database: TestDatabase) {
@@ -265,67 +246,25 @@ fn history_yields_the_deposits_after_each_cursor_that_it_contains() {
     assert!(matches!(read_receipts(next), Err(RecoveryError::WrongChain { .. })));
 }
 
-fn a_late_deposit_of_the_history_does_not_offset_a_missing_row(database: TestDatabase) {
-    let setup = RecoverySetup::new();
-    [&setup.previous, &setup.next].iter().for_each(|chain| chain.watch_recipients(&[0, 1, 3]));
-    setup.previous.run_until(&database, 7).unwrap();
-    setup.run_recovery(&database, Some(2)).unwrap();
-    // Checkpoint 7 is lost, so no history has this row.
-    let hash = create_receipt(71).transaction_hash;
-    database.execute_sql(&format!("DELETE FROM pawl_credits WHERE transaction_hash = '{hash}'"));
-    setup.next.watch_recipients(&[0, 1, 2, 3]);
-    let rescan = Some(RescanRequest::Complete);
-    let config = ServiceConfig { rescan, ..setup.create_config(&database, None) };
-    assert_error(run_with(config, |_| {}), "--accept-missing-rows 1");
-    assert!(database.read_credits().contains(&create_receipt(10)));
-}
-
 fn a_rescan_omits_the_history_that_the_database_has_skipped(database: TestDatabase) {
     let setup = RecoverySetup::new();
     let config = ServiceConfig { start_height: Some(1), ..setup.next.create_config(&database, 1) };
     run_with(config, |_| {}).unwrap();
-    for rescan in [RescanRequest::Complete, RescanRequest::FromHeight(1)].map(Some) {
+    for rescan in [RescanRequest::Complete, RescanRequest::From(1.into())].map(Some) {
         run_with(ServiceConfig { rescan, ..setup.create_config(&database, None) }, |_| {}).unwrap();
         setup.assert_credits(&database, 0);
     }
 }
 
-#[test]
-fn a_new_database_waits_until_a_node_says_whether_the_chain_is_recovered() {
-    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
-    let RecoveryLine::Link(link) = serde_json::from_str(setup.lines.last().unwrap()).unwrap()
-    else {
-        panic!("a history ends with a link")
-    };
-    let info = RecoveryInfo { links: vec![link], has_history: true };
-    setup.next.node.set_recovery_answers([None, Some(info)]);
-    assert_error(setup.next.run_until(&database, 1), "continues the halted chain");
-    assert_eq!(database.read_credits(), []);
-}
-
-fn a_database_with_a_missing_row_does_not_move(database: TestDatabase) {
+fn a_database_with_a_missing_row_says_that_its_list_of_lost_credits_is_incomplete(
+    database: TestDatabase,
+) {
     let setup = RecoverySetup::new();
     setup.previous.run_until(&database, 7).unwrap();
-    database.execute_sql("DELETE FROM pawl_credits WHERE id = 10");
-    assert_error(
-        setup.run_recovery(&database, Some(2)),
-        "may be credits that the recovery has lost",
-    );
+    delete_credit(&database, 70);
+    assert_error(setup.run_recovery(&database, None), "since the tables have lost rows");
     setup.previous.run_rescan(&database, 7).unwrap();
     assert_error(setup.run_recovery(&database, Some(2)), "--accept-lost-credits 3");
-}
-
-pub fn edit_state(
-    database: &TestDatabase,
-    edit: impl FnOnce(&mut serde_json::Map<String, serde_json::Value>),
-) {
-    let mut state =
-        serde_json::from_str(&database.query_rows("SELECT cursor FROM pawl_cursor")[0][0]).unwrap();
-    edit(&mut state);
-    database.execute_sql(&format!(
-        "UPDATE pawl_cursor SET cursor = '{}'",
-        serde_json::Value::from(state)
-    ));
 }
 
 fn a_recovery_keeps_the_delay_that_the_nodes_reported(database: TestDatabase) {
@@ -334,11 +273,11 @@ fn a_recovery_keeps_the_delay_that_the_nodes_reported(database: TestDatabase) {
         next.enable_version_2(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
         next
     });
-    setup.previous.run_until(&database, 2).unwrap();
+    migration::restore_fixture(&database, "3");
     let delay_ms = 2 * setup.next.chain.parameters.unwrap().confirmation_delay_ms;
     edit_state(&database, |state| state["reported_confirmation_delay_ms"] = delay_ms.into());
     assert_error(setup.run_recovery(&database, None), "the confirmation delay of term 0");
-    assert_eq!(database.read_credits(), setup.previous.list_receipts(RECOVERY_HEIGHT));
+    assert!(!database.read_credits().contains(&create_receipt(500)));
 }
 
 fn an_added_address_gets_its_deposits_of_the_halted_chain(database: TestDatabase) {
@@ -348,55 +287,12 @@ fn an_added_address_gets_its_deposits_of_the_halted_chain(database: TestDatabase
     // The first addition accompanies the move, and the second follows it.
     for recipients in [&[0, 1][..], &[0, 1, 2]] {
         setup.next.watch_recipients(recipients);
-        let (config, rescan) =
-            (setup.create_config(&database, None), Some(RescanRequest::Complete));
-        run_with(ServiceConfig { rescan, ..config }, |_| {}).unwrap();
+        setup.run_recovery(&database, None).unwrap();
         let mut expected =
             [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)].concat();
         expected.retain(|receipt| recipients.contains(&receipt.recipient.0[0]));
         assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
     }
-}
-
-/// Moves a database that started at `term` and watches only recipient 0, and removes
-/// what release 0.2.0 did not store. Returns the configuration of a rescan for all recipients.
-fn move_without_history_start(
-    setup: &RecoverySetup,
-    database: &TestDatabase,
-    term: usize,
-) -> ServiceConfig {
-    [&setup.previous, &setup.next].iter().for_each(|chain| chain.watch_recipients(&[0]));
-    let config = setup.previous.create_config(database, 5);
-    let initial_cursor = StreamCursor::from_committee(&setup.previous.chain.committees[term]);
-    let start_height = Some(initial_cursor.checkpoint_height + 1);
-    run_with(ServiceConfig { initial_cursor, start_height, ..config }, |_| {}).unwrap();
-    setup.run_recovery(database, None).unwrap();
-    edit_state(database, |state| {
-        state.retain(|name, _| !name.contains("history") && name != "previous_chain_last_change_id")
-    });
-    setup.next.watch_recipients(&[0, 1, 2, 3]);
-    ServiceConfig { rescan: Some(RescanRequest::Complete), ..setup.create_config(database, None) }
-}
-
-fn a_rescan_covers_the_history_before_the_first_credit(database: TestDatabase) {
-    let setup = RecoverySetup::new();
-    run_with(move_without_history_start(&setup, &database, 0), |_| {}).unwrap();
-    let expected =
-        [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)].concat();
-    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
-}
-
-fn a_rescan_asks_for_an_unknown_start_of_the_history(database: TestDatabase) {
-    let setup = RecoverySetup::new();
-    let mut config = move_without_history_start(&setup, &database, 1);
-    assert_error(run_with(config.clone(), |_| {}), "add --history-start");
-    let chain_id = setup.previous.chain.committees[0].get_record().chain_id;
-    config.recovery.as_mut().unwrap().history_start = Some((chain_id, 4));
-    run_with(config, |_| {}).unwrap();
-    let expected =
-        [&setup.previous.list_receipts(RECOVERY_HEIGHT)[6..], &setup.next.list_receipts(1)]
-            .concat();
-    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
 }
 
 fn a_start_height_skips_the_halted_chain(database: TestDatabase) {
@@ -409,56 +305,22 @@ fn a_start_height_skips_the_halted_chain(database: TestDatabase) {
     assert_eq!(database.read_credits(), []);
 }
 
+/// The nodes could hide a recovery from an earlier release.
 fn a_recovery_that_a_node_has_denied_is_credited_later(database: TestDatabase) {
     let setup = RecoverySetup::new();
-    setup.next.run_until(&database, 1).unwrap();
-    let chain_id = setup.next.chain.committees[0].get_record().chain_id;
-    let links = RecoveryHistory::open(setup.file.path(), chain_id).unwrap().list_links();
+    run_with(
+        ServiceConfig { start_height: Some(1), ..setup.next.create_config(&database, 1) },
+        |_| {},
+    )
+    .unwrap();
+    edit_state(&database, |state| state["first_position"]["chain_index"] = i64::MIN.into());
+    edit_state(&database, |state| state["first_position"]["height"] = 0.into());
     let mut chain = setup.next.chain.clone();
     chain.append_checkpoint(Vec::new());
-    let honest = Setup::new(chain);
-    honest
-        .node
-        .set_recovery_answers([None, Some(RecoveryInfo { links, ..RecoveryInfo::default() })]);
-    // The service never reaches checkpoint 3, so that error comes from the background.
-    assert_error(honest.run_until(&database, 3), "continues the halted chain");
+    assert_error(Setup::new(chain).run_until(&database, 2), "continues the halted chain");
     setup.run_recovery(&database, None).unwrap();
     let expected = [setup.next.list_receipts(1), setup.previous.list_receipts(RECOVERY_HEIGHT)];
     assert_eq!(database.read_credits(), expected.concat());
-}
-
-#[test]
-fn history_with_an_unknown_start_is_rescanned_only_on_request_and_if_complete() {
-    let setup = RecoverySetup::with_history(TestChain::create_sample(9), |previous, lines| {
-        recover_chain(previous, RECOVERY_HEIGHT, false, lines)
-    });
-    let database = TestDatabase::create_sqlite();
-    let mut config = move_without_history_start(&setup, &database, 1);
-    run_with(ServiceConfig { rescan: None, ..config.clone() }, |_| {}).unwrap();
-    config.recovery.as_mut().unwrap().first_chain_id = None;
-    assert_error(run_with(config, |_| {}), "omitted any chain before");
-}
-
-#[test]
-fn listing_a_wallet_credits_no_sweep_of_the_halted_chain() {
-    let mut chain = TestChain::create_sample(0);
-    chain.append_checkpoint(vec![pawl_certificate::Receipt {
-        sender: pawl_certificate::Address([8; 32]),
-        recipient: pawl_certificate::Address([7; 32]),
-        ..create_receipt(0)
-    }]);
-    let setup = RecoverySetup::with_history(chain, |it, lines| recover_chain(it, 1, true, lines));
-    let database = TestDatabase::create_sqlite();
-    for recipients in [&[6, 8][..], &[6]] {
-        setup.previous.watch_recipients(recipients);
-        let config = setup.previous.create_config(&database, 1);
-        run_with(ServiceConfig { should_prune_addresses: true, ..config }, |_| {}).unwrap();
-    }
-    for recipients in [&[6, 7][..], &[5, 6, 7]] {
-        setup.next.watch_recipients(recipients);
-        setup.run_recovery(&database, None).unwrap();
-        assert_eq!(database.read_credits(), []);
-    }
 }
 
 #[test]
@@ -475,11 +337,10 @@ fn recovered_network_repeats_no_credit_and_needs_a_complete_database() {
     next.node.set_network("litecoin");
     assert_error(run_with(config.clone(), |_| {}), "the database ends at checkpoint 1");
     previous.run_until(&database, 3).unwrap();
-    let deferred =
-        ServiceConfig { address_file: None, should_defer_indexes: true, ..config.clone() };
+    let deferred = ServiceConfig { should_defer_indexes: true, ..enable_wildcard(config.clone()) };
     assert_error(run_with(deferred, |_| {}), "without --defer-indexes");
     assert_eq!(run_with(config.clone(), |_| {}).unwrap(), [create_receipt(33)]);
-    let rescan = Some(RescanRequest::Complete);
+    let rescan = Some(RescanRequest::From(1.into()));
     assert_eq!(run_with(ServiceConfig { rescan, ..config }, |_| {}).unwrap(), []);
 }
 
@@ -496,7 +357,7 @@ fn displaced_deposit_that_is_mined_after_a_new_credit_gets_no_second_row() {
     let run_until = |height, should_defer_indexes| {
         let config = next.create_config(&database, height);
         run_with(
-            ServiceConfig { address_file: None, previous_chain, should_defer_indexes, ..config },
+            ServiceConfig { previous_chain, should_defer_indexes, ..enable_wildcard(config) },
             |_| {},
         )
     };
@@ -508,10 +369,16 @@ fn displaced_deposit_that_is_mined_after_a_new_credit_gets_no_second_row() {
 }
 
 #[test]
-#[ignore = "a node can deny a recovery without proof"]
-fn open_defect_new_database_detects_a_recovery_that_every_node_denies() {
+fn new_database_detects_a_recovery_that_every_node_denies() {
     let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
-    assert_error(setup.next.run_until(&database, 1), "continues the halted chain");
+    // The mock answers `pawl_getRecovery` with no link. The liar also serves another chain's genesis.
+    let mut chain = setup.next.chain.clone();
+    chain.chain_id_preimage = setup.previous.chain.chain_id_preimage.clone();
+    let liar = Setup::new(chain);
+    let mut config = liar.create_config(&database, 1);
+    config.rpc_urls.push(setup.next.node.url.parse().unwrap());
+    assert_error(run_with(config, |_| {}), "continues the halted chain");
+    assert_eq!(database.read_credits(), []);
 }
 
 /// Returns a database at the recovery point whose automatic rescan of the recipients 0 to 3 is pending.
@@ -531,62 +398,93 @@ fn create_pending_rescan() -> (RecoverySetup, TestDatabase) {
 #[test]
 fn recovery_completes_a_pending_automatic_rescan() {
     let (setup, database) = create_pending_rescan();
+    // The new file lacks the addresses.
+    setup.next.watch_recipients(&[9]);
     setup.run_recovery(&database, None).unwrap();
-    let expected = [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)];
-    assert_eq!(database.read_credits(), expected.concat());
-}
-
-#[test]
-#[ignore = "the recovered network proves no receipt before its anchor"]
-fn open_defect_added_address_gets_its_deposits_of_the_previous_network() {
-    let (previous, database) =
-        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
-    previous.watch_recipients(&[9]);
-    previous.run_until(&database, 3).unwrap();
-    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
-    chain.append_checkpoint(Vec::new());
-    let next = Setup::new(chain);
-    next.node.set_network("litecoin");
-    let previous_chain = Some((previous.chain.committees[0].get_record().chain_id, 3));
-    run_with(ServiceConfig { previous_chain, ..next.create_config(&database, 1) }, |_| {}).unwrap();
-    assert_eq!(database.read_credits(), previous.list_receipts(3));
-}
-
-#[test]
-fn repair_at_a_recovery_counts_its_rows_although_an_address_is_added() {
-    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
-    setup.previous.run_until(&database, RECOVERY_HEIGHT as u64).unwrap();
-    database.execute_sql("DELETE FROM pawl_credits WHERE id = 2");
-    setup.next.watch_recipients(&[0, 1, 2, 3, 9]);
-    let rescan = Some(RescanRequest::Complete);
-    run_with(ServiceConfig { rescan, ..setup.create_config(&database, None) }, |_| {}).unwrap();
     let expected = [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)];
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected.concat()));
 }
 
 #[test]
-fn automatic_rescan_at_a_recovery_covers_only_the_added_addresses() {
-    let (setup, database) = create_pending_rescan();
-    // Release 0.3.0 added addresses without a rescan.
-    edit_state(&database, |state| {
-        state["rescan"] = serde_json::Value::Null;
-        state["first_unscanned_change_id"] = serde_json::Value::Null;
-    });
-    let expected = [database.read_credits(), setup.next.list_receipts(1)];
-    setup.next.watch_recipients(&[8]);
-    setup.run_recovery(&database, None).unwrap();
-    assert_eq!(database.read_credits(), expected.concat());
+fn added_address_gets_its_deposits_of_the_previous_network() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(7)), TestDatabase::create_sqlite());
+    previous.watch_recipients(&[9]);
+    previous.run_until(&database, 6).unwrap();
+    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    chain.append_checkpoint(Vec::new());
+    let next = Setup::new(chain);
+    next.node.set_network("litecoin");
+    let previous_chain = Some((previous.chain.committees[0].get_record().chain_id, 6));
+    let config = ServiceConfig { previous_chain, ..next.create_config(&database, 1) };
+    assert_error(run_with(config.clone(), |_| {}), "add --previous-history");
+
+    let export_text = |setup: &Setup, term: usize, height| {
+        let (urls, mut bytes) = ([setup.node.url.parse().unwrap()], Vec::new());
+        export_history(&urls, &setup.chain.committees[term], height, &mut bytes).unwrap();
+        String::from_utf8(bytes).unwrap()
+    };
+    let mut fork = TestChain::create_sample(5);
+    fork.append_checkpoint(create_receipts(900..904));
+    let (text, file) = (export_text(&previous, 2, 7), NamedTempFile::new().unwrap());
+    let config = ServiceConfig { previous_history_files: vec![file.path().into()], ..config };
+    for (changed_text, expected) in [
+        (export_text(&Setup::new(fork), 0, 6), "is not on the recovered history"),
+        (export_text(&previous, 0, 5), "is not on the recovered history"),
+        (export_text(&next, 0, 1), "has no last checkpoint"),
+        (text.replace("\"1010\"", "\"9999\""), "root of the receipts"),
+        (text.lines().take(3).collect::<Vec<_>>().join("\n"), "expected the complete output"),
+    ] {
+        fs::write(&file, changed_text).unwrap();
+        assert_error(run_with(config.clone(), |_| {}), expected);
+    }
+    fs::write(&file, text).unwrap();
+    assert_eq!(run_with(config, |_| {}).unwrap(), previous.list_receipts(6));
 }
 
 #[test]
-#[ignore = "the database cannot distinguish a retired address from one that was listed by mistake"]
-fn open_defect_automatic_rescan_at_a_recovery_covers_a_pruned_address() {
-    for rescan in [None, Some(RescanRequest::Complete)] {
-        let (setup, database) = create_pending_rescan();
-        setup.next.node.enable_status();
-        setup.next.watch_recipients(&[9]);
-        let config = setup.create_config(&database, None);
-        run_with(ServiceConfig { should_prune_addresses: true, rescan, ..config }, |_| {}).unwrap();
-        setup.assert_credits(&database, RECOVERY_HEIGHT);
-    }
+fn missing_row_is_written_again_at_a_recovery() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    setup.previous.run_until(&database, RECOVERY_HEIGHT as u64).unwrap();
+    delete_credit(&database, 20);
+    setup.run_recovery(&database, None).unwrap();
+    let expected = [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)];
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected.concat()));
+}
+
+#[test]
+fn registration_on_a_lost_branch_hides_no_deposit_of_the_recovered_history() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    let mut fork = TestChain::create_sample(2);
+    (0..4).for_each(|_| fork.append_checkpoint(Vec::new()));
+    let fork = Setup::new(fork);
+    [&fork, &setup.next].iter().for_each(|chain| chain.watch_recipients(&[9]));
+    fork.run_until(&database, 6).unwrap();
+    register(&database, 3, Role::Deposit, RegistrationStart::Unused).unwrap();
+    setup.run_recovery(&database, Some(0)).unwrap();
+    assert_eq!(database.read_credits(), [31, 503].map(create_receipt));
+}
+
+#[test]
+fn foreign_address_that_is_listed_at_the_move_has_invalid_credits_and_a_held_deposit() {
+    let (previous, [income, deposit]) = roles::create_transfers([(8, 9), (9, 1)]);
+    let setup =
+        RecoverySetup::with_history(previous.chain, |it, lines| recover_chain(it, 2, true, lines));
+    let database = TestDatabase::create_sqlite();
+    setup.previous.run_until(&database, 1).unwrap();
+    setup.next.watch_recipients(&[9]);
+    setup.run_recovery(&database, None).unwrap();
+    set_role(&database, 9, Role::Foreign);
+    assert_eq!(database.read_transfers("pawl_invalid_credits"), [income]);
+    assert_eq!(database.read_transfers("pawl_held_transfers"), [deposit]);
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn database_with_a_publication_moves() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_postgres());
+    database.execute_sql("CREATE PUBLICATION changes FOR ALL TABLES");
+    setup.previous.run_until(&database, 2).unwrap();
+    setup.run_recovery(&database, None).unwrap();
+    setup.assert_credits(&database, RECOVERY_HEIGHT);
 }

@@ -225,31 +225,48 @@ fn public_client_lists_a_deposit_only_once_it_is_final() {
     assert!(call_pawl(url, GetStatus {}).unwrap().finalized_height > block.height);
 }
 
+/// The exchange lists its hot address in both files, and its wallet chooses every change address.
 #[test]
-#[ignore = "no block shows whose wallet holds a change output"]
-fn open_defect_sweep_of_unlisted_change_is_no_credit() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn sweep_of_unlisted_change_is_no_credit() {
     let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
     let (_ports, _launcher, manifest) = start_network(directory.path(), 5);
     let (url, work_chain) = (&manifest.nodes[1].rpc_url, manifest.work_chain.as_ref().unwrap());
     let [customer, exchange] = [0, 1].map(|index| &work_chain.enforcing_nodes[index].0);
     call_node(exchange, "createwallet", json!(["exchange"]));
-    let create_address = |node| call_node(node, "getnewaddress", json!(["", "bech32"]));
-    let listed = [(); 2].map(|()| create_address(exchange));
-    let watched = listed
-        .each_ref()
-        .map(|it| pawl_bitcoin_types::parse_recipient(it.as_str().unwrap()).unwrap());
+    let create_address = |node, kind| call_node(node, "getnewaddress", json!(["", kind]));
+    let [deposit_address, hot_address] =
+        [(); 2].map(|()| create_address(exchange, "bech32").as_str().unwrap().to_owned());
+    fs::write(
+        directory.path().join("addresses.txt"),
+        format!("{deposit_address}\n{hot_address}\n"),
+    )
+    .unwrap();
+    fs::write(directory.path().join("own.txt"), &hot_address).unwrap();
     let get_balance = || call_node(exchange, "getbalance", json!([]));
-    call_node(customer, "sendtoaddress", json!([listed[0], 5]));
+    call_node(customer, "sendtoaddress", json!([deposit_address, 5]));
     wait_until("the exchange has coins", || get_balance() == 5.0);
-    call_node(exchange, "sendtoaddress", json!([create_address(customer), 1]));
-    call_node(exchange, "sendtoaddress", json!([listed[1], get_balance(), "", "", true]));
-    let mut sweep = None;
+    call_node(exchange, "sendtoaddress", json!([create_address(customer, "bech32"), 1]));
+    call_node(exchange, "sendtoaddress", json!([hot_address, get_balance(), "", "", true]));
+    let (recipient, mut sweep) = (pawl_bitcoin_types::parse_recipient(&hot_address).unwrap(), None);
     wait_until("the sweep is final", || {
         let page = call_pawl(url, GetDeposits { cursor: None, addresses: None, limit: None });
         let mut deposits = page.into_iter().flat_map(|page| page.deposits);
-        sweep = deposits.find(|deposit| deposit.receipt.recipient == watched[1]);
+        sweep = deposits.find(|deposit| deposit.receipt.recipient == recipient);
         sweep.is_some()
     });
-    let senders = pawl_bitcoin_types::list_senders(&sweep.unwrap().receipt);
-    assert!(senders.iter().any(|sender| watched.contains(sender)), "the sweep is a credit");
+    let arguments = format!(
+        "deposits --committee network/committee.json --rpc-url {url} --addresses addresses.txt --until-height {}",
+        sweep.unwrap().checkpoint_height
+    );
+    let text = run_command(&mut create_command(directory.path(), &arguments), 1);
+    assert!(text.contains("add --own-addresses"), "{text}");
+    run_command(
+        &mut create_command(directory.path(), &format!("{arguments} --own-addresses own.txt")),
+        0,
+    );
+    let database = rusqlite::Connection::open(directory.path().join("deposits.sqlite")).unwrap();
+    let query = "SELECT (SELECT group_concat(amount) FROM pawl_credits), (SELECT count(*) FROM pawl_internal_transfers)";
+    let row = database.query_row(query, [], |row| <(String, i64)>::try_from(row));
+    assert_eq!(row.unwrap(), ("500000000".into(), 1));
 }

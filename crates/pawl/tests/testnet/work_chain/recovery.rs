@@ -30,9 +30,10 @@ fn credit_deposits(directory: &Path, url: &str, options: &str) -> BTreeSet<Strin
     let record = call_pawl(url, GetCommittee { height: Some(1) }).unwrap();
     fs::write(directory.join("record.json"), json!(record).to_string()).unwrap();
     let height = call_pawl(url, GetStatus {}).unwrap().checkpoint_height;
+    fs::write(directory.join("own.txt"), "").unwrap();
     let arguments = format!(
         "deposits --committee record.json --rpc-url {url} --addresses addresses.txt {options} \
-         --min-confirmation-delay 200ms --until-height {height}"
+         --own-addresses own.txt --min-confirmation-delay 200ms --until-height {height}"
     );
     let text = run_command(&mut create_command(directory, &arguments), 0);
     let credits = text.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
@@ -171,7 +172,7 @@ fn recovery_repeats_no_credit_of_a_checkpoint_that_the_survivors_lack() {
     mine_blocks(1);
     wait_for_finality(node, url);
     drop(lost_signer);
-    // A payment from the deposit's output would be internal.
+    // A payment from the deposit's output would be held.
     let output = &call_node(node, "listunspent", json!([0, 9999, [address]]))[0];
     call_node(
         node,

@@ -1,0 +1,202 @@
+//! Reads the checkpoints of `State::unscanned` beside the live stream: those of the current chain from
+//! the nodes, and those of halted chains from history files.
+//!
+//! Each pass reads the ranges that were unscanned at its start, in ascending order. So additions, which
+//! make earlier checkpoints unscanned again, cannot starve later ones.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use pawl_client::{RecoveryHistory, StreamCursor, VerifiedCheckpoint};
+use rangemap::RangeSet;
+use tokio::{
+    runtime::Handle,
+    sync::{mpsc, oneshot, watch},
+    task::{JoinSet, block_in_place},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    ServiceConfig,
+    live_stream::{check_cursor, create_batch, create_stream, receive_checkpoints, select_anchor},
+    nodes::Nodes,
+    position::Position,
+    scan::Batch,
+    state::State,
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A batch of a history file ends once it has this many checkpoints and transfers.
+const HISTORY_BATCH_SIZE: usize = 10_000;
+
+/// The task reads on once the sender is dropped. By then the state must show the batch's commit.
+pub(crate) type Delivery = (Batch, oneshot::Sender<()>);
+
+pub(crate) struct Backfill {
+    pub deliveries: mpsc::Receiver<Result<Delivery>>,
+    /// The positions that neither a node nor a file had when the task last tried them.
+    pub unavailable: watch::Receiver<RangeSet<Position>>,
+    task: JoinSet<()>,
+    runtime: Handle,
+}
+
+struct Task {
+    config: ServiceConfig,
+    nodes: Nodes,
+    histories: Vec<Arc<RecoveryHistory>>,
+    states: watch::Receiver<State>,
+    deliveries: mpsc::Sender<Result<Delivery>>,
+    unavailable: watch::Sender<RangeSet<Position>>,
+}
+
+impl Backfill {
+    pub fn start(
+        config: ServiceConfig,
+        nodes: Nodes,
+        histories: Vec<Arc<RecoveryHistory>>,
+        states: watch::Receiver<State>,
+        runtime: &Handle,
+    ) -> Self {
+        let (delivery_sender, deliveries) = mpsc::channel(1);
+        let (unavailable_sender, unavailable) = watch::channel(RangeSet::new());
+        let mut task = Task {
+            config,
+            nodes,
+            histories,
+            states,
+            deliveries: delivery_sender,
+            unavailable: unavailable_sender,
+        };
+        let mut tasks = JoinSet::new();
+        let run = async move {
+            if let Err(error) = task.read_unscanned().await {
+                task.deliveries.send(Err(error)).await.ok();
+            }
+        };
+        tasks.spawn_on(run, runtime);
+        Self { deliveries, unavailable, task: tasks, runtime: runtime.clone() }
+    }
+
+    /// Returns the unscanned ranges of `state` that have no source.
+    pub fn list_unavailable(&self, state: &State) -> Vec<Range<Position>> {
+        state.unscanned.intersection(&self.unavailable.borrow()).collect()
+    }
+}
+
+impl Drop for Backfill {
+    /// The task's stream must end before the runtime cancels its polls.
+    fn drop(&mut self) {
+        self.runtime.block_on(self.task.shutdown());
+    }
+}
+
+impl Task {
+    async fn read_unscanned(&mut self) -> Result<()> {
+        loop {
+            let state = self.states.wait_for(|state| !state.unscanned.is_empty()).await?.clone();
+            let mut has_progress = false;
+            for range in state.unscanned.iter().cloned() {
+                has_progress |= match range.start.chain_index == state.chain_index {
+                    true => self.read_from_nodes(range).await?,
+                    false => self.read_from_history(&state, range).await?,
+                };
+            }
+            if !has_progress {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Records that `range` has a source from `first_height` on.
+    fn record_source(&self, range: &Range<Position>, first_height: u64) {
+        let end = Position { height: first_height, ..range.start }.min(range.end);
+        self.unavailable.send_if_modified(|unavailable| {
+            let previous = unavailable.clone();
+            unavailable.remove(range.clone());
+            unavailable.extend(Some(range.start..end).filter(|it| !it.is_empty()));
+            *unavailable != previous
+        });
+    }
+
+    /// Another instance may have scanned the checkpoint, or the operator may have skipped it.
+    fn is_pending(&self, range: &Range<Position>, height: u64) -> bool {
+        let position = Position { height, ..range.start };
+        range.contains(&position) && self.states.borrow().unscanned.contains(&position)
+    }
+
+    async fn deliver_batch(&self, batch: Batch) {
+        let (sender, commit) = oneshot::channel();
+        self.deliveries.send(Ok((batch, sender))).await.ok();
+        commit.await.ok();
+    }
+
+    /// Returns whether it delivered a batch.
+    async fn read_from_history(&self, state: &State, range: Range<Position>) -> Result<bool> {
+        let chain_id = state.name_position(range.start).chain_id.expect("the name is complete");
+        let has_chain = |it: &&Arc<RecoveryHistory>| {
+            it.list_links().iter().any(|link| link.point.chain_id == chain_id)
+        };
+        let Some(history) = self.histories.iter().find(has_chain) else {
+            self.record_source(&range, u64::MAX);
+            return Ok(false);
+        };
+        let (mut first_height, end_height) = (range.start.height, range.end.height);
+        let checkpoints = history.read_deposits_from(chain_id, first_height)?;
+        let mut checkpoints = checkpoints.take((end_height - first_height) as usize);
+        while self.is_pending(&range, first_height) {
+            let (mut transfers, mut size) = (Vec::new(), 0);
+            while size < HISTORY_BATCH_SIZE
+                && let Some(deposits) = block_in_place(|| checkpoints.next())
+            {
+                let deposits =
+                    deposits.with_context(|| format!("the history of chain {chain_id}"))?;
+                size += 1 + deposits.len();
+                transfers.push(deposits);
+            }
+            let next_height = first_height + transfers.len() as u64;
+            self.deliver_batch(Batch { chain_id, first_height, transfers }).await;
+            first_height = next_height;
+        }
+        Ok(first_height > range.start.height)
+    }
+
+    /// Returns whether it delivered a batch. Returns early if every node fails, as after a pruning.
+    async fn read_from_nodes(&self, range: Range<Position>) -> Result<bool> {
+        let state = self.states.borrow().clone();
+        let (anchor, trusted) = (select_anchor(&self.config, &state), self.config.initial_cursor);
+        let height = self.nodes.find_retained_height(range.start.height).await;
+        self.record_source(&range, height);
+        if !self.is_pending(&range, height) {
+            return Ok(false);
+        }
+        let cursor: StreamCursor = match height == trusted.checkpoint_height + 1 {
+            true => trusted,
+            false => match self.nodes.try_earlier_cursor(anchor, height).await {
+                Some(cursor) => cursor,
+                None => return Ok(false),
+            },
+        };
+        tracing::info!(first_height = height, last_height = range.end.height - 1, "backfilling");
+        // The stored cursor has accepted the delays of these terms.
+        let cursor = cursor.apply_min_confirmation_delay(Duration::ZERO);
+        let mut stream = create_stream(&self.config, cursor, &state, Duration::ZERO)?;
+        while self.is_pending(&range, stream.get_cursor().checkpoint_height + 1) {
+            let receive = receive_checkpoints(&mut stream, Some(range.end.height - 1));
+            if let Ok(result) = timeout(RETRY_INTERVAL, receive).await {
+                let checkpoints: Vec<VerifiedCheckpoint> = result?;
+                check_cursor(&state.cursor, &checkpoints)?;
+                self.deliver_batch(create_batch(checkpoints)).await;
+                continue;
+            }
+            let health = stream.get_health();
+            if health.checkpoint_age >= self.config.stall_timeout {
+                tracing::warn!("the backfill has stalled: {health}");
+                break;
+            }
+            if health.nodes.iter().all(|node| matches!(node.outcome, Some(Err(_)))) {
+                break;
+            }
+        }
+        Ok(stream.get_cursor().checkpoint_height >= height)
+    }
+}

@@ -1,0 +1,108 @@
+//! Compares the keys that the exchange's accounting has booked with `pawl_credits`.
+
+use std::{collections::HashSet, io::BufRead, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use pawl_certificate::Hash;
+use pawl_text_file::open_text_file;
+use serde::Serialize;
+
+use crate::{
+    Operator, TransferKey,
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    state::count_checkpoints,
+    store::{CHUNK_ROW_COUNT, parse_key},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DifferenceKind {
+    /// The accounting lacks this credit.
+    Unbooked,
+    /// The accounting has the key more than once.
+    Repeated,
+    /// The accounting has a key that is in `pawl_internal_transfers`.
+    Internal,
+    /// The accounting has a key that is in neither table.
+    Absent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Difference {
+    pub difference: DifferenceKind,
+    pub transaction_hash: Hash,
+    pub output_index: u32,
+}
+
+/// Reads `HASH:INDEX`. A comma, semicolon, `|` or white space may replace the colon, and values may be quoted.
+pub fn parse_transfer_key(text: &str) -> Result<TransferKey> {
+    let fields = text.split(|it: char| it.is_whitespace() || ":,;|\"".contains(it));
+    match Vec::from_iter(fields.filter(|field| !field.is_empty()))[..] {
+        [transaction_hash, output_index] => parse_key(transaction_hash, output_index).ok(),
+        _ => None,
+    }
+    .context("expected HASH:INDEX, the transaction_hash and output_index of a transfer")
+}
+
+/// Reads a key from each line of the file at `path`, except empty ones and a header with the columns' names.
+pub fn read_transfer_keys(path: &Path) -> Result<Vec<TransferKey>> {
+    let mut keys = Vec::new();
+    for (line_number, line) in (1..).zip(open_text_file(path)?.lines()) {
+        let line = line?;
+        let text = line.trim_start_matches('\u{feff}').trim();
+        if !text.is_empty() && (line_number > 1 || !text.contains("transaction_hash")) {
+            keys.push(parse_transfer_key(text).with_context(|| format!("line {line_number}"))?);
+        }
+    }
+    Ok(keys)
+}
+
+impl Operator {
+    /// Compares `booked_keys` with one snapshot of the tables, which blocks no writer. A credit whose id
+    /// exceeds `last_id` need not be booked yet.
+    pub fn compare_keys(
+        &mut self,
+        booked_keys: &[TransferKey],
+        last_id: Option<i64>,
+    ) -> Result<Vec<Difference>> {
+        let (mut differences, mut unmatched) =
+            (Vec::new(), HashSet::with_capacity(booked_keys.len()));
+        let mut add_difference = |difference, (transaction_hash, output_index)| {
+            differences.push(Difference { difference, transaction_hash, output_index })
+        };
+        for key in booked_keys {
+            if !unmatched.insert(*key) {
+                add_difference(DifferenceKind::Repeated, *key);
+            }
+        }
+        self.store.run_transaction(false, |store| {
+            store.disable_idle_timeout()?;
+            let (state, mut page_id) = (store.load_state()?, 0);
+            while let rows @ [.., last] = &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..] {
+                page_id = last.id;
+                for row in rows {
+                    if !unmatched.remove(&row.get_key()) && last_id.is_none_or(|id| row.id <= id) {
+                        add_difference(DifferenceKind::Unbooked, row.get_key());
+                    }
+                }
+            }
+            let internal_keys = store.find_keys(INTERNAL_TRANSFERS_TABLE, unmatched.iter().map(|key| key.0))?;
+            for key in unmatched {
+                let is_internal = internal_keys.contains(&key);
+                // The caller would reverse a credit that the backfill is about to write again.
+                ensure!(
+                    is_internal || state.unscanned.is_empty(),
+                    "{}:{} has no row, but {} checkpoints are unscanned; repeat the comparison after the backfill",
+                    key.0,
+                    key.1,
+                    count_checkpoints(state.unscanned.iter().cloned())
+                );
+                add_difference(if is_internal { DifferenceKind::Internal } else { DifferenceKind::Absent }, key);
+            }
+            Ok(())
+        })?;
+        differences.sort_unstable();
+        differences.dedup();
+        Ok(differences)
+    }
+}

@@ -1,0 +1,207 @@
+//! The checkpoints after the cursor, and the conditions under which the cursor passes them.
+
+use std::{cmp::max_by_key, time::Duration};
+
+use anyhow::{Result, bail};
+use pawl_api::Deposit;
+use pawl_certificate::Certificate;
+use pawl_client::{
+    ChainOrigin, DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint,
+};
+
+use crate::{
+    ServiceConfig,
+    nodes::{Nodes, OriginRequest},
+    position::Position,
+    scan::Batch,
+    state::State,
+};
+
+/// The history up to the stored cursor and up to the committee record is trusted, so the later of
+/// them is the anchor.
+pub(crate) fn select_anchor(config: &ServiceConfig, state: &State) -> StreamCursor {
+    max_by_key(state.cursor, config.initial_cursor, |it| it.checkpoint_height)
+}
+
+/// Returns the stream after `cursor`.
+pub(crate) fn create_stream(
+    config: &ServiceConfig,
+    cursor: StreamCursor,
+    state: &State,
+    min_confirmation_delay: Duration,
+) -> Result<DepositStream> {
+    let urls = Vec::from_iter(config.rpc_urls.iter().map(|url| url.expose_secret()));
+    let anchor = Some(select_anchor(config, state).apply_pin(config.pin_hash));
+    let policy = TrustPolicy { anchor, min_confirmation_delay };
+    Ok(DepositStream::with_policy(&urls, cursor.apply_pin(config.pin_hash), policy)?)
+}
+
+fn create_live_stream(config: &ServiceConfig, state: &State) -> Result<DepositStream> {
+    if let Some(delay) = config.min_confirmation_delay {
+        return create_stream(
+            config,
+            state.cursor.apply_min_confirmation_delay(delay),
+            state,
+            delay,
+        );
+    }
+    let delay_ms = config.initial_cursor.min_confirmation_delay_ms.unwrap_or(0);
+    create_stream(config, state.cursor, state, Duration::from_millis(delay_ms))
+}
+
+/// Waits for one checkpoint, and adds those that are already downloaded, up to `until_height`. Cancel-safe.
+pub(crate) async fn receive_checkpoints(
+    stream: &mut DepositStream,
+    until_height: Option<u64>,
+) -> Result<Vec<VerifiedCheckpoint>, StreamError> {
+    let mut checkpoints = vec![stream.receive_checkpoint().await?];
+    while Some(stream.get_cursor().checkpoint_height) != until_height
+        && let Some(checkpoint) = stream.take_received_checkpoint()?
+    {
+        checkpoints.push(checkpoint);
+    }
+    Ok(checkpoints)
+}
+
+/// `checkpoints` is consecutive and not empty.
+pub(crate) fn create_batch(checkpoints: Vec<VerifiedCheckpoint>) -> Batch {
+    let StreamCursor { chain_id, checkpoint_height: first_height, .. } = checkpoints[0].cursor;
+    let list_transfers = |VerifiedCheckpoint { certificate, receipts, .. }| {
+        let create_transfer =
+            |(index, receipt)| Deposit::new(&certificate.checkpoint, index, receipt);
+        (0..).zip(receipts).map(create_transfer).collect()
+    };
+    Batch {
+        chain_id,
+        first_height,
+        transfers: checkpoints.into_iter().map(list_transfers).collect(),
+    }
+}
+
+/// Fails if `checkpoints` contradicts the stored `cursor`.
+pub(crate) fn check_cursor(
+    cursor: &StreamCursor,
+    checkpoints: &[VerifiedCheckpoint],
+) -> Result<(), StreamError> {
+    for VerifiedCheckpoint { certificate, .. } in checkpoints {
+        let Certificate { checkpoint, checkpoint_hash, .. } = certificate;
+        let hash = match checkpoint.height.checked_sub(cursor.checkpoint_height) {
+            Some(0) => *checkpoint_hash,
+            Some(1) => checkpoint.parent_hash,
+            _ => continue,
+        };
+        if cursor.checkpoint_hash.is_some_and(|stored_hash| stored_hash != hash) {
+            return Err(StreamError::Conflict(Box::new(certificate.clone())));
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the database must cover a halted chain, if its first known chain continues one.
+fn may_lack_history(state: &State) -> bool {
+    state.first_position == Position::MIN && state.halted_chains.is_empty()
+}
+
+pub(crate) struct LiveStream {
+    pub stream: DepositStream,
+    /// The received checkpoints that the cursor has yet to pass. Nothing is received while there are any.
+    pub pending: Vec<VerifiedCheckpoint>,
+    /// Started once `may_lack_history` holds.
+    origin_request: Option<OriginRequest>,
+}
+
+impl LiveStream {
+    pub fn new(config: &ServiceConfig, state: &State) -> Result<Self> {
+        Ok(Self {
+            stream: create_live_stream(config, state)?,
+            pending: Vec::new(),
+            origin_request: None,
+        })
+    }
+
+    /// Returns the height that the cursor has after all checkpoints but the pending ones.
+    pub fn get_passed_height(&self) -> u64 {
+        self.stream.get_cursor().checkpoint_height - self.pending.len() as u64
+    }
+
+    /// Returns how many of the pending checkpoints the cursor may pass now. The others wait, and the
+    /// worker asks again within a second, while the backfill and the address files continue.
+    ///
+    /// Every condition on the cursor's advance belongs here. It runs outside the database's lock.
+    pub fn count_admitted_checkpoints(&mut self, state: &State, nodes: &Nodes) -> Result<usize> {
+        if !self.pending.is_empty() && may_lack_history(state) {
+            let request = self
+                .origin_request
+                .get_or_insert_with(|| nodes.request_origin(state.cursor.chain_id));
+            let Some(ChainOrigin { recovery_point, .. }) = nodes.poll_origin(request) else {
+                return Ok(0);
+            };
+            if let Some(point) = recovery_point {
+                bail!(
+                    "this chain continues the halted chain {}, which the database has not read; \
+                     add --recovery-history to credit its deposits too, or --start-height 1 to skip them",
+                    point.chain_id
+                );
+            }
+        }
+        Ok(self.pending.len())
+    }
+
+    /// Moves the cursor of `state` over the first `count` pending checkpoints, and makes the new ones
+    /// unscanned. Returns `None` if a gap separates them from the cursor, as after a restore.
+    pub fn advance_cursor(
+        &mut self,
+        count: usize,
+        config: &ServiceConfig,
+        state: &mut State,
+    ) -> Result<Option<Batch>> {
+        let (checkpoints, start) = (&self.pending[..count], state.get_next_position());
+        check_cursor(&state.cursor, checkpoints)?;
+        if self.get_passed_height() >= start.height {
+            return Ok(None);
+        }
+        let minimum_ms = state.cursor.min_confirmation_delay_ms.unwrap_or(0);
+        for VerifiedCheckpoint { committee, cursor, .. } in checkpoints {
+            if cursor.checkpoint_height < start.height {
+                continue;
+            }
+            let (record, stored_ms) =
+                (committee.get_record(), state.cursor.min_confirmation_delay_ms);
+            state.cursor = *cursor;
+            state.block_interval_ms = record.parameters.map_or(0, |it| it.block_interval_ms);
+            if config.min_confirmation_delay.is_some() {
+                continue;
+            }
+            // Rule F22, with a minimum that another instance may have raised above that of this stream.
+            let minimum = Duration::from_millis(minimum_ms);
+            if let Some(actual) = record.parameters.map(|it| it.get_confirmation_delay())
+                && actual < minimum
+            {
+                return Err(
+                    StreamError::DelayTooShort { term: record.term, actual, minimum }.into()
+                );
+            }
+            state.cursor.min_confirmation_delay_ms =
+                cursor.min_confirmation_delay_ms.map(|own_ms| own_ms.max(minimum_ms)).or(stored_ms);
+        }
+        // The chain id has proven that no chain precedes it.
+        if may_lack_history(state) && self.origin_request.is_some() {
+            state.first_position = Position { height: 1, ..start };
+        }
+        state.add_unscanned(start..Position::MAX);
+        Ok(Some(create_batch(self.pending.drain(..count).collect())))
+    }
+
+    /// Restarts the stream if it is ahead of the committed `state`.
+    pub fn align_stream(&mut self, config: &ServiceConfig, state: &State) -> Result<()> {
+        let height = state.cursor.checkpoint_height;
+        if self.get_passed_height() > height {
+            tracing::warn!(
+                height,
+                "the database's cursor moved back, as after a restore; register again the addresses that it has lost"
+            );
+            (self.stream, self.pending) = (create_live_stream(config, state)?, Vec::new());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,177 @@
+//! Converts the value of `pawl_cursor.cursor` that an earlier release stored. No transfer changes its
+//! id or its table.
+//!
+//! | Version | Release | Has |
+//! |---|---|---|
+//! | 1 | 0.1.0 | A `StreamCursor` alone, and no address list |
+//! | 2, 3 | 0.2.0, 0.3.0 | A log of watched addresses, and requested rescans |
+//! | 4 | Between 0.3.0 and 0.4.0 | Automatic rescans |
+
+use anyhow::{Context, Result};
+use pawl_certificate::Hash;
+use pawl_client::StreamCursor;
+use serde::{Deserialize, de::IgnoredAny};
+
+use crate::{
+    position::Position,
+    row_audit::count_rows,
+    schema::ROLES_QUERY,
+    state::{HaltedChain, State, TableSummary},
+    store::Store,
+};
+
+/// The fields of versions 1 to 4 that still matter.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct OldState {
+    first_height: u64,
+    should_cover_history: bool,
+    history_start: Option<(Hash, u64)>,
+    halted_chains: Vec<IgnoredAny>,
+    previous_chain_last_credit_id: i64,
+    previous_chain_last_internal_id: i64,
+    previous_chain_last_change_id: i64,
+    watches_all_addresses: bool,
+    all_addresses_end_height: u64,
+    credits: TableSummary,
+    internal_transfers: TableSummary,
+    address_log: AddressLog,
+    missing_rows: MissingRows,
+    rescan: Option<Rescan>,
+    suspended_rescan: Option<Rescan>,
+    first_rescanned_height: Option<u64>,
+    first_unscanned_change_id: Option<i64>,
+    first_deferred_change_id: Option<i64>,
+    has_unscanned_history: bool,
+    reported_confirmation_delay_ms: u64,
+    block_interval_ms: u64,
+}
+
+#[derive(Default, Deserialize)]
+struct AddressLog {
+    last_id: i64,
+    digest: Option<Hash>,
+}
+
+#[derive(Default, Deserialize)]
+struct MissingRows {
+    current_chain: u64,
+    previous_chains: u64,
+}
+
+#[derive(Deserialize)]
+struct Rescan {
+    cursor: StreamCursor,
+}
+
+impl OldState {
+    fn has_moved(&self) -> bool {
+        self.history_start.is_some()
+            || self.previous_chain_last_credit_id > 0
+            || !self.halted_chains.is_empty()
+    }
+
+    /// Returns the lowest height of the current chain that the database has certainly scanned. Version 1
+    /// did not store its start, and later versions assumed 1 for such a database.
+    fn find_first_height(&self, store: &mut Store, list_height: u64) -> Result<u64> {
+        if self.has_moved() || list_height <= self.first_height {
+            return Ok(self.first_height);
+        }
+        let credit_height = store.scan_number("SELECT min(checkpoint_height) FROM pawl_credits")?;
+        let rescan_height = self.rescan.as_ref().map(|it| it.cursor.checkpoint_height + 1);
+        let heights = [credit_height, rescan_height, self.first_rescanned_height];
+        Ok(heights.into_iter().flatten().fold(list_height, u64::min).max(self.first_height))
+    }
+}
+
+/// Returns whether `pawl_address_changes` has all rows that `log` has hashed.
+fn is_log_complete(store: &mut Store, log: &AddressLog) -> Result<bool> {
+    let (mut digest, mut last_id) = (Hash::ZERO, 0);
+    while let rows @ [.., last] = &store.query_rows(
+        &format!(
+            "SELECT CAST(id AS text) AS id_text, address, action FROM pawl_address_changes
+             WHERE id > {last_id} AND id <= {} ORDER BY id LIMIT 10000",
+            log.last_id
+        ),
+        &[],
+    )?[..]
+    {
+        for row in rows {
+            let change = (digest, crate::store::parse_address(&row[1])?, row[2] == "add");
+            digest = pawl_certificate::hash_value("pawl/address-log", &change);
+        }
+        last_id = last[0].parse()?;
+    }
+    Ok(log.digest.is_none_or(|expected| expected == digest))
+}
+
+/// `text` is the stored value of `version`, and `chain_id` that of the committee record.
+/// The tables must have their new columns.
+pub(crate) fn migrate_state(
+    store: &mut Store,
+    version: u32,
+    text: &str,
+    chain_id: Hash,
+) -> Result<State> {
+    tracing::info!(version, "migrating the database");
+    let parse_text =
+        || serde_json::Result::Ok((serde_json::from_str(text)?, serde_json::from_str(text)?));
+    let (cursor, old): (StreamCursor, OldState) =
+        parse_text().context("pawl_cursor.cursor is corrupt")?;
+    let next_height = cursor.checkpoint_height + 1;
+    let list_height =
+        store.scan_number("SELECT first_height FROM pawl_address_changes ORDER BY id LIMIT 1")?;
+    let unlisted_height = if version == 1 { next_height } else { 0 };
+    let first_height = old.find_first_height(store, list_height.unwrap_or(unlisted_height))?;
+    let mut state = State::new(cursor, Position::new(0, first_height));
+    if let Some((chain_id, height)) = old.history_start {
+        let placeholder =
+            HaltedChain { is_placeholder: true, ..HaltedChain::new(chain_id, height) };
+        (state.halted_chains, state.first_position) =
+            (vec![placeholder], Position::new(-1, height));
+    } else if old.should_cover_history && !old.has_moved() {
+        state.first_position = Position::MIN;
+    }
+    state.recovery_ids = [old.previous_chain_last_credit_id, old.previous_chain_last_internal_id];
+    state.has_previous_network = old.history_start.is_none() && !old.halted_chains.is_empty();
+    // A stream takes the delay of protocol version 1 from the genesis, which no node of a successor has.
+    if cursor.chain_id != chain_id && old.reported_confirmation_delay_ms > 0 {
+        state.cursor.min_confirmation_delay_ms.get_or_insert(old.reported_confirmation_delay_ms);
+    }
+    state.block_interval_ms = old.block_interval_ms;
+
+    // Not every version stored where a list gave way to `--all-addresses`, so only the certain parts count.
+    let wildcard_start =
+        if list_height.is_none() { Position::MIN } else { state.get_next_position() };
+    state
+        .wildcard_ranges
+        .extend(old.watches_all_addresses.then_some(wildcard_start..Position::MAX));
+    if old.all_addresses_end_height > 1 && old.previous_chain_last_change_id == 0 {
+        let end_height = old.all_addresses_end_height.min(list_height.unwrap_or(u64::MAX));
+        state.wildcard_ranges.insert(Position::MIN..Position::new(0, end_height));
+    }
+
+    store.scan_rows("UPDATE pawl_internal_transfers SET is_reviewed = 1")?;
+    [state.credits, state.internal_transfers, state.address_changes] = count_rows(store)?.tables;
+    state.needs_own_addresses = state.internal_transfers.row_count > 0;
+    let query = format!("SELECT count(*) FROM ({ROLES_QUERY}) AS entry");
+    state.address_count = store.scan_number(&query)?.unwrap_or(0);
+    if !is_log_complete(store, &old.address_log)? {
+        let missing_count =
+            (old.address_log.last_id as u64).saturating_sub(state.address_changes.row_count);
+        state.missing_change_count = missing_count.max(1);
+    }
+    let missing_count = old.credits.row_count.saturating_sub(state.credits.row_count)
+        + old.internal_transfers.row_count.saturating_sub(state.internal_transfers.row_count)
+        + old.missing_rows.current_chain
+        + old.missing_rows.previous_chains;
+    state.record_missing_transfers(missing_count);
+    if missing_count > 0
+        || old.has_unscanned_history
+        || old.rescan.or(old.suspended_rescan).is_some()
+        || old.first_unscanned_change_id.or(old.first_deferred_change_id).is_some()
+    {
+        state.add_unscanned(Position::MIN..Position::MAX);
+    }
+    Ok(state)
+}

@@ -1,0 +1,195 @@
+//! The operator's changes to a database. Each is one of the service's transactions, needs no node, and
+//! is safe to repeat.
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::{
+    CheckpointName, DatabaseConfig, ListedAddress, Role, TransferKey, TransferRow,
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    network_check::check_network,
+    position::Position,
+    registry::{
+        Entry, REGISTRATION_CHUNK_SIZE, load_entries, pause_registration, sort_addresses,
+        update_entries,
+    },
+    state::{State, count_checkpoints},
+    store::Store,
+    watchdog::Watchdog,
+};
+
+/// The first checkpoint whose transfers to a registered address get rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RegistrationStart {
+    /// The first one of the database.
+    Earliest,
+    /// The one after the cursor, so that nothing is scanned again. Only for an address that nobody knows yet.
+    Unused,
+    From(CheckpointName),
+}
+
+/// A connection to a database that the service has created.
+pub struct Operator {
+    pub(crate) store: Store,
+}
+
+fn check_addresses(addresses: &[ListedAddress], state: &State) -> Result<()> {
+    state.network_name.as_ref().map_or(Ok(()), |name| check_network(addresses, name))
+}
+
+fn find_row(
+    store: &mut Store,
+    table: &str,
+    (hash, index): TransferKey,
+) -> Result<Option<TransferRow>> {
+    let clauses = format!("{table} WHERE transaction_hash = '{hash}' AND output_index = {index}");
+    Ok(store.load_transfers(&clauses)?.pop())
+}
+
+impl Operator {
+    pub fn open(config: &DatabaseConfig) -> Result<Self> {
+        let mut store = Store::open(config, false, Watchdog::default())?;
+        ensure!(
+            store.run_transaction(false, |store| store.has_relation("pawl_cursor"))?,
+            "the database has no table pawl_cursor; give the --database and --schema of the service, which creates it at its first start"
+        );
+        Ok(Self { store })
+    }
+
+    /// Gives `role` to the unknown ones of `addresses`, and makes all count from `start` at the latest.
+    /// Returns a position from which a repetition covers all that this registration does.
+    ///
+    /// Fails at an address with another role. A long list takes several transactions, so a failure may
+    /// leave a part of it registered.
+    pub fn register_addresses(
+        &mut self,
+        mut addresses: Vec<ListedAddress>,
+        role: Role,
+        start: RegistrationStart,
+    ) -> Result<CheckpointName> {
+        let mut state = self.store.run_transaction(false, Store::load_state)?;
+        check_addresses(&addresses, &state)?;
+        sort_addresses(&mut addresses);
+        let mut lowest_position = state.get_next_position();
+        for (index, chunk) in addresses.chunks(REGISTRATION_CHUNK_SIZE).enumerate() {
+            if index > 0 {
+                pause_registration();
+            }
+            ((), state) = self.store.update_state(|store, state| {
+                let position = match start {
+                    RegistrationStart::Earliest => Position::MIN,
+                    RegistrationStart::Unused => state.get_next_position(),
+                    // A history can give that chain another index.
+RegistrationStart::From(name) if state.halted_chains.iter().any(|it| it.is_placeholder && Some(it.chain_id) == name.chain_id) => Position::MIN,
+RegistrationStart::From(name) => state.find_position(name)?,
+                };
+                state.has_own_addresses |= role == Role::Own;
+                update_entries(store, state, chunk, |(address, text), entry| {
+                    let entry = entry.unwrap_or(Entry::new(role, position));
+                    ensure!(
+                        entry.role == role,
+                        "{} has the role {}, expected {role}; only `pawl deposits set-role` changes it",
+                        text.as_deref().map_or(address.to_string(), Into::into),
+                        entry.role
+                    );
+                    let first_position = entry.first_position.min(position);
+                    lowest_position = lowest_position.min(first_position);
+                    Ok(Entry { first_position, ..entry })
+                })
+            })?;
+        }
+        Ok(state.name_position(lowest_position.max(state.first_position)))
+    }
+
+    /// Gives `role` to `address`. Returns its held transfers if that is `deposit`, and otherwise its credits.
+    pub fn set_role(&mut self, address: ListedAddress, role: Role) -> Result<Vec<TransferRow>> {
+        let clauses = match role {
+            Role::Deposit => format!("{INTERNAL_TRANSFERS_TABLE} WHERE is_reviewed = 0 AND"),
+            Role::Own | Role::Foreign => format!("{CREDITS_TABLE} WHERE"),
+        };
+        let (clauses, addresses) =
+            (format!("{clauses} recipient = '{}' ORDER BY id", address.0), [address]);
+        self.store.update_state(|store, state| {
+            check_addresses(&addresses, state)?;
+            update_entries(store, state, &addresses, |_, entry| {
+                Ok(Entry {
+                    role,
+                    is_explicit: true,
+                    ..entry.unwrap_or(Entry::new(role, Position::MIN))
+                })
+            })
+        })?;
+        self.store.run_transaction(false, |store| store.load_transfers(&clauses))
+    }
+
+    /// Ends `--all-addresses` after the cursor.
+    pub fn end_wildcard(&mut self) -> Result<()> {
+        let end_range = |_: &mut Store, state: &mut State| {
+            state.wildcard_ranges.remove(state.get_next_position()..Position::MAX);
+            Ok(())
+        };
+        self.store.update_state(end_range).map(drop)
+    }
+
+    /// Decides the internal transfer `key`, and returns its row: that of `pawl_credits` if `should_credit`.
+    pub fn resolve_transfer(
+        &mut self,
+        key: TransferKey,
+        should_credit: bool,
+    ) -> Result<TransferRow> {
+        let resolve = |store: &mut Store, state: &mut State| {
+            if let Some(row) = find_row(store, CREDITS_TABLE, key)? {
+                ensure!(
+                    should_credit,
+                    "the transfer is the credit {}, and a credit is permanent",
+                    row.id
+                );
+                return Ok(row);
+            }
+            let row = find_row(store, INTERNAL_TRANSFERS_TABLE, key)?
+                .context("the transfer has no row")?;
+            let role =
+                load_entries(store, state, [row.recipient])?.get(&row.recipient).map(|it| it.role);
+            let statement = format!(
+                "UPDATE pawl_internal_transfers SET is_reviewed = 1 WHERE id = {} AND is_reviewed = 0
+                 RETURNING transaction_hash",
+                row.id
+            );
+            if role == Some(Role::Deposit) {
+                let held_count = store.query_rows(&statement, &[])?.len();
+                state.held_count = state.held_count.saturating_sub(held_count as u64);
+            } else if should_credit {
+                bail!(
+                    "the recipient {} is no deposit address; see `pawl deposits set-role`",
+                    row.recipient
+                );
+            }
+            if !should_credit {
+                return Ok(row);
+            }
+            store.require_no_conflict()?;
+            store.move_to_credits(row.id, state)?;
+            find_row(store, CREDITS_TABLE, key)?.context("the new credit has no row")
+        };
+        Ok(self.store.update_state(resolve)?.0)
+    }
+
+    /// Makes `end` the first checkpoint that the database covers. Returns how many unscanned ones it gives up.
+    pub fn skip_checkpoints(&mut self, end: CheckpointName) -> Result<u64> {
+        let skip = |_: &mut Store, state: &mut State| {
+            let (end, next_position) = (state.find_position(end)?, state.get_next_position());
+            ensure!(
+                end <= next_position,
+                "--below is {}, expected at most the checkpoint after the cursor, {}",
+                end.height,
+                next_position.height
+            );
+            let count_unscanned =
+                |state: &State| count_checkpoints(state.unscanned.iter().cloned());
+            let previous_count = count_unscanned(state);
+            state.first_position = state.first_position.max(end);
+            state.unscanned.remove(Position::MIN..end);
+            Ok(previous_count - count_unscanned(state))
+        };
+        Ok(self.store.update_state(skip)?.0)
+    }
+}

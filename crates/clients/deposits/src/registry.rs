@@ -1,0 +1,208 @@
+//! The role of each address. `pawl_address_changes` is a log, in which an address's newest row applies.
+//!
+//! Every lookup reads the log's index within the caller's transaction. No instance has a copy that a
+//! restore or another instance could outdate, and neither a start nor a registration reads the whole log.
+
+use std::{collections::HashMap, fmt, str::FromStr, thread, time::Duration};
+
+use anyhow::{Context, Result};
+use pawl_certificate::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ListedAddress,
+    position::Position,
+    state::State,
+    store::{Store, parse_address},
+};
+
+/// The addresses that one transaction registers, which bounds how long it blocks crediting.
+pub(crate) const REGISTRATION_CHUNK_SIZE: usize = 4000;
+/// SQLite has no queue of writers, so a bulk registration releases the lock for longer than they poll.
+const REGISTRATION_PAUSE: Duration = Duration::from_millis(3);
+/// Rows of a statement that has a parameter for each.
+const STATEMENT_ROW_COUNT: usize = 250;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// A customer's deposit address. Only a transfer to such an address is credited.
+    Deposit,
+    /// The exchange's hot, cold or change address. A transfer to it is internal.
+    Own,
+    /// Not the exchange's address. A transfer to it gets no row.
+    Foreign,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Deposit => "deposit",
+            Self::Own => "own",
+            Self::Foreign => "foreign",
+        })
+    }
+}
+
+impl FromStr for Role {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "deposit" => Ok(Self::Deposit),
+            "own" => Ok(Self::Own),
+            "foreign" => Ok(Self::Foreign),
+            _ => anyhow::bail!("the role is {text:?}, expected deposit, own or foreign"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Entry {
+    pub role: Role,
+    /// An earlier transfer to the address gets no row.
+    pub first_position: Position,
+    /// Whether `set-role` has chosen `role`, so that no file changes it.
+    pub is_explicit: bool,
+}
+
+impl Entry {
+    pub fn new(role: Role, first_position: Position) -> Self {
+        Self { role, first_position, is_explicit: false }
+    }
+
+    /// Returns the first position at which a transfer to the address gets a row.
+    fn get_first_covered(self) -> Position {
+        if self.role == Role::Foreign { Position::MAX } else { self.first_position }
+    }
+}
+
+/// Returns the entry of each of `addresses` that is registered.
+pub(crate) fn load_entries(
+    store: &mut Store,
+    state: &State,
+    addresses: impl IntoIterator<Item = Address>,
+) -> Result<HashMap<Address, Entry>> {
+    if state.address_changes.last_id == 0 {
+        return Ok(HashMap::new());
+    }
+    let query = "
+        SELECT address, CAST(id AS text), action, role, coalesce(CAST(first_chain_index AS text), ''),
+            CAST(first_height AS text)
+        FROM pawl_address_changes WHERE address = $1";
+    let parse_row = |row: Vec<String>| {
+        let first_position = match &row[4][..] {
+            "" => Position::MIN,
+            chain_index => Position::new(chain_index.parse()?, row[5].parse()?),
+        };
+        let entry =
+            Entry { role: row[3].parse()?, first_position, is_explicit: row[2] == "set-role" };
+        // Releases before 0.4.0 removed addresses.
+        Ok((row[1].parse::<i64>()?, parse_address(&row[0])?, (row[2] != "remove").then_some(entry)))
+    };
+    let rows = store.query_each(query, addresses)?.into_iter().map(parse_row);
+    let mut changes =
+        rows.collect::<Result<Vec<_>>>().context("pawl_address_changes is corrupt")?;
+    changes.sort_unstable_by_key(|(id, ..)| *id);
+    let mut entries = HashMap::with_capacity(changes.len());
+    for (_, address, entry) in changes {
+        match entry {
+            Some(entry) => entries.insert(address, entry),
+            None => entries.remove(&address),
+        };
+    }
+    Ok(entries)
+}
+
+/// Sorts `addresses`, so that a bulk registration writes each page of the indexes once, and keeps one
+/// element for each address. That has a text if any has.
+pub(crate) fn sort_addresses(addresses: &mut Vec<ListedAddress>) {
+    addresses.sort_unstable_by_key(|(address, text)| (*address, text.is_none()));
+    addresses.dedup_by_key(|(address, _)| *address);
+}
+
+/// Lets other writers take the lock between two transactions of a bulk registration.
+pub(crate) fn pause_registration() {
+    thread::sleep(REGISTRATION_PAUSE);
+}
+
+/// Gives each of the distinct `addresses` the entry that `select_entry` returns for its present one.
+/// Adds the positions that the new entries cover, and the old ones did not, to `State::unscanned`.
+pub(crate) fn update_entries(
+    store: &mut Store,
+    state: &mut State,
+    addresses: &[ListedAddress],
+    mut select_entry: impl FnMut(&ListedAddress, Option<Entry>) -> Result<Entry>,
+) -> Result<()> {
+    let old_entries = load_entries(store, state, addresses.iter().map(|(address, _)| *address))?;
+    let (mut rows, mut first_unscanned) = (Vec::new(), Position::MAX);
+    // The addresses that lose the role `deposit`, and those that gain it.
+    let mut changed_addresses = [Vec::new(), Vec::new()];
+    for listed @ (address, _) in addresses {
+        let old = old_entries.get(address).copied();
+        let entry @ Entry { role, first_position, is_explicit } = select_entry(listed, old)?;
+        if old == Some(entry) {
+            continue;
+        }
+        let old = old.unwrap_or(Entry::new(Role::Foreign, Position::MAX));
+        if entry.get_first_covered() < old.get_first_covered() {
+            first_unscanned = first_unscanned.min(first_position);
+        }
+        if (role == Role::Deposit) != (old.role == Role::Deposit) {
+            changed_addresses[usize::from(role == Role::Deposit)].push(*address);
+        }
+        state.address_count = (state.address_count + u64::from(role != Role::Foreign))
+            .saturating_sub(u64::from(old.role != Role::Foreign));
+        let action = if is_explicit { "set-role" } else { "add" };
+        let position = match first_position {
+            Position::MIN => "NULL, 1".into(),
+            Position { chain_index, height } => format!("{chain_index}, {height}"),
+        };
+        rows.push(format!("('{address}', '{action}', '{role}', {position})"));
+    }
+    for chunk in rows.chunks(STATEMENT_ROW_COUNT) {
+        let columns = "address, action, role, first_chain_index, first_height";
+        let statement =
+            format!("INSERT INTO pawl_address_changes ({columns}) VALUES {}", chunk.join(","));
+        store.query_rows(&statement, &[])?;
+    }
+    state.address_changes.row_count += rows.len() as u64;
+    [state.address_changes.last_id] = store.find_last_ids(["pawl_address_changes"])?;
+    state.add_unscanned(first_unscanned..Position::MAX);
+    if state.internal_transfers.row_count > 0 {
+        let query = "SELECT recipient FROM pawl_internal_transfers WHERE recipient = $1 AND is_reviewed = 0";
+        let [released, held] = changed_addresses.map(|it| store.query_each(query, it));
+        state.held_count =
+            (state.held_count + held?.len() as u64).saturating_sub(released?.len() as u64);
+    }
+    insert_texts(store, addresses)
+}
+
+/// Makes every entry cover all positions. Call it if the stored ones may refer to other checkpoints
+/// than they did, so that they could hide a deposit.
+pub(crate) fn clear_first_positions(store: &mut Store) -> Result<()> {
+    let statement = "UPDATE pawl_address_changes SET first_chain_index = NULL WHERE first_chain_index IS NOT NULL";
+    store.scan_rows(statement).map(drop)
+}
+
+/// Stores the text of each of `addresses` that has one, unless `pawl_addresses` has another.
+fn insert_texts(store: &mut Store, addresses: &[ListedAddress]) -> Result<()> {
+    let texts =
+        Vec::from_iter(addresses.iter().filter_map(|(it, text)| Some((it, text.as_deref()?))));
+    texts.chunks(STATEMENT_ROW_COUNT).try_for_each(|chunk| {
+        let rows =
+            (1..).zip(chunk).map(|(number, (address, _))| format!("('{address}', ${number})"));
+        let rows = Vec::from_iter(rows).join(",");
+        let statement = format!("INSERT INTO pawl_addresses VALUES {rows} ON CONFLICT DO NOTHING");
+        store.query_rows(&statement, &Vec::from_iter(chunk.iter().map(|(_, text)| *text))).map(drop)
+    })
+}
+
+/// Returns the Base58 or Bech32 form of each of `addresses` that was registered in one.
+pub(crate) fn load_texts(
+    store: &mut Store,
+    addresses: impl IntoIterator<Item = Address>,
+) -> Result<HashMap<Address, String>> {
+    let query = "SELECT recipient, address FROM pawl_addresses WHERE recipient = $1";
+    let rows = store.query_each(query, addresses)?.into_iter();
+    rows.map(|mut row| Ok((parse_address(&row[0])?, row.remove(1)))).collect()
+}

@@ -1,0 +1,118 @@
+//! The crediting rule, and the one operation that writes rows for receipts.
+//!
+//! | Recipient | Row |
+//! |---|---|
+//! | Unregistered, `foreign`, or registered from a later position | None |
+//! | `own` | Internal |
+//! | `deposit`, and a sender is `deposit` or `own` | Internal, and held for the operator's decision |
+//! | `deposit` | Credit |
+//!
+//! The exchange pays a deposit address only as a customer's withdrawal. The third case guards against a
+//! breach of that contract, as far as a receipt shows one.
+
+use anyhow::{Result, ensure};
+use pawl_api::Deposit;
+use pawl_bitcoin_types::list_senders;
+use pawl_certificate::Hash;
+
+use crate::{
+    CheckpointName, Role,
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    registry::{load_entries, load_texts},
+    state::State,
+    store::Store,
+};
+
+pub(crate) const OWN_ADDRESSES_ADVICE: &str = "add --own-addresses FILE, which lists every hot, cold and \
+    change address that --addresses has ever listed, and may be empty. Sweeps and change must go to \
+    addresses that are not deposit addresses";
+
+/// A new row of `pawl_credits`.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Credit {
+    #[serde(flatten)]
+    pub deposit: Deposit,
+    /// The recipient as it was registered, if that is in the format of a Bitcoin-family chain.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+}
+
+/// The verified transfers of consecutive checkpoints.
+pub(crate) struct Batch {
+    pub chain_id: Hash,
+    pub first_height: u64,
+    /// One element for each checkpoint, in ledger order.
+    pub transfers: Vec<Vec<Deposit>>,
+}
+
+/// Writes the absent rows of those checkpoints of `batch` that are in `State::unscanned`, and removes them
+/// from it. Returns the new credits.
+pub(crate) fn scan_batch(
+    store: &mut Store,
+    state: &mut State,
+    batch: Batch,
+) -> Result<Vec<Credit>> {
+    let Batch { chain_id, first_height: height, transfers } = batch;
+    let start = state.find_position(CheckpointName { chain_id: Some(chain_id), height })?;
+    let (mut end, mut candidates) = (start, Vec::new());
+    for transfers in transfers {
+        if state.unscanned.contains(&end) {
+            candidates.extend(transfers.into_iter().map(|transfer| (end, transfer)));
+        }
+        end = end.get_successor();
+    }
+    if start < end {
+        state.unscanned.remove(start..end);
+    }
+
+    let recipients =
+        load_entries(store, state, candidates.iter().map(|(_, it)| it.receipt.recipient))?;
+    // Each element has the recipient's role, and whether the wildcard applies.
+    let transfers = Vec::from_iter(candidates.into_iter().filter_map(|(position, transfer)| {
+        let is_wildcard = state.wildcard_ranges.contains(&position);
+        let entry = recipients.get(&transfer.receipt.recipient);
+        let role =
+            entry.filter(|it| is_wildcard || it.first_position <= position).map(|it| it.role);
+        let role = role.or(is_wildcard.then_some(Role::Deposit))?;
+        (role != Role::Foreign).then_some((transfer, role, is_wildcard))
+    }));
+    let guarded =
+        transfers.iter().filter(|(_, role, is_wildcard)| *role == Role::Deposit && !is_wildcard);
+    // The nodes' word on the network is not verified, but a receipt is.
+    ensure!(
+        state.has_own_addresses
+            || !guarded.clone().any(|(it, ..)| it.receipt.output_index.is_some()),
+        "the chain is of the Bitcoin family; {OWN_ADDRESSES_ADVICE}"
+    );
+    let mut senders =
+        load_entries(store, state, guarded.flat_map(|(it, ..)| list_senders(&it.receipt)))?;
+    senders.retain(|_, entry| entry.role != Role::Foreign);
+    let (mut credits, mut internal_transfers) = (Vec::new(), Vec::new());
+    for (transfer, role, is_wildcard) in transfers {
+        let is_internal = role == Role::Own
+            || (!is_wildcard
+                && !senders.is_empty()
+                && list_senders(&transfer.receipt).iter().any(|it| senders.contains_key(it)));
+        if is_internal { &mut internal_transfers } else { &mut credits }.push(transfer);
+    }
+
+    for Deposit { receipt, .. } in
+        store.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, state)?
+    {
+        if recipients[&receipt.recipient].role == Role::Deposit {
+            state.held_count += 1;
+            tracing::warn!(
+                key = %format_args!("{}:{}", receipt.transaction_hash, receipt.output_index.unwrap_or(0)),
+                "a transfer from one of your addresses to a deposit address is held; decide it with `pawl deposits resolve`"
+            );
+        }
+    }
+    let credits = store.insert_transfers(CREDITS_TABLE, credits, state)?;
+    let outputs = credits.iter().filter(|it| it.receipt.output_index.is_some());
+    let texts = load_texts(store, outputs.map(|it| it.receipt.recipient))?;
+    let create_credit = |deposit: Deposit| Credit {
+        address: texts.get(&deposit.receipt.recipient).cloned(),
+        deposit,
+    };
+    Ok(credits.into_iter().map(create_credit).collect())
+}

@@ -1,0 +1,77 @@
+//! The columns, indexes and views whose definition both database systems accept.
+
+use anyhow::{Context, Result};
+
+use crate::{
+    database::{CREDITS_TABLE, INSERTED_COLUMNS, TRANSFER_TABLES},
+    store::Store,
+};
+
+/// The definition of `pawl_address_roles`. An address's newest row applies.
+pub(crate) const ROLES_QUERY: &str = "
+    SELECT address, role FROM pawl_address_changes AS change
+    WHERE action <> 'remove' AND NOT EXISTS (
+        SELECT 1 FROM pawl_address_changes AS later
+        WHERE later.address = change.address AND later.id > change.id)";
+
+/// The table, name and type of each column that schema version 5 adds, in new and in migrated tables.
+const VERSION_5_COLUMNS: [[&str; 3]; 3] = [
+    ["pawl_address_changes", "role", "text NOT NULL DEFAULT 'deposit'"],
+    ["pawl_address_changes", "first_chain_index", "integer"],
+    ["pawl_internal_transfers", "is_reviewed", "integer NOT NULL DEFAULT 0"],
+];
+
+/// Returns the definition of `pawl_held_transfers`. The service reads no view, so that its role needs
+/// no new privilege after a migration.
+pub(crate) fn format_held_query() -> String {
+    format!(
+        "SELECT {INSERTED_COLUMNS} FROM pawl_internal_transfers WHERE is_reviewed = 0
+         AND EXISTS (SELECT 1 FROM ({ROLES_QUERY}) AS entry WHERE address = recipient AND role = 'deposit')"
+    )
+}
+
+/// Creates what the tables of `Database::create_tables` lack. Runs no statement that needs their owner
+/// if nothing is missing.
+pub(crate) fn complete_schema(store: &mut Store) -> Result<()> {
+    let mut statements = Vec::new();
+    for [table, name, definition] in VERSION_5_COLUMNS {
+        if !store.has_column(table, name)? {
+            statements.push(format!("ALTER TABLE {table} ADD COLUMN {name} {definition}"));
+        }
+    }
+    let invalid_query = format!(
+        "SELECT {INSERTED_COLUMNS} FROM pawl_credits
+         WHERE EXISTS (SELECT 1 FROM ({ROLES_QUERY}) AS entry WHERE address = recipient AND role <> 'deposit')"
+    );
+    // The index has every column, so that a lookup reads one leaf page.
+    let index =
+        "ON pawl_address_changes (address, id, action, role, first_chain_index, first_height)";
+    for (kind, name, definition) in [
+        ("INDEX", "pawl_address_changes_address", index.into()),
+        ("VIEW", "pawl_address_roles", format!("AS {ROLES_QUERY}")),
+        ("VIEW", "pawl_held_transfers", format!("AS {}", format_held_query())),
+        ("VIEW", "pawl_invalid_credits", format!("AS {invalid_query}")),
+    ] {
+        if !store.has_relation(name)? {
+            statements.push(format!("CREATE {kind} {name} {definition}"));
+        }
+    }
+    for table in TRANSFER_TABLES {
+        let (key_index, recipient_index) =
+            (format!("{table}_output"), format!("{table}_recipient"));
+        match (store.has_relation(&key_index)?, store.has_indexes || table != CREDITS_TABLE) {
+            (false, true) => statements.extend([
+                format!(
+                    "CREATE UNIQUE INDEX {key_index} ON {table} (transaction_hash, output_index)"
+                ),
+                format!("CREATE INDEX IF NOT EXISTS {recipient_index} ON {table} (recipient, id)"),
+            ]),
+            (true, false) => statements.extend(
+                [key_index, recipient_index].map(|it| format!("DROP INDEX IF EXISTS {it}")),
+            ),
+            _ => {}
+        }
+    }
+    (statements.iter().try_for_each(|statement| store.scan_rows(statement).map(drop)))
+        .context("cannot change the tables; start once as the role that owns them")
+}

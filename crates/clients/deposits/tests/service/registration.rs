@@ -1,0 +1,338 @@
+//! A registration only adds, and the backfill credits the earlier deposits of its addresses.
+
+use std::fs;
+
+use pawl_certificate::{Address, hash_value};
+use pawl_client::StreamCursor;
+use pawl_deposits::{RegistrationStart, RescanRequest, Role, ServiceConfig, run_service};
+use pawl_fixtures::*;
+
+use crate::*;
+
+test_on_each_database!(
+    addresses_can_be_added_while_running,
+    outdated_file_hides_no_deposit,
+    restore_while_running_loses_no_listed_address,
+    lost_rows_of_the_registry_are_reported_and_registered_again,
+    backfill_survives_restarts_and_further_additions,
+    unused_address_needs_no_backfill_and_a_start_bounds_one,
+    pruned_checkpoints_stay_unscanned_until_a_node_has_them_or_they_are_skipped,
+    invalid_file_stops_no_crediting,
+    large_file_is_registered_in_steps_between_which_another_instance_credits,
+    later_record_skips_only_the_deposits_below_the_start_height,
+);
+
+fn create_setup(height: u64, recipients: &[u8]) -> Setup {
+    let setup = Setup::new(TestChain::create_sample(height));
+    setup.watch_recipients(recipients);
+    setup
+}
+
+#[track_caller]
+fn assert_all_credited(setup: &Setup, database: &TestDatabase, height: usize) {
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(setup.list_receipts(height)));
+}
+
+fn addresses_can_be_added_while_running(database: TestDatabase) {
+    let setup = create_setup(7, &[2]);
+    // Recipient 2 stays registered although the new file lacks it.
+    run_with(setup.create_config(&database, 7), |_| setup.watch_recipients(&[0, 1, 3])).unwrap();
+    assert_all_credited(&setup, &database, 7);
+    assert_eq!(setup.run_rescan(&database, 7).unwrap(), []);
+}
+
+fn outdated_file_hides_no_deposit(database: TestDatabase) {
+    let setup = create_setup(9, &[0]);
+    for (recipients, height) in [(&[0][..], 2), (&[1, 2], 2), (&[0], 9), (&[3], 9)] {
+        setup.watch_recipients(recipients);
+        setup.run_until(&database, height).unwrap();
+    }
+    assert_all_credited(&setup, &database, 9);
+}
+
+/// The backup also lacks the role of the hot wallet 3, which the first file has listed.
+fn restore_while_running_loses_no_listed_address(database: TestDatabase) {
+    let setup = create_setup(9, &[2, 3]);
+    setup.run_until(&database, 1).unwrap();
+    create_backup(&database, 0);
+    setup.watch_recipients(&[0, 1]);
+    setup.list_own_addresses(&[3]);
+    let restore_once = |commit_count| {
+        if commit_count == 1 {
+            restore_backup(&database, 0);
+        }
+    };
+    run_with(setup.create_config(&database, 9), restore_once).unwrap();
+    let mut expected = setup.list_receipts(9);
+    expected.retain(|receipt| receipt.recipient != Address([3; 32]));
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
+fn lost_rows_of_the_registry_are_reported_and_registered_again(database: TestDatabase) {
+    let setup = create_setup(7, &[0, 1, 2]);
+    setup.run_until(&database, 0).unwrap();
+    register(&database, 3, Role::Deposit, RegistrationStart::Unused).unwrap();
+    database.execute_sql("DELETE FROM pawl_address_changes WHERE id IN (2, 4)");
+    setup.run_until(&database, 7).unwrap();
+    assert_eq!(read_state(&database)["missing_change_count"], 2);
+    register(&database, 3, Role::Deposit, RegistrationStart::Earliest).unwrap();
+    setup.run_rescan(&database, 7).unwrap();
+    assert_all_credited(&setup, &database, 7);
+    assert_eq!(read_state(&database)["missing_change_count"], 0);
+}
+
+fn backfill_survives_restarts_and_further_additions(database: TestDatabase) {
+    let setup = create_setup(12, &[9]);
+    setup.run_until(&database, 12).unwrap();
+    for recipient in 0..4 {
+        setup.watch_recipients(&[recipient]);
+        let config = setup.create_config(&database, 12);
+        assert_error(run_service(config, |_| anyhow::bail!("interrupted")), "interrupted");
+    }
+    // Neither a file without the addresses nor a later rescan shortens the backfill.
+    setup.watch_recipients(&[9]);
+    let rescan = Some(RescanRequest::From(10.into()));
+    run_with(ServiceConfig { rescan, ..setup.create_config(&database, 1) }, |_| {}).unwrap();
+    assert_all_credited(&setup, &database, 12);
+}
+
+#[test]
+fn continual_additions_do_not_starve_the_backfill() {
+    let (setup, database) = (create_setup(12, &[9]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 12).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    // Each commit covers one of the four terms.
+    let add_address = |commit_count| {
+        if commit_count < 4 {
+            register(
+                &database,
+                100 + commit_count as u8,
+                Role::Deposit,
+                RegistrationStart::Earliest,
+            )
+            .unwrap();
+        } else {
+            assert_all_credited(&setup, &database, 12);
+        }
+    };
+    run_with(setup.create_config(&database, 12), add_address).unwrap();
+}
+
+fn unused_address_needs_no_backfill_and_a_start_bounds_one(database: TestDatabase) {
+    let setup = create_setup(9, &[9]);
+    setup.run_until(&database, 6).unwrap();
+    setup.node.set_first_retained_height(7);
+    assert_eq!(register(&database, 2, Role::Deposit, RegistrationStart::Unused).unwrap().height, 7);
+    assert_eq!(setup.run_until(&database, 9).unwrap(), [70, 90].map(create_receipt));
+    setup.node.set_first_retained_height(0);
+    assert_eq!(setup.run_rescan(&database, 9).unwrap(), []);
+    for (start, height, ids) in [
+        (RegistrationStart::From(4.into()), 4, &[50][..]),
+        (RegistrationStart::Unused, 4, &[]),
+        (RegistrationStart::Earliest, 1, &[10, 30]),
+    ] {
+        assert_eq!(register(&database, 2, Role::Deposit, start).unwrap().height, height);
+        assert_eq!(
+            setup.run_until(&database, 9).unwrap(),
+            Vec::from_iter(ids.iter().map(|id| create_receipt(*id)))
+        );
+    }
+}
+
+fn pruned_checkpoints_stay_unscanned_until_a_node_has_them_or_they_are_skipped(
+    database: TestDatabase,
+) {
+    let [setup, archive] = [(); 2].map(|()| create_setup(12, &[9]));
+    setup.run_until(&database, 11).unwrap();
+    setup.node.set_first_retained_height(4);
+    setup.watch_recipients(&[0]);
+    // The node prunes again during the backfill.
+    let mut config = setup.create_config(&database, 11);
+    let result = run_with(config.clone(), |_| setup.node.set_first_retained_height(10));
+    assert_error(result, "are unscanned");
+    assert!([60, 100, 112].iter().all(|id| database.read_credits().contains(&create_receipt(*id))));
+    config.rpc_urls.push(archive.node.url.parse().unwrap());
+    run_with(config, |_| {}).unwrap();
+    let expected = [20, 32, 60, 72, 100, 112].map(create_receipt).into();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+
+    setup.watch_recipients(&[2]);
+    assert_error(setup.run_until(&database, 11), ":10`");
+    assert_error(open_operator(&database).skip_checkpoints(13.into()), "expected at most");
+    assert_eq!(open_operator(&database).skip_checkpoints(10.into()).unwrap(), 9);
+    setup.watch_recipients(&[3]);
+    assert_eq!(setup.run_until(&database, 11).unwrap(), [create_receipt(111)]);
+}
+
+#[test]
+fn unreachable_node_and_a_gap_delay_only_the_checkpoints_that_they_hide() {
+    let (setup, database) = (create_setup(12, &[9]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 9).unwrap();
+    setup.node.set_gap(4);
+    setup.watch_recipients(&[0]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = setup.create_config(&database, 9);
+    config.rpc_urls.push(format!("http://{}", listener.local_addr().unwrap()).parse().unwrap());
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    assert_error(run_with(config, |_| {}), "are unscanned");
+    assert_eq!(database.read_credits(), [60, 72].map(create_receipt));
+}
+
+fn invalid_file_stops_no_crediting(database: TestDatabase) {
+    let setup = create_setup(9, &[0, 1, 2]);
+    let [first, second] = [0, 3].map(|byte| Address([byte; 32]));
+    let invalid_text = format!("name,address\nAlice,{first}\n#tag,{second}\n");
+    let write_text = |text: &str| fs::write(&setup.address_file, text).unwrap();
+    // The file becomes invalid while the service runs, and is still invalid at the next start.
+    assert_error(
+        run_with(setup.create_config(&database, 6), |_| write_text(&invalid_text)),
+        "line 3",
+    );
+    assert_error(setup.run_until(&database, 9), "line 3");
+    let mut expected = setup.list_receipts(9);
+    expected.retain(|receipt| receipt.recipient != second);
+    assert_eq!(database.read_credits(), expected);
+    assert_error(setup.run_until(&TestDatabase::create_sqlite(), 99), "line 3");
+    write_text(&invalid_text.replace("#tag", "\"#tag\""));
+    setup.run_until(&database, 9).unwrap();
+    assert_all_credited(&setup, &database, 9);
+}
+
+#[test]
+fn invalid_own_file_delays_new_deposit_addresses_and_no_crediting_even_after_a_restore() {
+    let (setup, database) = (create_setup(9, &[0]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    setup.watch_recipients(&[1]);
+    let break_file = |commit_count| {
+        if commit_count == 1 {
+            fs::write(&setup.own_address_file, format!("{}\n0x12\n", Address([2; 32]))).unwrap();
+            setup.watch_recipients(&[1, 2]);
+            restore_backup(&database, 0);
+        }
+    };
+    assert_error(run_with(setup.create_config(&database, 9), break_file), "line 2");
+    assert_eq!(database.read_credits(), [20, 32, 60, 72].map(create_receipt));
+}
+
+/// The second instance's start and registration must not hold the lock for a time that grows with the file.
+fn large_file_is_registered_in_steps_between_which_another_instance_credits(
+    database: TestDatabase,
+) {
+    const ADDRESS_COUNT: u64 = 20_000;
+    let (first, second) = (create_setup(9, &[0, 1, 2]), create_setup(9, &[9]));
+    first.run_until(&database, 1).unwrap();
+    let addresses = (0..ADDRESS_COUNT).map(|index| Address(hash_value("test/address", &index).0));
+    write_addresses(&second.address_file, addresses.chain([Address([3; 32])]));
+    // Each transaction that changes the state records how many addresses it has added.
+    let action = "INSERT INTO steps SELECT count(*) FROM pawl_address_changes;";
+    database.execute_sql("CREATE TABLE steps (row_count bigint)");
+    database.execute_sql(&match database.is_postgres() {
+        true => format!(
+            "CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {action} RETURN NULL; END $$;
+             CREATE TRIGGER record AFTER UPDATE ON pawl_cursor FOR EACH ROW EXECUTE FUNCTION record()"
+        ),
+        false => format!("CREATE TRIGGER record AFTER UPDATE ON pawl_cursor BEGIN {action} END"),
+    });
+    std::thread::scope(|scope| {
+        for setup in [&first, &second] {
+            scope.spawn(|| setup.run_until(&database, 9).unwrap());
+        }
+    });
+    assert_all_credited(&first, &database, 9);
+    let rows = database.query_rows(
+        "SELECT CAST(row_count AS text) FROM steps GROUP BY row_count ORDER BY steps.row_count",
+    );
+    let counts = Vec::from_iter(rows.concat().iter().map(|text| text.parse::<u64>().unwrap()));
+    assert!(counts.len() > 5 && counts.windows(2).all(|it| it[1] - it[0] <= 4000), "{counts:?}");
+
+    // A start with the same file writes the state once.
+    database.execute_sql("DELETE FROM steps");
+    second.run_until(&database, 9).unwrap();
+    assert_eq!(database.query_rows("SELECT CAST(count(*) AS text) FROM steps"), [["1"]]);
+}
+
+#[test]
+fn restore_during_the_registration_of_a_large_file_loses_no_address() {
+    let (setup, database) = (create_setup(1, &[9]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    create_backup(&database, 0);
+    write_addresses(
+        &setup.address_file,
+        (0..20_000u64).map(|index| Address(hash_value("test/address", &index).0)),
+    );
+    // The first commit is the backfill for the first addresses.
+    let mut has_restored = false;
+    run_with(setup.create_config(&database, 1), |commit_count| {
+        if commit_count == 1 {
+            restore_backup(&database, 0);
+            has_restored = true;
+        }
+    })
+    .unwrap();
+    assert!(has_restored);
+    assert_eq!(
+        database.query_rows("SELECT CAST(count(*) AS text) FROM pawl_address_roles"),
+        [["20001"]]
+    );
+}
+
+#[test]
+fn rewrite_that_preserves_length_and_modification_time_is_read() {
+    let (setup, database) = (create_setup(9, &[0]), TestDatabase::create_sqlite());
+    let modification_time = fs::metadata(&setup.address_file).unwrap().modified().unwrap();
+    let rewrite_file = |commit_count: usize| {
+        setup.watch_recipients(&[commit_count.min(3) as u8]);
+        setup.address_file.as_file().set_modified(modification_time).unwrap();
+    };
+    run_with(setup.create_config(&database, 9), rewrite_file).unwrap();
+    assert_all_credited(&setup, &database, 9);
+}
+
+fn later_record_skips_only_the_deposits_below_the_start_height(database: TestDatabase) {
+    let setup = create_setup(7, &[0, 1, 2, 3]);
+    let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[2]);
+    let run_service = |database: &TestDatabase, start_height, rescan| {
+        let config = setup.create_config(database, 7);
+        run_with(ServiceConfig { initial_cursor, start_height, rescan, ..config }, |_| {}).unwrap()
+    };
+    assert_eq!(run_service(&TestDatabase::create_sqlite(), None, None), setup.list_receipts(7));
+    assert_eq!(run_service(&TestDatabase::create_sqlite(), Some(8), None), []);
+    setup.watch_recipients(&[9]);
+    run_service(&database, Some(6), None);
+    setup.watch_recipients(&[0, 1, 2]);
+    assert_eq!(run_service(&database, None, None), [60, 61, 70, 72].map(create_receipt));
+    assert_eq!(run_service(&database, None, Some(RescanRequest::Complete)), []);
+    let rescan = Some(RescanRequest::From(3.into()));
+    assert_eq!(run_service(&database, None, rescan), [30, 32, 50].map(create_receipt));
+    // A later addition covers what the rescan has added to the range.
+    setup.watch_recipients(&[3]);
+    assert_eq!(run_service(&database, Some(6), None), [31, 71].map(create_receipt));
+}
+
+#[test]
+fn corrected_start_height_applies_unless_it_would_skip_a_deposit_of_a_used_database() {
+    let (setup, database) = (create_setup(9, &[0, 1, 2, 3]), TestDatabase::create_sqlite());
+    let run_from = |start_height, until_height| {
+        let config = setup.create_config(&database, until_height);
+        run_with(ServiceConfig { start_height: Some(start_height), ..config }, |_| {}).unwrap()
+    };
+    assert_eq!([run_from(2, 0), run_from(1_000_000, 9)], [[], []]);
+    assert_eq!(run_from(7, 9), [70, 71, 72, 90].map(create_receipt));
+    assert_eq!(run_from(5, 9), [50, 60, 61].map(create_receipt));
+
+    let database = TestDatabase::create_sqlite();
+    setup.run_until(&database, 1).unwrap();
+    run_with(ServiceConfig { start_height: Some(7), ..setup.create_config(&database, 9) }, |_| {})
+        .unwrap();
+    assert_all_credited(&setup, &database, 9);
+}
+
+#[test]
+fn start_height_and_its_rescan_need_no_checkpoint_of_an_earlier_term() {
+    let (setup, database) = (create_setup(9, &[0, 1, 2, 3]), TestDatabase::create_sqlite());
+    setup.node.set_first_retained_height(7);
+    let config = ServiceConfig { start_height: Some(8), ..setup.create_config(&database, 9) };
+    assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(90)]);
+    assert_eq!(setup.run_rescan(&database, 9).unwrap(), []);
+}

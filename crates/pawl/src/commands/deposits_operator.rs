@@ -1,0 +1,191 @@
+//! The subcommands of `pawl deposits`.
+
+use std::{
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, ensure};
+use pawl_client::SecretUrl;
+use pawl_deposits::{
+    CheckpointName, DatabaseConfig, Operator, RegistrationStart, Role, TransferKey, export_history,
+    parse_address, parse_transfer_key, read_address_list, read_transfer_keys,
+};
+
+/// The exit status of `compare` if it has found a difference.
+const DIFFERENCE_STATUS: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct DatabaseArguments {
+    /// A SQLite file, or a postgres:// URL
+    #[arg(long, env = "PAWL_DATABASE", hide_env_values = true, default_value = "deposits.sqlite")]
+    database: SecretUrl,
+    /// The PostgreSQL schema of the tables. By default search_path selects it
+    #[arg(long, value_name = "NAME")]
+    schema: Option<String>,
+}
+
+impl From<DatabaseArguments> for DatabaseConfig {
+    fn from(arguments: DatabaseArguments) -> Self {
+        Self { location: arguments.database, schema: arguments.schema }
+    }
+}
+
+impl DatabaseArguments {
+    fn open_operator(self) -> Result<Operator> {
+        Operator::open(&self.into())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Decision {
+    /// Move the row to pawl_credits
+    Credit,
+    /// Keep the row in pawl_internal_transfers
+    Internal,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Register addresses, and print the checkpoint from which they count. Issue them only afterwards
+    Register {
+        /// deposit, own or foreign
+        #[arg(long)]
+        role: Role,
+        /// Scan no earlier checkpoint. Never use it for an address that you have issued
+        #[arg(long)]
+        unused: bool,
+        /// Ignore the transfers below this checkpoint. By default all count
+        #[arg(long, value_name = "[CHAIN_ID:]HEIGHT", conflicts_with = "unused")]
+        from: Option<CheckpointName>,
+        /// A list of addresses. Without it or an ADDRESS, the list is read from standard input
+        #[arg(long, conflicts_with = "addresses")]
+        file: Option<PathBuf>,
+        #[arg(value_name = "ADDRESS")]
+        addresses: Vec<String>,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
+    /// Correct the role of an address, and print its held transfers or invalid credits
+    SetRole {
+        /// An address, or `all` with the role foreign, which ends --all-addresses
+        address: String,
+        /// deposit, own or foreign
+        role: Role,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
+    /// Decide a row of pawl_held_transfers, and print the resulting row
+    Resolve {
+        #[arg(value_name = "HASH:INDEX", value_parser = parse_transfer_key)]
+        key: TransferKey,
+        decision: Decision,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
+    /// Give up the checkpoints that no node retains, for this and every later backfill
+    Skip {
+        /// The first checkpoint to keep
+        #[arg(long, value_name = "[CHAIN_ID:]HEIGHT")]
+        below: CheckpointName,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
+    /// Compare the keys that your accounting has booked with pawl_credits, and print each difference
+    #[command(
+        after_help = "Exit status: 0 no difference, 3 differences, 75 try again, 1 or 2 an error."
+    )]
+    Compare {
+        /// One transaction_hash and output_index per line, or - for standard input
+        #[arg(default_value = "-")]
+        file: PathBuf,
+        /// The last id that the accounting has read. Later credits need not be booked
+        #[arg(long, value_name = "ID")]
+        last_id: Option<i64>,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
+    /// Beside a Bitcoin-family chain, print the checkpoints of a halted network for --previous-history
+    ExportHistory {
+        /// A committee record of that network
+        #[arg(long, value_name = "FILE")]
+        committee: PathBuf,
+        /// A node of that network. Repeat it, or separate addresses with commas, for failover
+        #[arg(long = "rpc-url", value_name = "URL", required = true, value_delimiter = ',')]
+        rpc_urls: Vec<SecretUrl>,
+        /// The last checkpoint to print: at least the checkpoint_height of pawl_cursor
+        #[arg(long, value_name = "HEIGHT")]
+        until_height: u64,
+    },
+}
+
+fn print_json_lines(values: &[impl serde::Serialize]) -> Result<()> {
+    let mut output = BufWriter::new(io::stdout().lock());
+    for value in values {
+        writeln!(output, "{}", serde_json::to_string(value)?)?;
+    }
+    Ok(output.flush()?)
+}
+
+pub fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Register { role, unused, from, file, addresses, database } => {
+            let mut operator = database.open_operator()?;
+            let addresses = if addresses.is_empty() {
+                let path = file.unwrap_or("-".into());
+                read_address_list(&path)
+                    .with_context(|| format!("cannot read addresses from {}", path.display()))?
+            } else {
+                let parse_argument = |(number, text): (u32, &String)| {
+                    parse_address(text).with_context(|| format!("ADDRESS {number}"))
+                };
+                (1..).zip(&addresses).map(parse_argument).collect::<Result<_>>()?
+            };
+            let start = match from {
+                Some(name) => RegistrationStart::From(name),
+                None if unused => RegistrationStart::Unused,
+                None => RegistrationStart::Earliest,
+            };
+            writeln!(io::stdout(), "{}", operator.register_addresses(addresses, role, start)?)?;
+        }
+        Command::SetRole { address, role, database } if address == "all" => {
+            ensure!(
+                role == Role::Foreign,
+                "the role of `all` is {role}, expected foreign; see --all-addresses"
+            );
+            database.open_operator()?.end_wildcard()?;
+        }
+        Command::SetRole { address, role, database } => {
+            print_json_lines(&database.open_operator()?.set_role(parse_address(&address)?, role)?)?;
+        }
+        Command::Resolve { key, decision, database } => {
+            let row =
+                database.open_operator()?.resolve_transfer(key, decision == Decision::Credit)?;
+            print_json_lines(&[row])?;
+        }
+        Command::Skip { below, database } => {
+            let count = database.open_operator()?.skip_checkpoints(below)?;
+            writeln!(io::stdout(), "skipped {count} unscanned checkpoints")?;
+        }
+        Command::Compare { file, last_id, database } => {
+            let keys = read_transfer_keys(&file)
+                .with_context(|| format!("cannot read keys from {}", file.display()))?;
+            let differences = database.open_operator()?.compare_keys(&keys, last_id)?;
+            print_json_lines(&differences)?;
+            if !differences.is_empty() {
+                return Ok(DIFFERENCE_STATUS.into());
+            }
+        }
+        Command::ExportHistory { committee, rpc_urls, until_height } => {
+            let committee = pawl_audit::read_committee(&committee)?;
+            export_history(
+                &rpc_urls,
+                &committee,
+                until_height,
+                BufWriter::new(io::stdout().lock()),
+            )?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

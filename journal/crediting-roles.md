@@ -1,0 +1,79 @@
+# Roles and one scan replace the crediting rule
+
+Replaces `sweep-classification.md`, `sweep-classification-regressions.md`, `undecidable-credits.md`, `crediting-state.md`,
+`automatic-rescan-faults.md`, `ids-after-a-restore.md`, and the entries on pruning, repairs and rescans of `pawl deposits`.
+
+## The problem
+
+The rule was "credit a transfer to a listed address unless its sender is listed". An independent tester (a model) deposited 20 coins beside
+Litecoin, bumped a withdrawal's fee, swept the wallet, and got 30 coins of credits. Fourteen more defects of credits were listed, and each
+earlier fix had added a case: 4 kinds of scan, 34 fields of state, 5 options with which the operator answered a stop.
+
+Two causes were under all of them. One list meant both "a customer's address" and "our money", so a sweep differed from a deposit only
+in its payer, which change and MWEB hide. And the rule had a negation, so each addition changed past answers, and a replay needed the
+list as it had been, which a restore loses.
+
+## The design
+
+The invariants are at the top of the crate's `lib.rs`. A credit depends on the recipient's role. The state has one set of unscanned
+checkpoints; the live stream, a registration, `--rescan`, a wrong row count and a recovery only add to it, and `scan_batch` alone removes from it.
+
+These were rejected in a Python model, before any Rust (failing seeds of 1,000):
+
+| Rule | Seeds | Why |
+|---|---:|---|
+| First input, as before | 864 | Unlisted change, inputs without an address |
+| All inputs in the receipt | 863 | They do not show who owns change |
+| The exchange declares its transaction ids | 744 | A miner determines the id of a payment out of MWEB, and a restore loses declarations |
+| Roles | 0 of 20,000 | |
+
+## The oracle on the real service
+
+`tests/service/model.rs` ports that model: real databases, certificates and streams, two instances, a node that lags and omits receipts.
+
+The binary of b94fd333 got the model's workload on SQLite, for one chain and with no fault but late listing, since it has no commands for the others.
+Its one list had the deposit and own addresses. Measured on processes, with 50 seeds a row:
+
+| Chain | Listing | Wrong credit | Stopped for a person | Right |
+|---|---|---:|---:|---:|
+| Built-in | In time | 0 | 0 | 50 |
+| Built-in | Late | 3 | 28 | 19 |
+| Bitcoin family | In time | 41 | 0 | 9 |
+| Bitcoin family | Late | 37 | 9 | 4 |
+
+The new service passes the seeds that the test runs, with all faults, on both databases.
+
+## Where the code departs from the model
+
+| The model | The code | Why |
+|---|---|---|
+| Only `set-role` changes a role. | `--own-addresses` also changes a deposit address that `set-role` has not touched. | Otherwise an operator who names the hot wallet after its registration, or whose database is restored to before the migration, keeps getting false credits with the right option on the command line. The change is in the safe direction: an internal row can become a credit, but a credit may already be withdrawn. It also makes the migration need no code for own addresses. |
+| A migrated address counts from its logged height. | It counts from the database's start. | The logged height is when the address was added. Its earlier deposits were credited by a rescan, and a repair must write those again. |
+| A stored pointer makes the backfill wrap around. | Each pass reads a snapshot of the ranges. | The same guarantee while a process lives, without state. Only restarts that are more frequent than a pass, together with additions, can starve it. |
+| Chain indexes start at 0. | They are signed. | A history that the nodes had hidden prepends chains, and stored positions must not shift. |
+| A registration's position is permanent. | A move from a lost branch, and a lost cursor, clear all positions. | `--unused` at height 85 of a branch says nothing about height 81 of the recovered one. The model's recoveries only truncate, so it never saw this. |
+| Missing rows cause a rescan. | They also alert for a day, and lost rows of the registry until `--rescan`. | The repair can end between two scrapes, and nothing can repair a lost `register`. |
+| A bad file alerts. | It is fatal if the database has never had a file of that role. | A typing error in a new setup should fail at once. Afterwards an exit would stop all crediting for one row. |
+| `skip` drops ranges. | It also raises the database's start. | Otherwise the next addition brings the same alert back. |
+
+A halted network beside Litecoin has no history that a chain id commits to. `export-history` writes its checkpoints in the format of a recovery
+history, and the database's last checkpoint authenticates them by parent hashes. So the backfill has one reader for both.
+
+## Ids
+
+An id is the greater of the last id plus 1 and the Unix time in microseconds. An earlier entry rejected the clock because a complete restore
+then gives the same deposits new ids. That was the wrong thing to protect: readers must be idempotent on the key anyway, and the Python model lost a
+deposit in 653 of 1,000 seeds with a reader that only followed counted ids. Such a reader now misses no row that the service writes.
+Starting at 1 and jumping to the clock only at a restart would have kept small ids, but an instance behind a connection pool cannot always see
+a failover. Two holes remain, which `compare` finds. One is a clock that is set back past lost ids. The Rust model found the other, at seed 16,
+after I had asserted that there was none: a row is lost before the reader sees it, the reader passes its id, and a backup then brings it back.
+The service writes nothing in that history, so no choice of ids helps.
+
+## What went wrong on the way
+
+- The backfill hung if it had to start inside the term that the cursor had just completed. The stored cursor then names the *next* committee, and
+  a proof for that record can need a checkpoint that does not exist yet: 150 s beside Litecoin, and for ever on a halted chain. The anchor is now
+  the cursor's parent, which the cursor's own hash authenticates.
+- The progress of a large file's registration was first meant to be in memory. A restore between two steps would then have recorded the file
+  as complete without its first addresses. The progress is in the state, so it is restored with the rows.
+- While `--own-addresses` was invalid, the deposit file was not read, and a scan waited for that file after a restore: a stop by one bad line, again.
