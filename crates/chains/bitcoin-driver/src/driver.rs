@@ -30,11 +30,13 @@ use tracing::{error, info, warn};
 use crate::{
     CallError, PeerConnection, RpcClient,
     connection_expiry::ConnectionExpiry,
-    execute_request,
     invalidation::list_mweb_transactions,
     mempool_reader::{MempoolReader, list_mempool, verify_submissions},
-    node_check::{CheckedNode, Severity, check_tip_serialization, find_own_peer, list_other_peers},
-    supervision::{CHECK_INTERVAL, HEARTBEAT_TIMEOUT, supervise_connection},
+    node_check::{
+        CheckedNode, SettingFaults, Severity, check_tip_serialization, find_own_peer,
+        list_other_peers,
+    },
+    supervision::{HEARTBEAT_TIMEOUT, supervise_peer},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -160,7 +162,7 @@ struct NodeLink {
 /// What is wrong with a node that has a session.
 #[derive(Default)]
 struct Faults {
-    settings: Vec<String>,
+    settings: SettingFaults,
     peer_port: Option<String>,
 }
 
@@ -237,18 +239,22 @@ impl NodeLink {
     }
 
     /// Fails on a fault that rules out the session, and returns the others.
-    async fn check_node(&self, is_first_session: bool) -> Result<Vec<String>, CallError> {
+    async fn check_node(&self, is_first_session: bool) -> Result<SettingFaults, CallError> {
         if is_first_session {
-            return self.get_checked_node().check_requirements(Severity::FirstSession).await;
+            return self.get_checked_node().check_requirements(Severity::FirstSession, None).await;
         }
         self.disconnect_other_peers().await?;
-        self.get_checked_node().check_requirements(Severity::EverySession).await
+        self.get_checked_node().check_requirements(Severity::EverySession, None).await
     }
 
     async fn repeat_settings_check(&self) -> Result<Infallible, CallError> {
         loop {
             sleep(SETTINGS_CHECK_INTERVAL).await;
-            let faults = self.get_checked_node().list_faults().await?;
+            let previous_faults = Some(self.lock_faults().settings.clone());
+            let faults = self
+                .get_checked_node()
+                .check_requirements(Severity::EverySession, previous_faults)
+                .await?;
             self.lock_faults().settings = faults;
         }
     }
@@ -391,12 +397,13 @@ impl NodeLink {
         self.send_report(NodeReport::BlockAnnounced(None)).await;
         let activity = connection.activity.clone();
         loop {
-            let announcement = connection.wait_for_announcement();
-            let announcement =
-                supervise_connection(announcement, &activity, || self.is_node_locked()).await?;
-            let announcement = announcement
-                .unwrap_or_else(|| Err(io::Error::other("the node is idle, and answers no ping")))
-                .map_err(convert_peer_error)?;
+            let result = supervise_peer(
+                connection.wait_for_announcement(),
+                &activity,
+                &self.endpoint.client,
+            )
+            .await?;
+            let announcement = result.map_err(convert_peer_error)?;
             if let Some(&hash) = announcement.blocks.last() {
                 self.send_report(NodeReport::BlockAnnounced(Some(convert_hash(hash)))).await;
             }
@@ -405,13 +412,6 @@ impl NodeLink {
                 self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
             }
         }
-    }
-
-    /// Returns whether the node has held its validation lock, without which it answers no ping, for a while.
-    async fn is_node_locked(&self) -> Result<bool, CallError> {
-        let start_time = Instant::now();
-        self.endpoint.client.call::<IgnoredAny>("getblockcount", ()).await?;
-        Ok(start_time.elapsed() > CHECK_INTERVAL / 4)
     }
 
     /// Announces the transactions that have entered the mempool since its previous listing. The node
@@ -441,7 +441,10 @@ impl NodeLink {
             {
                 self.send_report(NodeReport::MempoolRead(transactions)).await;
             }
-            let mut response = execute_request(client, self.network, request.clone()).await?;
+            let mut response = self
+                .endpoint
+                .execute_request(self.network, &self.user_agent, request.clone())
+                .await?;
             if let (
                 NodeRole::Enforcing,
                 NodeRequest::SendTransactions(sent),
@@ -511,7 +514,7 @@ impl NodeLink {
         let fault = {
             let Faults { settings, peer_port } = &*self.lock_faults();
             let faults = Vec::from_iter(
-                settings.iter().chain(peer_port).chain(&other_peer).map(String::as_str),
+                settings.values().chain(peer_port).chain(&other_peer).map(String::as_str),
             );
             (!faults.is_empty()).then(|| faults.join("; "))
         };

@@ -4,6 +4,7 @@ mod connection_expiry;
 mod connector;
 mod driver;
 mod invalidation;
+mod large_blocks;
 mod mempool_reader;
 mod node_check;
 mod peer_connection;

@@ -30,8 +30,16 @@ pub(crate) enum Severity {
     /// The first session, so that pawl changes no node that has been named by mistake. Once it enforces the
     /// certificates on a node, it continues.
     FirstSession,
-    /// Every session, whose calls would damage the node or the mirror. Only a restart of the node changes the result.
+    /// Every session, whose calls would damage the node or the mirror.
     EverySession,
+}
+
+/// How often a check is made in one session.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Frequency {
+    /// Only a restart of the node makes it fail.
+    Once,
+    Repeated,
 }
 
 /// A node, and what is expected of it.
@@ -48,28 +56,33 @@ pub(crate) struct CheckedNode<'a> {
 type Check = for<'a> fn(&'a CheckedNode<'a>) -> BoxFuture<'a, Result<(), CallError>>;
 
 const ALL_ROLES: &[NodeRole] = &[Enforcing, Border, FinalOnly];
+const ISOLATED_ROLES: &[NodeRole] = &[Enforcing, FinalOnly];
 
 /// Every requirement that the RPC can show, in the order of the checks. Those of the peer port are checked by
 /// connecting to it. `docs/bitcoin.md` lists both.
-const REQUIREMENTS: [(&[NodeRole], Severity, Check); 14] = {
+const REQUIREMENTS: [(&[NodeRole], Severity, Frequency, Check); 14] = {
+    use Frequency::*;
     use Severity::*;
     [
-        (ALL_ROLES, EverySession, |it| check_network(it).boxed()),
-        (&[Enforcing], FirstSession, |it| check_methods(it).boxed()),
-        (&[Border, FinalOnly], Advisory, |it| check_methods(it).boxed()),
-        (&[Enforcing, FinalOnly], EverySession, |it| check_version(it).boxed()),
-        (ALL_ROLES, EverySession, |it| check_import(it.client).boxed()),
-        (ALL_ROLES, EverySession, |it| check_tip_serialization(it.client, it.role).boxed()),
-        (&[Enforcing], FirstSession, |it| check_pruning(it.client).boxed()),
-        (&[Enforcing], FirstSession, |it| check_initial_download(it).boxed()),
-        (&[Enforcing], FirstSession, |it| check_relay(it.client).boxed()),
-        (&[Enforcing, FinalOnly], FirstSession, |it| check_anchor(it).boxed()),
-        (&[Enforcing, FinalOnly], FirstSession, |it| check_isolation(it).boxed()),
-        (&[Border], Advisory, |it| check_relay(it.client).boxed()),
-        (&[Border], Advisory, |it| check_initial_download(it).boxed()),
-        (&[Border], Advisory, |it| check_public_peers(it).boxed()),
+        (ALL_ROLES, EverySession, Once, |it| check_network(it).boxed()),
+        (&[Enforcing], FirstSession, Once, |it| check_methods(it).boxed()),
+        (&[Border, FinalOnly], Advisory, Once, |it| check_methods(it).boxed()),
+        (ISOLATED_ROLES, EverySession, Once, |it| check_version(it).boxed()),
+        (ALL_ROLES, EverySession, Once, |it| check_import(it.client).boxed()),
+        (ALL_ROLES, EverySession, Once, |it| check_tip_serialization(it.client, it.role).boxed()),
+        (&[Enforcing], FirstSession, Once, |it| check_pruning(it.client).boxed()),
+        (&[Enforcing], FirstSession, Repeated, |it| check_initial_download(it).boxed()),
+        (&[Enforcing], FirstSession, Repeated, |it| check_relay(it.client).boxed()),
+        (ISOLATED_ROLES, FirstSession, Repeated, |it| check_anchor(it).boxed()),
+        (ISOLATED_ROLES, FirstSession, Repeated, |it| check_isolation(it).boxed()),
+        (&[Border], Advisory, Repeated, |it| check_relay(it.client).boxed()),
+        (&[Border], Advisory, Repeated, |it| check_initial_download(it).boxed()),
+        (&[Border], Advisory, Repeated, |it| check_public_peers(it).boxed()),
     ]
 };
+
+/// The reason of each failed check, by its index in [`REQUIREMENTS`].
+pub(crate) type SettingFaults = BTreeMap<usize, String>;
 
 #[derive(Deserialize)]
 struct ChainInfo {
@@ -98,33 +111,24 @@ pub(crate) struct PeerInfo {
 }
 
 impl CheckedNode<'_> {
-    /// Checks the node before a session. Fails on a fault of at least `min_severity`, and returns the others.
+    /// Fails on a fault of at least `min_severity`, and returns the others. `previous_faults` is `None` before a
+    /// session, and then the previous result.
     pub async fn check_requirements(
         &self,
         min_severity: Severity,
-    ) -> Result<Vec<String>, CallError> {
-        self.run_checks(Severity::EverySession, min_severity).await
-    }
-
-    /// Returns the faults that can begin or end during a session.
-    pub async fn list_faults(&self) -> Result<Vec<String>, CallError> {
-        self.run_checks(Severity::FirstSession, Severity::EverySession).await
-    }
-
-    async fn run_checks(
-        &self,
-        max_checked: Severity,
-        min_fatal: Severity,
-    ) -> Result<Vec<String>, CallError> {
-        let mut faults = Vec::new();
-        for (roles, severity, check) in REQUIREMENTS {
-            if roles.contains(&self.role) && severity <= max_checked {
+        previous_faults: Option<SettingFaults>,
+    ) -> Result<SettingFaults, CallError> {
+        let (is_repetition, mut faults) =
+            (previous_faults.is_some(), previous_faults.unwrap_or_default());
+        for (index, (roles, severity, frequency, check)) in REQUIREMENTS.into_iter().enumerate() {
+            if roles.contains(&self.role) && (!is_repetition || frequency == Frequency::Repeated) {
                 match check(self).await {
-                    Err(CallError::Misconfigured(reason)) if severity < min_fatal => {
-                        faults.push(reason)
+                    Ok(()) => faults.remove(&index),
+                    Err(CallError::Misconfigured(reason)) if severity < min_severity => {
+                        faults.insert(index, reason)
                     }
-                    result => result?,
-                }
+                    Err(error) => return Err(error),
+                };
             }
         }
         Ok(faults)

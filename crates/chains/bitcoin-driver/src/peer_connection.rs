@@ -1,4 +1,4 @@
-//! A connection to a node's peer port, which only listens to its announcements.
+//! A connection to a node's peer port, which listens to its announcements, and delivers only large blocks.
 //!
 //! It replaces ZMQ, which Debian's `litecoind` lacks. It also counts as the peer without which a
 //! node gives no mining template.
@@ -8,6 +8,7 @@ use std::{io, net::SocketAddr, time::Duration};
 use bitcoin::{
     BlockHash, Txid,
     consensus::{deserialize, serialize},
+    hashes::{Hash as _, sha256d},
     p2p::{
         Address, Magic, ServiceFlags,
         message::{NetworkMessage, RawNetworkMessage},
@@ -15,7 +16,7 @@ use bitcoin::{
         message_network::VersionMessage,
     },
 };
-use pawl_bitcoin::Network;
+use pawl_bitcoin::{Network, RawBlock};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::TcpStream,
@@ -32,6 +33,8 @@ const COMMAND_RANGE: std::ops::Range<usize> = 4..16;
 const LENGTH_RANGE: std::ops::Range<usize> = 16..20;
 /// Holds the largest `inv`, of 50,000 entries.
 const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+/// A block is written in parts of this size, each of which counts as activity.
+const BLOCK_PART_BYTES: usize = 64 << 10;
 /// The `bitcoin` crate cannot decode every message of every chain, so all others are skipped.
 const DECODED_COMMANDS: [&[u8]; 4] = [b"verack\0", b"ping\0", b"pong\0", b"inv\0"];
 
@@ -119,21 +122,37 @@ impl PeerConnection {
         let handshake = async {
             self.send_message(NetworkMessage::Verack).await?;
             // The node announces nothing until it has processed the `verack`, as the `pong` shows.
-            self.send_message(NetworkMessage::Ping(0)).await?;
-            loop {
-                match self.read_message().await? {
-                    NetworkMessage::Pong(_) => {
-                        self.is_pinging = true;
-                        return Ok(());
-                    }
-                    NetworkMessage::Ping(nonce) => {
-                        self.send_message(NetworkMessage::Pong(nonce)).await?
-                    }
-                    _ => {}
-                }
-            }
+            self.wait_for_pong(0).await?;
+            self.is_pinging = true;
+            Ok(())
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    }
+
+    /// Returns once the node has processed `block`. The `bitcoin` crate cannot encode an extension block.
+    pub(crate) async fn send_block(&mut self, RawBlock(bytes): &RawBlock) -> io::Result<()> {
+        let (length, checksum) = ((bytes.len() as u32).to_le_bytes(), sha256d::Hash::hash(bytes));
+        let header =
+            [&self.magic.to_bytes()[..], b"block\0\0\0\0\0\0\0", &length, &checksum[..4]].concat();
+        for part in [&header[..]].into_iter().chain(bytes.chunks(BLOCK_PART_BYTES)) {
+            self.stream.write_all(part).await?;
+            self.activity.record_transfer();
+        }
+        self.wait_for_pong(1).await
+    }
+
+    /// Sends a ping with `nonce`, which the node answers after all earlier messages.
+    async fn wait_for_pong(&mut self, nonce: u64) -> io::Result<()> {
+        self.send_message(NetworkMessage::Ping(nonce)).await?;
+        loop {
+            match self.read_message().await? {
+                NetworkMessage::Pong(actual) if actual == nonce => return Ok(()),
+                NetworkMessage::Ping(nonce) => {
+                    self.send_message(NetworkMessage::Pong(nonce)).await?
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Answers pings until the node announces something, and pings a silent node. Not cancel-safe.

@@ -21,8 +21,6 @@ const NOT_FOUND_CODE: i32 = -5;
 const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
 /// The start of the message for `MAX_FEE_EXCEEDED`, which shares its code with other errors.
 const MAX_FEE_MESSAGE: &str = "Fee exceeds maximum";
-/// A node closes the connection of a request above 32 MiB. Blocks are in hexadecimal, and their calls add to that.
-const MAX_SUBMITTED_BYTES: usize = (16 << 20) - (64 << 10);
 /// What `testmempoolaccept` reports once a transaction has passed the checks that need no inputs.
 pub const MISSING_INPUTS: &str = "missing-inputs";
 const TIP_METHOD: &str = "getblockchaininfo";
@@ -104,6 +102,7 @@ pub async fn find_reject_reason(
 }
 
 /// Returns the answer that [`NodeRequest`] specifies. An error ends the session.
+/// Submitted blocks must fit one RPC request; [`crate::NodeEndpoint::execute_request`] takes any.
 pub async fn execute_request(
     client: &RpcClient,
     network: Network,
@@ -120,19 +119,6 @@ pub async fn execute_request(
                 check_serialization(client, block).await?;
             }
             NodeResponse::Blocks(blocks)
-        }
-        NodeRequest::SubmitBlocks(blocks)
-            if blocks.iter().map(|block| block.0.len()).sum::<usize>() > MAX_SUBMITTED_BYTES =>
-        {
-            let mut results = Vec::new();
-            for block in &blocks {
-                results.push(submit_block(client, block).await?);
-            }
-            NodeResponse::Submitted { results, tip: get_tip(client).await? }
-        }
-        NodeRequest::ImportBlock(block) if block.0.len() > MAX_SUBMITTED_BYTES => {
-            let result = submit_block(client, &block).await?;
-            NodeResponse::Imported { result, tip: get_tip(client).await?, block: None }
         }
         NodeRequest::SubmitBlocks(blocks) => {
             let calls = blocks.iter().map(create_submission).chain([(TIP_METHOD, json!([]))]);
@@ -277,20 +263,6 @@ async fn check_serialization(client: &RpcClient, block: &RawBlock) -> Result<(),
         Some(hash) => check_block_size(client, NodeHash(hash), block.0.len()).await,
         None => Ok(()),
     }
-}
-
-async fn submit_block(client: &RpcClient, block: &RawBlock) -> Result<SubmitResult, CallError> {
-    let byte_count = block.0.len();
-    if byte_count > MAX_SUBMITTED_BYTES {
-        return Ok(SubmitResult::Rejected(format!(
-            "the block has {byte_count} bytes, and submitblock takes at most {MAX_SUBMITTED_BYTES}"
-        )));
-    }
-    client
-        .call_methods(vec![create_submission(block)])
-        .await?
-        .take_result()
-        .map(convert_submit_result)
 }
 
 pub(crate) async fn get_parent_hash(

@@ -30,6 +30,7 @@ pub const RPC_METHODS: [(&[NodeRole], &[&str]); 3] = [
             "getrpcinfo",
             "sendrawtransaction",
             "submitblock",
+            "submitheader",
         ],
     ),
     (

@@ -5,6 +5,7 @@
 //! pawl waits must show activity, or the node must confirm on another connection that it is busy.
 
 use std::{
+    io,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -12,9 +13,10 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::sleep;
+use serde::de::IgnoredAny;
+use tokio::time::{Instant, sleep};
 
-use crate::CallError;
+use crate::{CallError, RpcClient};
 
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Intervals are counted, so that a pause of this process is not mistaken for silence of the node.
@@ -56,12 +58,27 @@ pub(crate) async fn supervise_connection<T, F: Future<Output = Result<bool, Call
     }
 }
 
+/// As [`supervise_connection`], for the peer port of the node of `client`. A loss is an I/O error.
+pub(crate) async fn supervise_peer<T>(
+    operation: impl Future<Output = io::Result<T>>,
+    activity: &Activity,
+    client: &RpcClient,
+) -> Result<io::Result<T>, CallError> {
+    // This call waits for the validation lock, like the node's answer to a ping.
+    let is_node_locked = || async {
+        let start_time = Instant::now();
+        client.call::<IgnoredAny>("getblockcount", ()).await?;
+        Ok(start_time.elapsed() > CHECK_INTERVAL / 4)
+    };
+    let result = supervise_connection(operation, activity, is_node_locked).await?;
+    Ok(result.unwrap_or_else(|| Err(io::Error::other("the node is idle, and answers no ping"))))
+}
+
 #[cfg(test)]
 mod tests {
     use std::future::{pending, ready};
 
     use rand::{RngExt, SeedableRng, rngs::StdRng};
-    use tokio::time::Instant;
 
     use super::*;
 

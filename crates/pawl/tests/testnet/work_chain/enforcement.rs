@@ -9,7 +9,7 @@ use std::{
 };
 
 use pawl_api::work_chain::GetWorkChain;
-use pawl_bitcoin::{NodeRequest, NodeResponse, RawBlock, SubmitResult};
+use pawl_bitcoin::NodeRequest;
 use pawl_bitcoin_driver::{PeerConnection, execute_request};
 use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
 use serde_json::{Value, json};
@@ -178,24 +178,6 @@ fn empty_node_with_rpcserialversion_is_refused_once_it_has_blocks() {
     let (_node, _follower) = (cluster.start_node(node), cluster.start_pawl(1));
     mine_blocks(miner, 1);
     cluster.wait_for_final_tip(1, miner);
-}
-
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn block_above_the_request_limit_is_rejected_without_ending_the_session() {
-    let cluster = Cluster::create_files();
-    let (node, network) = (cluster.get_enforcing_node(0), cluster.launcher.chain.get_network());
-    let _process = cluster.start_node(node);
-    let send_request = |request| {
-        RUNTIME
-            .block_on(async { execute_request(&node.create_client(), network, request).await })
-            .unwrap()
-    };
-    let create_block = |byte_count| RawBlock(vec![0; byte_count].into());
-    let response = send_request(NodeRequest::ImportBlock(create_block(17 << 20)));
-    assert!(matches!(response, NodeResponse::Imported { result: SubmitResult::Rejected(_), .. }));
-    let response = send_request(NodeRequest::SubmitBlocks(vec![create_block(9 << 20); 2]));
-    assert!(matches!(response, NodeResponse::Submitted { results, .. } if results.len() == 2));
 }
 
 #[test]

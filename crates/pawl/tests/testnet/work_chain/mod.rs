@@ -7,6 +7,7 @@ mod enforcement;
 mod exchange;
 mod final_only;
 mod fixture;
+mod large_blocks;
 mod lossy_proxy;
 mod mining;
 mod mweb;
