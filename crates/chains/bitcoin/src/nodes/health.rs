@@ -5,10 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 use pawl_certificate::BlockId;
 use pawl_status::{WorkNodeRole, WorkNodeState, WorkNodeStatus};
 
-use crate::{NodeReport, NodeRole};
+use super::Sessions;
+use crate::{Lane, NodeReport, NodeRole};
 
 /// Exceeds the time in which the driver notices a loss, and so the time between two of its reports.
 pub(super) const EVIDENCE_LIFETIME: Duration = Duration::from_secs(20);
+/// A node whose validation hangs still passes the health check, which takes no lock.
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 struct Evidence {
@@ -16,6 +19,8 @@ struct Evidence {
     time: Option<Duration>,
     is_connected: bool,
     fault: Option<String>,
+    /// Since when the request of [`Lane::Chain`] has been outstanding.
+    request_time: Option<Duration>,
 }
 
 pub(crate) struct NodeHealth {
@@ -36,7 +41,16 @@ impl NodeHealth {
             NodeReport::Connected { .. } => (evidence.is_connected, evidence.fault) = (true, None),
             NodeReport::Disconnected => evidence.is_connected = false,
             NodeReport::Checked { fault } => evidence.fault.clone_from(fault),
+            NodeReport::Response { lane: Lane::Chain, .. } => evidence.request_time = None,
             _ => {}
+        }
+    }
+
+    /// Records which nodes have an outstanding request.
+    pub fn record_requests(&mut self, now: Duration, sessions: &Sessions) {
+        for (role, evidence) in &mut self.evidence {
+            let is_outstanding = evidence.is_connected && !sessions.is_idle(*role, Lane::Chain);
+            evidence.request_time = is_outstanding.then(|| evidence.request_time.unwrap_or(now));
         }
     }
 
@@ -53,7 +67,12 @@ impl NodeHealth {
     ) -> Vec<WorkNodeStatus> {
         let create_status = |(&role, evidence): (&NodeRole, &Evidence)| {
             let (tip, chain_fault) = describe_node(role);
-            let faults = Vec::from_iter(evidence.fault.clone().into_iter().chain(chain_fault));
+            let wait = evidence.request_time.map(|time| now.saturating_sub(time));
+            let stall = wait.filter(|wait| *wait > STALL_TIMEOUT).map(|wait| {
+                format!("has not answered a request about its chain for {} s; restart it if its log shows no progress", wait.as_secs())
+            });
+            let faults =
+                Vec::from_iter([evidence.fault.clone(), chain_fault, stall].into_iter().flatten());
             let age = evidence.time.map(|time| now.saturating_sub(time));
             let state = match age {
                 None => WorkNodeState::Unknown,

@@ -163,14 +163,29 @@ fn reindex_node_with_displaced_branch() -> (BitcoinSimulation, Status) {
     (simulation, status)
 }
 
+/// `-reindex` discards a node's invalid marks, and no call deletes a block from its files.
 #[test]
-fn reindexed_node_leaves_the_heavier_branch_again() {
+fn reindexed_node_gives_no_template_and_no_checkpoint_until_it_leaves_the_heavier_branch() {
     let (mut simulation, status) = reindex_node_with_displaced_branch();
     let get_hash =
         |it: &BitcoinSimulation| it.get_node(4, ENFORCING).get_active_hash(status.finalized_height);
     assert_ne!(get_hash(&simulation), Some(status.finalized_hash));
-    simulation.run_for(seconds(1));
-    assert_eq!(get_hash(&simulation), Some(status.finalized_hash));
+    // The invalidation is slow, so that certificates arrive before it.
+    simulation.set_invalidation_delay(4, seconds(1));
+    let get_executed_height =
+        |it: &BitcoinSimulation| it.get_gadget(4).unwrap().get_checkpoints().get_executed().height;
+    let (executed_height, deadline) =
+        (get_executed_height(&simulation), simulation.get_time() + seconds(60));
+    while get_hash(&simulation) != Some(status.finalized_hash) {
+        assert_eq!(
+            (simulation.request_template(4), get_executed_height(&simulation)),
+            (None, executed_height)
+        );
+        assert!(simulation.get_time() < deadline);
+        simulation.run_for(seconds(1) / 100);
+    }
+    assert!(get_status(&simulation, 0).checkpoint_height > executed_height);
+    simulation.set_invalidation_delay(4, seconds(0));
     finish_run(simulation);
 }
 
@@ -245,12 +260,4 @@ fn node_that_restarts_on_a_stale_block_executes_the_certificate_below_it() {
     simulation.run_for(seconds(5));
     assert_eq!(get_status(&simulation, machine).finalized_hash, first.hash);
     assert_eq!(simulation.get_node(machine, role).get_tip(), tip);
-}
-
-#[test]
-#[ignore = "-reindex discards a node's invalid marks, and no call deletes a block from its files"]
-fn open_defect_reindexed_node_starts_on_the_certified_chain() {
-    let (simulation, status) = reindex_node_with_displaced_branch();
-    let hash = simulation.get_node(4, ENFORCING).get_active_hash(status.finalized_height);
-    assert_eq!(hash, Some(status.finalized_hash));
 }

@@ -113,14 +113,20 @@ fn open_defect_displaced_mweb_payment_that_pawl_never_saw_unmined_reaches_the_mi
     assert_within_timeout("the payment is relayed", || is_in_mempool(miner, &hash));
 }
 
+/// Litecoin Core 0.21.2, which pawl refuses on public networks, hangs on the copy. 0.21.5.6 discards it.
 #[test]
-#[ignore = "Litecoin Core 0.21.2 hangs on a copy of a block with an altered MWEB input"]
-fn open_defect_block_becomes_final_after_a_copy_with_an_altered_mweb_input() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn copy_with_an_altered_mweb_input_is_replaced_or_its_node_is_reported_as_stalled() {
+    if !is_litecoin() {
+        return;
+    }
     let cluster = Cluster::create_files();
     let nodes @ [node, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
-    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let ([_node, border_process], signer) =
+        (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
     create_mweb_wallet(border);
     cluster.wait_for_final_tip(0, border);
+    let final_hash = cluster.get_status(0).unwrap().finalized_hash;
     drop(signer);
 
     send_balance(border, "mweb");
@@ -131,15 +137,22 @@ fn open_defect_block_becomes_final_after_a_copy_with_an_altered_mweb_input() {
     let prefix = if commitment.starts_with("08") { "09" } else { "08" };
     let altered_block =
         raw_block.as_str().unwrap().replace(commitment, &[prefix, &commitment[2..]].concat());
-    RUNTIME.block_on(async {
-        let client = node.create_client().with_timeout(Duration::from_secs(10));
-        client
-            .call::<String>("submitblock", [altered_block])
-            .await
-            .expect("submitblock returns a rejection reason")
-    });
+    stop_processes(vec![border_process]);
     let _signer = cluster.start_pawl(0);
-    assert_within_timeout("the original block is final", || {
-        cluster.get_status(0).is_some_and(|it| block["height"] == it.finalized_height)
+    wait_until("the node gives a template", || cluster.get_template(node).is_some());
+    let result = RUNTIME.block_on(async {
+        let client = node.create_client().with_timeout(Duration::from_secs(5));
+        client.call::<String>("submitblock", [altered_block]).await
+    });
+    let _border = cluster.start_node(border);
+    if result.is_ok() {
+        return cluster.wait_for_final_tip(0, border);
+    }
+    wait_until("the node is reported as stalled", || {
+        let status = cluster.get_status(0).unwrap();
+        assert_eq!(status.finalized_hash, final_hash);
+        let node = &status.work_chain.as_ref().unwrap().nodes[0];
+        node.reason.as_ref().is_some_and(|it| it.contains("has not answered"))
+            && !status.is_current()
     });
 }
