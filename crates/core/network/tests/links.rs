@@ -152,6 +152,7 @@ async fn total_buffer_limit_closes_the_link_with_the_oldest_buffer() {
 
 #[tokio::test]
 #[ignore = "the buffer limit closes the link with the oldest large buffer, whichever links have filled it"]
+#[should_panic(expected = "the active link was closed")]
 async fn open_defect_transfer_outlasts_unread_responses_to_inbound_links() {
     let limits = Limits { max_buffered_bytes: 10_000, max_link_count: 50, ..create_limits() };
     let (mut node, active_link, _peer) = create_pair(limits, create_limits()).await;
@@ -161,7 +162,11 @@ async fn open_defect_transfer_outlasts_unread_responses_to_inbound_links() {
     }
     node.send_frame(active_link, &[0; 2500]);
     inbound_links.iter().for_each(|link| node.send_frame(*link, &[0; 3000]));
-    assert_ne!(expect_disconnection(receive_event(&mut node).await, "link buffers"), active_link);
+    assert_ne!(
+        expect_disconnection(receive_event(&mut node).await, "link buffers"),
+        active_link,
+        "the active link was closed"
+    );
 }
 
 /// Has `link_count` inbound links each send a quarter of a frame and then nothing. Returns the next event

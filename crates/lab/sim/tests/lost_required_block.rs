@@ -20,6 +20,7 @@ fn is_required_block_unreplicated(simulation: &mut Simulation) -> bool {
 
 #[test]
 #[ignore = "no rule withdraws a requirement, so every later checkpoint needs the lost block"]
+#[should_panic(expected = "finality has not resumed")]
 fn open_defect_finality_resumes_after_the_loss_of_the_only_copy_of_a_required_block() {
     // Node 0 is a quorum by itself and the only honest miner, and node 2 censors.
     let mut config = Config::with_equal_signers(2, DELAY);
@@ -42,5 +43,9 @@ fn open_defect_finality_resumes_after_the_loss_of_the_only_copy_of_a_required_bl
     simulation.run_for(20 * DELAY);
     let height = simulation.get_final_height();
     simulation.run_for(10 * DELAY);
-    assert!(simulation.get_final_height() > height, "{}", simulation.describe_nodes());
+    assert!(
+        simulation.get_final_height() > height,
+        "finality has not resumed: {}",
+        simulation.describe_nodes()
+    );
 }

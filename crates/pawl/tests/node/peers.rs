@@ -115,6 +115,7 @@ async fn signer_with_256_open_files_evicts_an_unstaked_peer_for_a_new_one() {
 
 #[tokio::test]
 #[ignore = "each new link beyond the limit evicts an established one, whose peer then dials again"]
+#[should_panic(expected = "a peer was evicted")]
 async fn open_defect_signer_with_256_open_files_keeps_its_first_30_peers() {
-    assert_eq!(expect_answer_to_each_peer(256).await[..30], [true; 30]);
+    assert_eq!(expect_answer_to_each_peer(256).await[..30], [true; 30], "a peer was evicted");
 }

@@ -226,6 +226,7 @@ fn full_overflow_table_refuses_transfers_behind_an_unaffordable_one() {
 
 #[test]
 #[ignore = "the limit applies at admission, and an acknowledged transfer never expires"]
+#[should_panic(expected = "stored rows exceed the limit")]
 fn open_defect_transfers_that_become_blocked_have_bounded_storage() {
     let mut node = Node::new(Limits { mempool_bytes: 40_000, ..SMALL_LIMITS });
     node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, ACCOUNT_COUNT, BALANCE)]);
@@ -238,5 +239,5 @@ fn open_defect_transfers_that_become_blocked_have_bounded_storage() {
         node.finalize_tip();
     }
     let row_count = node.count_rows(Table::OverflowTransactions);
-    assert!(row_count <= 40_000 / 350 + 12 * 16, "row_count: {row_count}");
+    assert!(row_count <= 40_000 / 350 + 12 * 16, "{row_count} stored rows exceed the limit");
 }

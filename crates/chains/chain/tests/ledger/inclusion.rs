@@ -369,6 +369,7 @@ fn transfer_that_only_decoys_consume_outweighs_a_deposit_for_at_most_two_delays(
 /// docs/security.md allows a first attack 1.3 delays.
 #[test]
 #[ignore = "a transaction that only decoys consume keeps a lateness of one delay (rules I2 and I8)"]
+#[should_panic(expected = "the honest block is not selected")]
 fn open_defect_decoys_delay_a_deposit_by_no_more_than_a_first_attack() {
     expect_deposit_to_outweigh_decoy(234);
 }
@@ -539,7 +540,11 @@ fn decoy_and_block_that_skips_are_neither_selected_nor_accepted() {
 
     let honest = signer.add_side_block(2, &transfers);
     signer.mine_empty_blocks(1);
-    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(
+        signer.monitor.get_selected_block(),
+        Some(honest),
+        "the honest block is not selected"
+    );
     assert_eq!(signer.check_block(honest, 0), Ok(()));
     let tip = signer.node.dag.get_tip().hash;
     assert_eq!(signer.check_block(tip, 0), Err(Objection::Premature));

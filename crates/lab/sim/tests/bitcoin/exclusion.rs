@@ -270,6 +270,7 @@ fn four_stale_blocks_with_a_pinned_transaction_start_defense() {
 
 #[test]
 #[ignore = "to a signer, these blocks equal those of a censored miner (rule B15)"]
+#[should_panic(expected = "stale blocks started defense without a censor")]
 fn open_defect_four_stale_blocks_with_a_pinned_transaction_start_no_defense() {
     assert!(!starts_defense_by_pinning(4), "4 stale blocks started defense without a censor");
 }

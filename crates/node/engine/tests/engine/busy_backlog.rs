@@ -107,6 +107,7 @@ fn member_that_delivers_slowly_does_not_limit_the_rate_of_a_download() {
 
 #[test]
 #[ignore = "the fastest response of a link's lifetime decides about requests ahead (rule S7)"]
+#[should_panic(expected = "MiB per round trip")]
 fn open_defect_backlog_is_requested_ahead_after_the_latency_of_a_link_has_increased() {
     let member = Member { round_trip_step_count: 12, is_serial: false };
     let (response_rate, _) = measure_download(&[member], 300, true);
@@ -164,6 +165,7 @@ fn backlog_from_a_link_with_low_latency_repeats_no_pending_transaction() {
 
 #[test]
 #[ignore = "requests ahead of a download use no short ids (rule S7)"]
+#[should_panic(expected = "bytes, expected")]
 fn open_defect_backlog_from_a_link_with_200_ms_repeats_no_pending_transaction() {
     assert_no_repeated_transactions(4);
 }

@@ -158,6 +158,7 @@ fn signer_follows_a_distant_inbound_miner_beside_slow_peers_that_withhold_its_bo
 
 #[test]
 #[ignore = "links that deliver their own blocks take the independent requests (rule S7)"]
+#[should_panic(expected = "the signer lacks")]
 fn open_defect_signer_follows_a_distant_inbound_miner_beside_a_hostile_miner_with_slow_links() {
     let lag = measure_signer_lag(false, 8, true);
     assert!(lag < 130, "the signer lacks {lag} blocks");

@@ -124,6 +124,7 @@ fn transfer_becomes_final_beside_a_flood_that_leaves_capacity() {
 
 #[test]
 #[ignore = "the rank of a transfer does not improve with its age (rule L14)"]
+#[should_panic(expected = "the transfer is not final")]
 fn open_defect_transfer_becomes_final_beside_a_flood_that_fills_every_block() {
-    assert!(is_final_beside_flood(BLOCK_CAPACITY + 1));
+    assert!(is_final_beside_flood(BLOCK_CAPACITY + 1), "the transfer is not final");
 }

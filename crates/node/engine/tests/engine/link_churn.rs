@@ -117,6 +117,7 @@ fn run_campaign_of_dials_from_distinct_sources() {
 
 #[test]
 #[ignore = "eviction (rule S12) ends most new links before they are overdue (rule S7)"]
+#[should_panic(expected = "no checkpoint for")]
 fn open_defect_miner_is_fetched_under_1000_dials_a_second_from_distinct_sources() {
     for seed in 2..10 {
         let stall = measure_stall(1000, true, 65_536, 40, seed);
