@@ -18,3 +18,10 @@ Such an excess stays until its evidence period ends, as in 0.3.0: `open_defect_e
 **Cost.** An absent key gets seats again when the cap shrinks. An existing network must approve version 4.
 
 **Test.** `suspended_stake_shrinks_with_the_cap_from_version_4`, which also pins the result of version 3, `lost_key_stays_suspended_after_a_large_stake_has_joined_and_left` and `version_4_keeps_a_suspension_that_began_without_a_cap`.
+
+## Version 5 cuts an inherited excess too
+
+The cut that was undone halted a chain because it ignored who was still signing. Version 5 cuts an excess from an earlier version or a higher cap, but only until the suspended and absent keys hold a quarter of the table.
+A review proposed the quorum's own limit of a third. That leaves no room for the draw's rounding, nor for one more signer that restarts.
+The key that got 133 seats gets 75. What stays above the cap is stake whose return would endanger finality, and it still leaves with its evidence period.
+`cut_leaves_either_the_cap_or_a_quarter_of_the_table_to_lost_keys` checks the exact amount in 2,000 random tables.

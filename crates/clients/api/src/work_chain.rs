@@ -133,7 +133,7 @@ pub struct LockedOutput {
     pub transaction_hash: Hash,
     pub output_index: u32,
     pub amount: Amount,
-    /// The part of `amount` that counts as stake. Zero once the lock ends too soon.
+    /// The part of `amount` that counts as stake. Zero once the lock ends too soon and enough else is locked.
     pub staked_amount: Amount,
     /// The compressed key that can spend it, in hexadecimal.
     pub owner_key: String,

@@ -10,6 +10,7 @@ use pawl_certificate::{
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
 use crate::accumulator::Accumulator;
+use crate::draw_seed::DrawSeed;
 pub use crate::height_context::HeightContext;
 use crate::inclusion::{compute_window, load_window, save_window};
 use crate::sortition::{
@@ -178,6 +179,7 @@ pub struct Election {
     genesis_committee: Arc<Committee>,
     /// Ends with `context.parent`.
     accumulator: Accumulator,
+    draw_seed: DrawSeed,
     upcoming_committee: Option<Arc<Committee>>,
     /// The final stake at the start of the current term, which the next term's draw reads.
     pending_stake: Option<StakeTable>,
@@ -227,6 +229,7 @@ impl Election {
         };
         let accumulator = Accumulator::open(&*store, context.parent.height, &context.parent_hash)?;
         let mut election = Self {
+            draw_seed: DrawSeed::open(&*store)?,
             store,
             context,
             genesis_committee,
@@ -309,7 +312,6 @@ impl Election {
         let (height, defense_parameters) = (checkpoint.height, self.context.parameters.defense);
         let record = self.context.committee.get_record();
         let (term, last_height) = (record.term, record.last_height);
-        let seed_height = record.first_height - 1 + self.context.parameters.term_length / 2;
         let report_missing = |name| {
             StoreError::corrupt(
                 "the election state",
@@ -322,14 +324,14 @@ impl Election {
             batch.put(Table::Metadata, ANNOUNCEMENT_KEY, announcement);
             self.context.pending_announcement = Some(**announcement);
         }
-        if height == seed_height {
-            // Rule C4.
+        if let Some(seed) = self.draw_seed.apply_checkpoint(&self.context, checkpoint, batch) {
+            // Rules C4 and C20.
             let stake = self.pending_stake.as_ref().ok_or_else(|| report_missing("stake table"))?;
             let context = &self.context;
             let current =
                 Announcement { version: context.get_version(), parameters: context.parameters };
             let rules = context.pending_announcement.unwrap_or(current);
-            let upcoming = elect_next_committee(&context.committee, &rules, checkpoint.seed, stake);
+            let upcoming = elect_next_committee(&context.committee, &rules, seed, stake);
             self.upcoming_committee = Some(Arc::new(upcoming));
             self.save_committees(batch);
         } else if height == last_height {

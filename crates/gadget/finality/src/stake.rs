@@ -225,13 +225,34 @@ fn compute_cap(total: u128, handoff: &Handoff) -> u128 {
     total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100
 }
 
+/// Rule C16. Earlier versions keep an excess that no shrinking of the bonded stake has caused.
+fn is_inherited_excess_cut(version: u16) -> bool {
+    version >= 5
+}
+
+/// Returns how much must stay suspended, so that the keys that signed hold three quarters of the table.
+/// A quorum needs only two thirds, but the rest may be lost keys, and another signer may fail.
+fn compute_required_suspension(stakes: &[&mut Stake], handoff: &Handoff) -> u128 {
+    let (mut silent_total, mut signing_total) = (0, 0);
+    for stake in stakes {
+        match stake.suspended_term.is_some() || handoff.absent_keys.contains(&stake.public_key) {
+            true => silent_total += u128::from(stake.amount.0),
+            false => signing_total += u128::from(stake.amount.0),
+        }
+    }
+    u128::saturating_sub(silent_total, signing_total / 3)
+}
+
 /// Lowers the suspended amounts to `cap`, which shrinks when other stake leaves. What a recovery suspended
-/// stays, and so does an excess from an earlier version: those keys could hold enough seats to halt finality.
-fn cut_suspensions(stakes: &mut [&mut Stake], cap: u128, handoff: &Handoff) {
+/// stays. An excess from an earlier version or cap stays as far as its keys could halt finality.
+fn cut_suspensions(stakes: &mut [&mut Stake], mut cap: u128, handoff: &Handoff) {
     let suspended_total: u128 = stakes.iter().map(|it| u128::from(it.suspended_amount.0)).sum();
     let previous_cap = compute_cap(handoff.drawn_table.sum_amounts() + suspended_total, handoff);
     if suspended_total > previous_cap {
-        return;
+        if !is_inherited_excess_cut(handoff.version) {
+            return;
+        }
+        cap = cap.max(compute_required_suspension(stakes, handoff));
     }
     // Only a member can be absent.
     let is_from_recovery = |stake: &Stake| {

@@ -344,6 +344,7 @@ impl<'a> Staker<'a> {
         let output = outputs
             .find(|it| (it.transaction_hash, it.output_index) == (transaction_hash, output_index));
         let end_time = lock.lock_time.saturating_sub((chain.lock_margin_ms / 1000) as u32);
+        let has_ended = u64::from(end_time) < UNIX_EPOCH.elapsed()?.as_secs();
         let is_too_small =
             key_stake.as_ref().is_some_and(|it| Some(it.amount) < it.minimum_first_amount);
         let description = match (output, transaction) {
@@ -353,6 +354,10 @@ impl<'a> Staker<'a> {
             (Some(output), _) if output.staked_amount.0 > 0 && is_too_small => {
                 Err("a new key needs one seat's share of all stake; lock more for it")
             }
+            (Some(output), _) if output.staked_amount.0 > 0 && has_ended => Ok(format!(
+                "{} units, until enough other stake is locked or they are withdrawn; keep the signer running while it has seats",
+                output.staked_amount
+            )),
             (Some(output), _) if output.staked_amount.0 > 0 => {
                 Ok(format!("{} units, until {}", output.staked_amount, format_time(end_time)))
             }

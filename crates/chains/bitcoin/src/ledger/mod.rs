@@ -1,6 +1,9 @@
 //! Derives receipts and stake from the blocks that a checkpoint finalizes (rules B9 and B10).
 
 mod sender;
+mod stake_floor;
+#[cfg(test)]
+mod stake_model;
 mod stakes;
 
 use std::collections::BTreeMap;

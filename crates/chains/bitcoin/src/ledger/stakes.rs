@@ -1,4 +1,4 @@
-//! The final stake outputs, and each key's stake (rules B12 and B13).
+//! The final stake outputs, and each key's stake (rules B12, B13 and C21).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,8 +7,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Amount, Hash, Parameters, PublicKey, SignatureScheme, StakeRegistration, StakeTable,
-    StakeUpdate, StakeUpdateKind, encode,
+    Amount, Hash, Parameters, PublicKey, SignatureScheme, StakeEntry, StakeRegistration,
+    StakeTable, StakeUpdate, StakeUpdateKind, encode,
 };
 use pawl_finality::{
     election::Handoff,
@@ -19,12 +19,14 @@ use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+use super::stake_floor::{LastingStake, has_stake_floor};
 use crate::{BitcoinGenesis, BlockTransaction, StakeLock, convert_hash, stake_script::parse_lock};
 
 /// Key of the current term.
 const TERM_KEY: &[u8] = b"bitcoin/term";
 /// Key of the greatest recent total of a stake table, and its certified time.
 const PEAK_TOTAL_KEY: &[u8] = b"bitcoin/peak_total";
+const LASTING_STAKE_KEY: &[u8] = b"bitcoin/lasting_stake";
 /// Key of the outputs that were locked during a suspension, each with its `suspended_term`.
 const TOP_UPS_KEY: &[u8] = b"bitcoin/top_ups";
 
@@ -38,7 +40,7 @@ pub struct StakeOutput {
     pub output_index: u32,
     pub public_key: PublicKey,
     pub amount: Amount,
-    /// The part of `amount` that counts as stake. Zero once the lock ends too soon.
+    /// The part of `amount` that counts as stake. Zero once the output is retired (rules B13 and C21).
     pub staked_amount: Amount,
     pub lock: StakeLock,
 }
@@ -80,9 +82,18 @@ pub(crate) struct Stakes {
     outputs: BTreeMap<Outpoint, StakeOutput>,
     /// The value at [`PEAK_TOTAL_KEY`], from the first handoff of version 4.
     peak_total: Option<(u128, u64)>,
+    /// From the first handoff of version 5.
+    lasting_stake: Option<LastingStake>,
     genesis_total: u128,
     /// The value at [`TOP_UPS_KEY`], from version 4.
     top_ups: BTreeMap<Outpoint, u64>,
+}
+
+/// Returns whether the lock of `output` outlasts the evidence period of the term that `handoff` starts.
+fn is_locked(output: &StakeOutput, handoff: &Handoff) -> bool {
+    output
+        .lock
+        .is_locked_until(handoff.time_ms.saturating_add(handoff.parameters.stake.lock_time_ms))
 }
 
 fn load_rows<T: BorshDeserialize>(store: &dyn Store, table: Table) -> StoreResult<Vec<T>> {
@@ -105,6 +116,7 @@ impl Stakes {
             stakes: BTreeMap::new(),
             outputs: BTreeMap::new(),
             peak_total: store.load(Table::Metadata, PEAK_TOTAL_KEY)?,
+            lasting_stake: store.load(Table::Metadata, LASTING_STAKE_KEY)?,
             top_ups: store.load(Table::Metadata, TOP_UPS_KEY)?.unwrap_or_default(),
             genesis_total: genesis.stakes.iter().map(|stake| u128::from(stake.amount.0)).sum(),
         };
@@ -168,7 +180,7 @@ impl Stakes {
         }
     }
 
-    fn add_output(&mut self, output: StakeOutput, batch: &mut Batch) {
+    pub(super) fn add_output(&mut self, output: StakeOutput, batch: &mut Batch) {
         let (key, owner) = (output.public_key, output.lock.owner_key.compute_address());
         self.stakes.entry(key).or_insert_with(|| Stake::new(key, owner, Amount(0)));
         self.edit_stake(&key, batch, |stake| {
@@ -258,19 +270,85 @@ impl Stakes {
         }
     }
 
-    /// Applies `handoff`, and returns the stake that the next draw reads.
-    pub fn start_term(&mut self, handoff: &Handoff, batch: &mut Batch) -> StakeTable {
-        let min_time_ms = handoff.time_ms.saturating_add(handoff.parameters.stake.lock_time_ms);
-        let expiring = self.outputs.iter().filter(|(_, it)| !it.lock.is_locked_until(min_time_ms));
-        for outpoint in Vec::from_iter(expiring.map(|(outpoint, _)| *outpoint)) {
+    fn retire_ended_outputs(&mut self, handoff: &Handoff, batch: &mut Batch) {
+        let ended = self.outputs.iter().filter(|(_, output)| !is_locked(output, handoff));
+        for outpoint in Vec::from_iter(ended.map(|(outpoint, _)| *outpoint)) {
             self.retire_output(&outpoint, batch);
         }
+    }
+
+    /// Returns the total that the next table would have before suspensions, with the outputs that `is_counted`.
+    fn sum_listed_outputs(
+        &self,
+        handoff: &Handoff,
+        is_counted: impl Fn(&StakeOutput) -> bool,
+    ) -> u128 {
+        let mut amounts = BTreeMap::new();
+        for output in self.outputs.values().filter(|output| is_counted(output)) {
+            *amounts.entry(output.public_key).or_insert(0) += output.staked_amount.0;
+        }
+        amounts.retain(|key, _| self.stakes.get(key).is_some_and(|stake| !stake.is_forfeited));
+        let entries = amounts
+            .into_iter()
+            .map(|(public_key, amount)| StakeEntry { public_key, amount: Amount(amount) });
+        let mut table = StakeTable { entries: entries.collect() };
+        remove_small_new_keys(&mut table, &handoff.drawn_table, handoff.parameters.seat_count);
+        table.sum_amounts()
+    }
+
+    /// Returns the total that the seats' holders had when they were last drawn.
+    fn get_drawn_total(&self, handoff: &Handoff) -> u128 {
+        match handoff.drawn_table.sum_amounts() {
+            // The seats have kept their holders, by the rule of version 4 or because no stake was left.
+            0 => self.peak_total.map_or(self.genesis_total, |(total, _)| total),
+            drawn_total => drawn_total,
+        }
+    }
+
+    /// Applies `handoff`, and returns the stake that the next draw reads.
+    pub fn start_term(&mut self, handoff: &Handoff, batch: &mut Batch) -> StakeTable {
+        if !has_stake_floor(self.version) {
+            self.retire_ended_outputs(handoff, batch);
+            let stake_table = self.update_stakes(handoff, batch);
+            return self.apply_peak(stake_table, handoff, batch);
+        }
+        let mut lasting_stake = (self.lasting_stake)
+            .unwrap_or_else(|| LastingStake::new(self.get_drawn_total(handoff), handoff.time_ms));
+        if lasting_stake
+            .allows_retirement(self.sum_listed_outputs(handoff, |it| is_locked(it, handoff)))
+        {
+            self.retire_ended_outputs(handoff, batch);
+        }
+        let total = self.sum_listed_outputs(handoff, |_| true);
+        let stake_table = self.update_stakes(handoff, batch);
+        let is_drawn = lasting_stake.is_sufficient(total);
+        if !is_drawn {
+            let lasting_stake = lasting_stake.get_amount();
+            warn!(
+                total,
+                lasting_stake,
+                "much stake was withdrawn, so the draw reads the previous stake table"
+            );
+        }
+        lasting_stake.record_total(total, handoff.time_ms, handoff.parameters.stake.lock_time_ms);
+        batch.put(Table::Metadata, LASTING_STAKE_KEY, self.lasting_stake.insert(lasting_stake));
+        if is_drawn {
+            return stake_table;
+        }
+        let mut previous_table = handoff.drawn_table.clone();
+        let is_forfeited = |key| self.stakes.get(&key).is_some_and(|stake| stake.is_forfeited);
+        previous_table.entries.retain(|entry| !is_forfeited(entry.public_key));
+        previous_table
+    }
+
+    /// Applies rules C14 to C17, and returns the table of the stake that remains.
+    fn update_stakes(&mut self, handoff: &Handoff, batch: &mut Batch) -> StakeTable {
         self.term += 1;
         batch.put(Table::Metadata, TERM_KEY, &self.term);
         let top_ups =
             BTreeSet::from_iter(self.top_ups.keys().copied().filter(|it| self.is_top_up(it)));
         let previous_stakes = self.stakes.clone();
-        let mut stake_table = start_term(&mut self.stakes, self.term, handoff).stake_table;
+        let stake_table = start_term(&mut self.stakes, self.term, handoff).stake_table;
         let mut released_amounts = BTreeMap::new();
         for (key, previous) in previous_stakes {
             let stake = self.stakes.get(&key);
@@ -297,6 +375,16 @@ impl Stakes {
                 batch.put(Table::StakeOutputs, &encode(outpoint), output);
             }
         }
+        stake_table
+    }
+
+    /// In version 4, empties `stake_table` if it is below one seat's share of its peak. Rule B13.
+    fn apply_peak(
+        &mut self,
+        mut stake_table: StakeTable,
+        handoff: &Handoff,
+        batch: &mut Batch,
+    ) -> StakeTable {
         if self.version < 4 {
             return stake_table;
         }
@@ -306,11 +394,7 @@ impl Stakes {
             handoff.parameters.seat_count,
         );
         let total = stake_table.sum_amounts();
-        let previous_total = match handoff.drawn_table.sum_amounts() {
-            // The locks have ended before version 4, and the seats have kept their holders.
-            0 => self.genesis_total,
-            drawn_total => drawn_total,
-        };
+        let previous_total = self.get_drawn_total(handoff);
         let (peak_total, peak_time_ms) =
             self.peak_total.get_or_insert((previous_total, handoff.time_ms));
         let is_drawn = total * u128::from(handoff.parameters.seat_count) >= *peak_total;
@@ -336,7 +420,7 @@ impl Stakes {
 
 #[cfg(test)]
 mod tests {
-    use pawl_certificate::{Bls, StakeEntry};
+    use pawl_certificate::Bls;
     use pawl_store::MemoryStore;
 
     use super::*;

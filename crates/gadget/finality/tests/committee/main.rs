@@ -3,6 +3,7 @@
 mod accumulator;
 mod capture;
 mod certificate_chain;
+mod draw_seed;
 mod election;
 mod fixture;
 mod signer_policy;

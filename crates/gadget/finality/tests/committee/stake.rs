@@ -157,15 +157,48 @@ fn version_4_keeps_a_suspension_that_began_without_a_cap() {
 }
 
 #[test]
-#[ignore = "cutting it at the upgrade could halt a healthy chain"]
-fn open_defect_excess_suspension_from_version_3_is_cut() {
+fn excess_suspension_from_version_3_is_cut_in_version_5() {
     let mut registry = Registry::new(3, 336, &[100, 300, 600]);
     registry.handoff.seated_keys = (0..3).map(get_key).collect();
     registry.end_term(1, 0..1);
     registry.get_stake(2).unlocked_term = Some(1);
     registry.end_term(1, 0..1);
-    registry.handoff.version = 4;
-    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [60, 300]);
+    for (version, expected_amounts) in [(4, [0, 300]), (5, [60, 300]), (5, [60, 300])] {
+        registry.handoff.version = version;
+        assert_eq!(list_amounts(registry.end_term(1, 0..1)), expected_amounts);
+    }
+}
+
+#[test]
+fn suspension_follows_a_lower_cap_in_version_5() {
+    let mut registry = Registry::new(5, 336, &[100, 900]);
+    registry.handoff.seated_keys = (0..2).map(get_key).collect();
+    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [0, 900]);
+    registry.handoff.parameters.stake.max_suspended_percent = 2;
+    assert_eq!(list_amounts(registry.end_term(1, 0..1)), [80, 900]);
+}
+
+/// Version 1 suspends any amount. The keys below `lost_count` never sign again.
+#[test]
+fn cut_leaves_either_the_cap_or_a_quarter_of_the_table_to_lost_keys() {
+    for seed in 0..2000_u32 {
+        let bytes = hash_value("test", &seed).0;
+        let amounts = bytes[..8].iter().map(|it| 1000 * (1 + u64::from(*it)));
+        let (amounts, lost_count) = (Vec::from_iter(amounts), 1 + usize::from(bytes[8] % 7));
+        let mut registry = Registry::new(1, 336, &amounts);
+        registry.handoff.seated_keys = (0..8).map(get_key).collect();
+        registry.end_term(1, 0..lost_count);
+        registry.handoff.version = 5;
+        let (total, lost_total): (u64, u64) =
+            (amounts.iter().sum(), amounts[..lost_count].iter().sum());
+        for _ in 0..3 {
+            let table = list_amounts(registry.end_term(1, 0..lost_count));
+            let listed_amount: u64 = table[..lost_count].iter().sum();
+            let max_listed_amount = (total - lost_total) / 3;
+            let expected = lost_total.saturating_sub(total / 10).min(max_listed_amount);
+            assert_eq!(listed_amount, expected, "seed {seed}");
+        }
+    }
 }
 
 #[test]

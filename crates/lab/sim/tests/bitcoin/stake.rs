@@ -98,16 +98,16 @@ fn suspended_key_resumes_through_a_checkpoint() {
 }
 
 /// Returns a network whose locks all stop counting after 40 s.
-fn create_expiring_network() -> BitcoinSimulation {
+fn create_expiring_network(version: u16) -> BitcoinSimulation {
     let mut config = create_stake_config();
-    config.base.genesis_version = 4;
+    config.base.genesis_version = version;
     config.machines.iter_mut().for_each(|machine| machine.lock_end = Some(seconds(140)));
     BitcoinSimulation::new(config)
 }
 
 #[test]
 fn locks_that_end_together_leave_no_seat_to_a_trivial_stake() {
-    let (mut simulation, end) = (create_expiring_network(), seconds(10_000));
+    let (mut simulation, end) = (create_expiring_network(4), seconds(10_000));
     simulation.run_for(seconds(80));
     simulation.apply_action(BitcoinAction::LockStake { machine: 5, amount: STAKE / 100, end });
     simulation.apply_action(BitcoinAction::Kill { machine: 0, is_power_loss: true });
@@ -120,9 +120,28 @@ fn locks_that_end_together_leave_no_seat_to_a_trivial_stake() {
     finish_run(simulation);
 }
 
+/// The new key has 5% of the former stake, with which version 4 gives it every seat.
+#[test]
+fn locks_that_end_together_keep_their_seats_until_they_are_replaced() {
+    let (mut simulation, end) = (create_expiring_network(5), seconds(10_000));
+    simulation.run_for(seconds(80));
+    simulation.apply_action(BitcoinAction::LockStake { machine: 5, amount: STAKE / 4, end });
+    simulation.apply_action(BitcoinAction::Kill { machine: 0, is_power_loss: true });
+    simulation.apply_action(BitcoinAction::Start { machine: 0, disk: Medium::Intact });
+    simulation.run_for(seconds(400));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3, 4, 5]);
+    assert!((14..=15).contains(&get_status(&simulation, 5).signer.unwrap().seats));
+    for machine in 0..3 {
+        simulation.apply_action(BitcoinAction::LockStake { machine, amount: 2 * STAKE, end });
+    }
+    simulation.run_for(seconds(60));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 5]);
+    finish_run(simulation);
+}
+
 #[test]
 fn status_gives_the_time_at_which_most_of_the_stake_ends() {
-    let (mut simulation, end) = (create_expiring_network(), seconds(1000));
+    let (mut simulation, end) = (create_expiring_network(4), seconds(1000));
     let get_end_time_ms = |simulation: &BitcoinSimulation| {
         get_status(simulation, 0).signer.unwrap().stake_end_time_ms.unwrap()
     };
@@ -164,22 +183,29 @@ fn end_of_a_suspension_leaves_later_locks_whole() {
 
 #[test]
 fn other_keys_take_the_seats_of_a_dominant_lock_that_has_ended() {
-    check_seats_after_dominant_lock(10_000);
-}
-
-#[test]
-#[ignore = "the other keys hold less than one seat's share of the peak"]
-fn open_defect_other_keys_take_the_seats_of_a_lock_with_nearly_all_stake_that_has_ended() {
-    check_seats_after_dominant_lock(1_000_000);
-}
-
-fn check_seats_after_dominant_lock(amount: u64) {
     let mut config = create_stake_config();
     config.base.genesis_version = 4;
-    (config.base.nodes[4].stake, config.machines[4].lock_end) = (amount, Some(seconds(140)));
+    (config.base.nodes[4].stake, config.machines[4].lock_end) = (10_000, Some(seconds(140)));
     let mut simulation = BitcoinSimulation::new(config);
     simulation.run_for(seconds(100));
     assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3]);
+}
+
+/// A lock that has lasted, as one in the genesis, leaves by a withdrawal. `pawl-bitcoin` tests that.
+#[test]
+fn other_keys_take_the_seats_of_a_lock_with_nearly_all_stake_that_has_ended() {
+    let mut simulation = BitcoinSimulation::new(create_stake_config());
+    let (amount, end) = (2000 * STAKE, seconds(160));
+    simulation.apply_action(BitcoinAction::LockStake { machine: 5, amount, end });
+    simulation.run_for(seconds(55));
+    assert!(get_status(&simulation, 5).signer.unwrap().seats >= 299);
+    simulation.run_for(seconds(65));
+    assert_eq!(list_seated_machines(&simulation), [0, 1, 2, 3, 4]);
+    simulation.apply_action(BitcoinAction::Kill { machine: 5, is_power_loss: false });
+    let height = get_status(&simulation, 0).checkpoint_height;
+    simulation.run_for(seconds(30));
+    assert!(get_status(&simulation, 0).checkpoint_height > height + 10);
+    finish_run(simulation);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod contract;
+mod ended_locks;
 mod enforcement;
 mod exchange;
 mod final_only;
