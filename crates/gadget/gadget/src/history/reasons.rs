@@ -3,7 +3,7 @@
 use borsh::BorshSerialize;
 
 use super::History;
-use crate::Context;
+use crate::{Context, snapshot::DownloadStage};
 
 const ARCHIVE_REMEDY: &str =
     "list a running node without history.retention in network.bootstrap_addresses";
@@ -21,7 +21,7 @@ impl<M: BorshSerialize + Clone> History<M> {
     /// Returns why the node does not fetch or get the next checkpoint, if it knows a reason.
     pub fn describe_delay(&self, context: &Context<M>) -> Option<String> {
         if let Some(sync) = self.get_sync().filter(|sync| sync.is_progressing(context.now)) {
-            return Some(sync.describe_progress());
+            return Some(sync.describe_progress(&context.checkpoints));
         }
         let height = self.stall.filter(|it| it.is_current(&context.checkpoints))?.height;
         Some(format!(
@@ -35,15 +35,15 @@ impl<M: BorshSerialize + Clone> History<M> {
     fn describe_remedy(&self, context: &Context<M>, height: u64) -> String {
         let (checkpoints, sync) = (&context.checkpoints, self.get_sync());
         let unserved_checkpoint = sync.and_then(|it| it.get_unserved_checkpoint());
-        if sync.is_some_and(|it| it.is_proof_missing(checkpoints)) {
+        let stage = sync.and_then(|it| it.get_stage(checkpoints));
+        if stage == Some(DownloadStage::Proof) {
             return format!(
                 "none has proven that its snapshot contains checkpoint {height}; connect it to a node \
                  without history.retention, or keep this data_directory and start on a new one"
             );
         }
         if self.restorer.as_ref().is_some_and(|it| it.is_gap_accepted(checkpoints)) {
-            if sync.is_some_and(|it| !it.has_download()) && self.comparisons.is_unconfirmed(height)
-            {
+            if sync.is_some() && stage.is_none() && self.comparisons.is_unconfirmed(height) {
                 return format!(
                     "it refuses the gap, because no peer with a snapshot has checkpoint {height} to confirm \
                      its history; connect it to a node that has both, or keep this data_directory and \

@@ -8,7 +8,7 @@ use pawl_finality::retention::{MIN_RETAINED_TERMS, load_archived_heights};
 use pawl_store::{Batch, Store, StoreResult, Table};
 use tracing::warn;
 
-use super::{GapAcceptance, SnapshotSync, Stall, install::install_snapshot, sync::Ancestry};
+use super::{DownloadStage, GapAcceptance, SnapshotSync, Stall, install::install_snapshot};
 use crate::{
     ChainBackend, CheckpointChain, Context, EngineError, Event, GadgetConfig, GadgetGenesis,
     RequestId, history::Archives, lag::TOLERATED_LAG_HEIGHTS,
@@ -151,11 +151,11 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         stall: Option<Stall>,
     ) -> StoreResult<Option<Installation>> {
         let Context { now, checkpoints, .. } = context;
-        let Some(ancestry) = sync.get_ancestry(checkpoints) else { return Ok(None) };
+        let Some(DownloadStage::Complete { is_proven }) = sync.get_stage(checkpoints) else {
+            return Ok(None);
+        };
         // The wall clock only starts the search. Certified time decides what is deleted.
-        if ancestry == Ancestry::Unproven
-            || !self.is_replaceable(context, sync.get_certified_time(), stall)
-        {
+        if !self.is_replaceable(context, sync.get_certified_time(), stall) {
             return Ok(None);
         }
         Ok(if self.is_gap_due(context, stall) {
@@ -165,7 +165,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         } else {
             // While a peer serves the next checkpoint, the node executes it, and can serve its own.
             let is_stalled = stall.is_some_and(|it| it.has_timed_out(*now, checkpoints));
-            (is_stalled && ancestry == Ancestry::Proven).then_some(Installation::LastCopy)
+            (is_stalled && is_proven).then_some(Installation::LastCopy)
         })
     }
 

@@ -1,35 +1,33 @@
-//! Downloads a snapshot. Rules N3 and N4.
+//! Decides what to ask of each peer for a snapshot. Rules N3 and N4.
+//!
+//! With each peer, the node first compares its history ([`Comparisons`]), and then follows [`TrustStep`]
+//! to a manifest. The newest manifest then passes through each [`DownloadStage`], with any peers.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use pawl_certificate::{
-    Certificate, Checkpoint, Committee, CommitteeRecord, Hash, SignatureScheme,
-    compute_accumulator_leaf,
+    Certificate, Committee, CommitteeRecord, Hash, SignatureScheme, compute_accumulator_leaf,
 };
 use pawl_finality::{
-    leaves::{LeafProof, compute_first_evidence_height},
-    retention::MIN_RETAINED_TERMS,
-    trusted_history::CheckpointId,
+    leaves::LeafProof, retention::MIN_RETAINED_TERMS, trusted_history::CheckpointId,
 };
 use pawl_peers::ConnectionId;
-use pawl_store::{Batch, Store, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreResult};
 use tracing::info;
 
 use super::{
-    Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse,
+    DownloadStage, Manifest, ManifestPage, PageVerdict, SnapshotMessage, SnapshotRequest,
+    SnapshotResponse,
+    download::Download,
     install::delete_other_chunks,
-    manifest::{MAX_REQUEST_CHUNKS, ManifestError},
+    manifest::MAX_REQUEST_CHUNKS,
+    page_queue::PageQueue,
+    trust::{CheckpointOutcome, Trust, TrustStep},
 };
 use crate::{
-    CheckpointChain, Context, FetchTable, GadgetConfig, Message, PAIRING_COST, Priority, RequestId,
-    Verification,
+    CheckpointChain, Context, FetchTable, GadgetConfig, Message, RequestId,
     history::{ComparisonState, Comparisons},
-    state_root::compute_chunk_hash,
 };
 
 /// Certificates and blocks are not fetched for this long after the first request and after each
@@ -43,43 +41,6 @@ const RETRANSMIT_DELAY: Duration = Duration::from_secs(5);
 /// The number of peers that are asked at once, besides the overdue ones (rule S7). A request counts for `SLOT_TIMEOUT`.
 const MAX_PARALLEL_REQUESTS: usize = 8;
 const SLOT_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// The result of verifying the page that a connection sent.
-pub(crate) struct PageVerdict(ConnectionId, ManifestPage, Result<Arc<Committee>, ManifestError>);
-
-struct Download {
-    manifest: Box<Manifest>,
-    /// A requested chunk moves to the back, so that another peer is asked if it does not arrive.
-    missing_hashes: VecDeque<Hash>,
-    /// The newest verified checkpoint that follows the snapshot.
-    newest_checkpoint: Checkpoint,
-    /// The snapshot's history is proven to contain the stored checkpoints up to this height.
-    proven_height: u64,
-}
-
-/// Whether the history of a snapshot contains the executed checkpoints. Rule N8.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Ancestry {
-    Proven,
-    /// No peer has served the proof yet.
-    Unproven,
-    /// They precede the snapshot's evidence period, so no peer needs to have the proof.
-    Expired,
-}
-
-impl Download {
-    fn get_ancestry(&self, checkpoints: &CheckpointChain) -> Ancestry {
-        let height = checkpoints.get_executed().height;
-        let parameters = self.manifest.election.committee.parameters.unwrap_or_default();
-        if height <= self.proven_height {
-            Ancestry::Proven
-        } else if height < compute_first_evidence_height(self.manifest.get_height(), &parameters) {
-            Ancestry::Expired
-        } else {
-            Ancestry::Unproven
-        }
-    }
-}
 
 /// What a request is for.
 enum Purpose {
@@ -118,9 +79,8 @@ impl Purpose {
 pub(crate) struct SnapshotSync<M> {
     store: Arc<dyn Store>,
     scheme: Arc<dyn SignatureScheme>,
-    trusted_checkpoint: Option<CheckpointId>,
-    /// The newest committee that is shown to be genuine. `None` until `trusted_checkpoint` has arrived.
-    trusted_committee: Option<Arc<Committee>>,
+    trust: Trust,
+    pages: PageQueue,
     term_length: u64,
     /// The height of the newest manifest that has been verified.
     manifest_height: u64,
@@ -128,28 +88,12 @@ pub(crate) struct SnapshotSync<M> {
     has_unused_chunks: bool,
     download: Option<Download>,
     fetches: FetchTable<Purpose, M>,
-    /// The links that have served `trusted_checkpoint`.
-    confirming_links: BTreeSet<ConnectionId>,
     /// Whether a manifest is requested only from a peer that has shown the newest checkpoint. Rule N9.
     pub requires_matching_source: bool,
-    /// The link whose page is being verified. It may have closed.
-    verifying_link: Option<ConnectionId>,
-    /// At most one for each open link, with the committee at which it starts.
-    waiting_pages: VecDeque<(ConnectionId, Arc<Committee>, ManifestPage)>,
     /// When the first request was sent.
     started_at: Option<Duration>,
     /// `None` before the first request.
     progress_at: Option<Duration>,
-}
-
-fn list_missing_chunks(store: &dyn Store, manifest: &Manifest) -> StoreResult<VecDeque<Hash>> {
-    let mut missing_hashes = VecDeque::new();
-    for hash in &manifest.chunk_hashes {
-        if !store.contains_prefix(Table::SnapshotChunks, &hash.0)? {
-            missing_hashes.push_back(*hash);
-        }
-    }
-    Ok(missing_hashes)
 }
 
 impl<M: BorshSerialize + Clone> SnapshotSync<M> {
@@ -158,29 +102,19 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         checkpoints: &CheckpointChain,
         next_id: RequestId,
     ) -> StoreResult<Self> {
-        let executed_height = checkpoints.get_executed().height;
-        let trusted_checkpoint = config.trusted_checkpoint;
-        let trusted_committee = match trusted_checkpoint.filter(|it| it.height > executed_height) {
-            None => Some(checkpoints.get_committee().clone()),
-            Some(_) if checkpoints.is_below_trusted_checkpoint() => None,
-            Some(trusted) => checkpoints.certificates.get_committee(trusted.height)?,
-        };
         Ok(Self {
             store: config.store.clone(),
             scheme: config.scheme.clone(),
-            trusted_checkpoint,
-            trusted_committee,
+            trust: Trust::new(config.trusted_checkpoint, checkpoints)?,
+            pages: PageQueue::default(),
             term_length: checkpoints.election.get_context().parameters.term_length,
             manifest_height: 0,
             manifest_count: 0,
             // An earlier process may have stored some.
-            has_unused_chunks: executed_height == 0,
+            has_unused_chunks: checkpoints.get_executed().height == 0,
             download: None,
             fetches: FetchTable::with_next_id(next_id),
-            confirming_links: BTreeSet::new(),
             requires_matching_source: false,
-            verifying_link: None,
-            waiting_pages: VecDeque::new(),
             started_at: None,
             progress_at: None,
         })
@@ -200,8 +134,8 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.fetches.remove_peer(connection);
-        self.confirming_links.remove(&connection);
-        self.waiting_pages.retain(|(sender, ..)| *sender != connection);
+        self.trust.remove_peer(connection);
+        self.pages.remove_peer(connection);
     }
 
     /// Returns the newest verified time of the snapshot's history, or zero without a manifest.
@@ -214,50 +148,30 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             && self.progress_at.is_some_and(|time| now < time + PROGRESS_TIMEOUT)
     }
 
-    pub fn describe_progress(&self) -> String {
-        match &self.download {
-            None => "looking for a snapshot".into(),
-            Some(Download { manifest, missing_hashes, .. }) if missing_hashes.is_empty() => {
-                format!(
-                    "comparing its history with the snapshot of checkpoint {}",
-                    manifest.get_height()
-                )
-            }
-            Some(Download { manifest, missing_hashes, .. }) => format!(
-                "fetching the snapshot of checkpoint {}: {} of {} chunks remain",
-                manifest.get_height(),
-                missing_hashes.len(),
-                manifest.chunk_hashes.len()
+    /// `None` without a manifest.
+    pub fn get_stage(&self, checkpoints: &CheckpointChain) -> Option<DownloadStage> {
+        self.download.as_ref().map(|it| it.get_stage(checkpoints))
+    }
+
+    pub fn describe_progress(&self, checkpoints: &CheckpointChain) -> String {
+        let Some(download) = &self.download else { return "looking for a snapshot".into() };
+        let (height, chunk_count) = (self.manifest_height, download.manifest.chunk_hashes.len());
+        match download.get_stage(checkpoints) {
+            DownloadStage::Chunks { missing_count } => format!(
+                "fetching the snapshot of checkpoint {height}: {missing_count} of {chunk_count} chunks remain"
             ),
+            DownloadStage::Proof => {
+                format!("comparing its history with the snapshot of checkpoint {height}")
+            }
+            DownloadStage::Complete { .. } => {
+                format!("checking that the snapshot of checkpoint {height} may replace its history")
+            }
         }
     }
 
-    /// Returns `trusted_checkpoint` while a peer must serve it before a manifest. The record that signed
-    /// it does not commit to it, unlike later ones.
-    fn get_required_checkpoint(&self) -> Option<CheckpointId> {
-        let committee = self.trusted_committee.as_ref();
-        self.trusted_checkpoint
-            .filter(|trusted| committee.is_none_or(|it| it.covers_height(trusted.height)))
-    }
-
-    /// Returns `trusted_checkpoint` if no manifest can be requested, because no link has served it.
+    /// See [`Trust::get_unserved_checkpoint`].
     pub fn get_unserved_checkpoint(&self) -> Option<CheckpointId> {
-        self.get_required_checkpoint().filter(|_| self.confirming_links.is_empty())
-    }
-
-    /// `None` until all chunks of a snapshot are stored.
-    pub(super) fn get_ancestry(&self, checkpoints: &CheckpointChain) -> Option<Ancestry> {
-        let download = self.download.as_ref().filter(|it| it.missing_hashes.is_empty());
-        download.map(|it| it.get_ancestry(checkpoints))
-    }
-
-    /// Returns whether a complete snapshot waits for the proof that it contains the stored history.
-    pub fn is_proof_missing(&self, checkpoints: &CheckpointChain) -> bool {
-        self.get_ancestry(checkpoints) == Some(Ancestry::Unproven)
-    }
-
-    pub fn has_download(&self) -> bool {
-        self.download.is_some()
+        self.trust.get_unserved_checkpoint()
     }
 
     /// Deletes what was downloaded. No state root is being computed.
@@ -275,11 +189,14 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     /// Returns the manifest if all its chunks are stored.
     pub fn take_snapshot(&mut self) -> StoreResult<Option<Box<Manifest>>> {
-        if let Some(download) = self.download.as_mut().filter(|it| it.missing_hashes.is_empty()) {
-            // The node may since have deleted a snapshot of its own that shared a chunk.
-            download.missing_hashes = list_missing_chunks(&*self.store, &download.manifest)?;
-        }
-        Ok(self.download.take_if(|it| it.missing_hashes.is_empty()).map(|it| it.manifest))
+        // The node may since have deleted a snapshot of its own that shared a chunk.
+        let count =
+            self.download.as_mut().map(|it| it.count_missing_chunks(&*self.store)).transpose()?;
+        Ok(self.download.take_if(|_| count == Some(0)).map(|it| it.manifest))
+    }
+
+    fn is_overdue(&mut self, context: &Context<M>, connection: ConnectionId) -> bool {
+        self.started_at.is_some_and(|time| self.fetches.is_overdue(context, connection, time))
     }
 
     /// Starts, repeats and abandons requests.
@@ -297,14 +214,10 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         let mut request_count =
             self.fetches.iter().filter(|(_, it)| now < it.requested_at + SLOT_TIMEOUT).count();
         for (connection, peer_height) in peers {
-            if self.verifying_link == Some(connection)
-                || self.waiting_pages.iter().any(|(sender, ..)| *sender == connection)
-                || !self.fetches.is_available(now, connection)
-            {
+            if self.pages.has_page(connection) || !self.fetches.is_available(now, connection) {
                 continue;
             }
-            let is_overdue =
-                self.started_at.is_some_and(|it| self.fetches.is_overdue(context, connection, it));
+            let is_overdue = self.is_overdue(context, connection);
             if (is_overdue || request_count < MAX_PARALLEL_REQUESTS)
                 && let Some(purpose) =
                     self.select_request(context, comparisons, connection, peer_height, is_overdue)
@@ -346,47 +259,61 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         if is_ahead(self.manifest_height, 2)
             && (executed_height == 0 || is_ahead(executed_height, MIN_RETAINED_TERMS))
         {
-            if executed_height > 0 && !checkpoints.is_at_snapshot() {
-                let chain = &checkpoints.certificates;
-                let has_trusted_checkpoint =
-                    chain.is_trusted() && !checkpoints.is_below_trusted_checkpoint();
-                if comparisons.get_state(connection).is_none() {
-                    comparisons.start_comparison(context, connection);
-                }
-                match comparisons.get_state(connection)? {
-                    ComparisonState::Pending { .. } => return None,
-                    ComparisonState::Inconclusive if self.requires_matching_source => return None,
-                    ComparisonState::Matching if has_trusted_checkpoint => {
-                        self.confirming_links.insert(connection);
-                    }
-                    _ => {}
-                }
-            }
-            return Some(match self.get_required_checkpoint() {
-                Some(trusted) if !self.confirming_links.contains(&connection) => {
-                    Purpose::TrustedCheckpoint(trusted.height)
-                }
-                _ => Purpose::Manifest(self.trusted_committee.clone()?),
-            })
-            .filter(|_| is_overdue || self.verifying_link.is_none());
+            let is_compared = self.compare_history(context, comparisons, connection);
+            let may_ask = is_compared && (is_overdue || !self.pages.is_verifying());
+            return self.trust.get_next_step(connection).filter(|_| may_ask).map(
+                |step| match step {
+                    TrustStep::Checkpoint(trusted) => Purpose::TrustedCheckpoint(trusted.height),
+                    TrustStep::Manifest(committee) => Purpose::Manifest(committee),
+                },
+            );
         }
-        let download = self.download.as_mut().filter(|_| peer_height > self.manifest_height)?;
-        let ancestry = download.get_ancestry(checkpoints);
-        let Download { missing_hashes, newest_checkpoint: newest, .. } = download;
-        if missing_hashes.is_empty() {
-            if ancestry == Ancestry::Unproven {
-                let size = self.manifest_height;
-                let height = checkpoints.get_certified_height().min(size - 1);
-                return Some(Purpose::Leaf { height, size });
+        let size = self.manifest_height;
+        let download = self.download.as_mut().filter(|_| peer_height > size)?;
+        match download.get_stage(checkpoints) {
+            DownloadStage::Chunks { .. } => Some(Purpose::Chunks(download.select_chunks())),
+            DownloadStage::Proof => Some(Purpose::Leaf {
+                height: checkpoints.get_certified_height().min(size - 1),
+                size,
+            }),
+            DownloadStage::Complete { .. } => {
+                let newest = &download.newest_checkpoint;
+                let height =
+                    peer_height.min(checkpoints.certificates.find_term_end(newest.height + 1));
+                let committee_hash = newest.next_committee_hash;
+                (height > newest.height)
+                    .then_some(Purpose::CertifiedTime { height, committee_hash })
             }
-            let height = peer_height.min(checkpoints.certificates.find_term_end(newest.height + 1));
-            let committee_hash = newest.next_committee_hash;
-            return (height > newest.height)
-                .then_some(Purpose::CertifiedTime { height, committee_hash });
         }
-        let hashes = Vec::from_iter(missing_hashes.iter().take(MAX_REQUEST_CHUNKS).copied());
-        missing_hashes.rotate_left(hashes.len());
-        Some(Purpose::Chunks(hashes))
+    }
+
+    /// Starts the comparison with a peer, and returns whether its result allows a manifest from that peer.
+    fn compare_history(
+        &mut self,
+        context: &mut Context<M>,
+        comparisons: &mut Comparisons,
+        connection: ConnectionId,
+    ) -> bool {
+        let checkpoints = &context.checkpoints;
+        if checkpoints.get_executed().height == 0 || checkpoints.is_at_snapshot() {
+            return true;
+        }
+        match comparisons.get_state(connection) {
+            None => {
+                comparisons.start_comparison(context, connection);
+                false
+            }
+            Some(ComparisonState::Pending { .. }) => false,
+            Some(ComparisonState::Inconclusive) => !self.requires_matching_source,
+            Some(ComparisonState::Matching) => {
+                if checkpoints.certificates.is_trusted()
+                    && !checkpoints.is_below_trusted_checkpoint()
+                {
+                    self.trust.confirm_link(connection);
+                }
+                true
+            }
+        }
     }
 
     pub fn handle_response(
@@ -414,10 +341,13 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 self.receive_trusted_checkpoint(context, connection, *checkpoint)?;
             }
             (Purpose::Manifest(trusted), SnapshotResponse::Manifest(page)) => {
-                self.queue_page(context, connection, trusted, page);
+                if !self.pages.is_verifying() || self.is_overdue(context, connection) {
+                    self.pages.push_page(connection, trusted, page);
+                    self.start_verification(context);
+                }
             }
             (Purpose::Chunks(hashes), SnapshotResponse::Chunks(chunks)) => {
-                self.receive_chunks(context, connection, &hashes, chunks)?;
+                self.receive_chunks(context, connection, &hashes, &chunks)?;
             }
             (
                 Purpose::CertifiedTime { height, committee_hash },
@@ -457,7 +387,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         comparisons.record_conflict(context, height, other, record)?;
         // Rule C11 may ignore the conflict. The node then looks for a snapshot of its own history.
         (self.download, self.manifest_height) = (None, 0);
-        self.trusted_committee = Some(context.checkpoints.get_committee().clone());
+        self.trust = Trust::new(self.trust.checkpoint, &context.checkpoints)?;
         context.peers.disconnect(connection, format!("its history differs at height {height}"));
         Ok(())
     }
@@ -486,82 +416,32 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         &mut self,
         context: &mut Context<M>,
         connection: ConnectionId,
-        (certificate, record): (Certificate, CommitteeRecord),
+        checkpoint: (Certificate, CommitteeRecord),
     ) -> StoreResult<()> {
-        let checkpoint = &certificate.checkpoint;
-        let is_genuine = |committee: &Committee| {
-            Some(CheckpointId::from_checkpoint(checkpoint)) == self.trusted_checkpoint
-                && checkpoint.chain_id == context.checkpoints.get_chain_id()
-                && certificate.clone().verify(&*self.scheme, committee).is_ok()
-        };
-        let Some(committee) = Committee::new(record).ok().filter(is_genuine) else {
-            context.peers.disconnect(connection, "its history lacks trusted_checkpoint");
-            return Ok(());
-        };
-        self.confirming_links.insert(connection);
-        if self.trusted_committee.is_some() {
-            return Ok(());
+        match self.trust.receive_checkpoint(
+            &context.checkpoints,
+            &*self.scheme,
+            connection,
+            checkpoint,
+        )? {
+            CheckpointOutcome::Foreign => {
+                context.peers.disconnect(connection, "its history lacks trusted_checkpoint")
+            }
+            CheckpointOutcome::Expired => self.fetches.record_failure(context.now, connection),
+            CheckpointOutcome::First => self.progress_at = Some(context.now),
+            CheckpointOutcome::Confirmed => {}
         }
-        // Rule U6. Certificate sync then reports the expiry.
-        if context.checkpoints.certificates.is_expired(checkpoint, committee.get_record()) {
-            self.fetches.record_failure(context.now, connection);
-            return Ok(());
-        }
-        self.store_history(&[(certificate, committee.get_record().clone())])?;
-        (self.trusted_committee, self.progress_at) = (Some(Arc::new(committee)), Some(context.now));
         Ok(())
     }
 
-    /// Stores verified certificates and records, which later nodes ask for.
-    fn store_history(&self, handoffs: &[(Certificate, CommitteeRecord)]) -> StoreResult<()> {
-        let mut batch = Batch::default();
-        for (certificate, record) in handoffs {
-            batch.put(
-                Table::Certificates,
-                &certificate.checkpoint.height.to_be_bytes(),
-                certificate,
-            );
-            batch.put(Table::Committees, &record.term.to_be_bytes(), record);
-        }
-        self.store.write(batch)
-    }
-
-    fn queue_page(
-        &mut self,
-        context: &mut Context<M>,
-        connection: ConnectionId,
-        trusted: Arc<Committee>,
-        page: ManifestPage,
-    ) {
-        if self.verifying_link.is_some()
-            && !self.started_at.is_some_and(|it| self.fetches.is_overdue(context, connection, it))
-        {
-            return;
-        }
-        self.waiting_pages.push_back((connection, trusted, page));
-        self.start_verification(context);
-    }
-
     /// Verifies the first waiting page that claims a later committee or snapshot than the known ones.
-    /// With one verification outstanding, copies of a page and pages of closed links cost no pairing.
     fn start_verification(&mut self, context: &mut Context<M>) {
-        while self.verifying_link.is_none()
-            && let Some((connection, trusted, page)) = self.waiting_pages.pop_front()
-        {
-            let trusted_term = self.trusted_committee.as_ref().map(|it| it.get_record().term);
-            if page.handoffs.last().map(|(_, record)| record.term) <= trusted_term
-                && page.manifest.as_ref().is_none_or(|it| it.get_height() <= self.manifest_height)
-            {
-                self.fetches.record_failure(context.now, connection);
-                continue;
-            }
-            let (scheme, cost) =
-                (self.scheme.clone(), PAIRING_COST * (page.handoffs.len() as u32 + 1));
-            self.verifying_link = Some(connection);
-            context.start_verification(Verification::new(Priority::Chain, cost, move || {
-                let result = page.verify(&*scheme, trusted);
-                PageVerdict(connection, page, result)
-            }));
+        let is_new = |page: &ManifestPage| {
+            page.handoffs.last().map(|(_, record)| record.term) > self.trust.get_term()
+                || page.manifest.as_ref().is_some_and(|it| it.get_height() > self.manifest_height)
+        };
+        for connection in self.pages.start_verification(context, &self.scheme, is_new) {
+            self.fetches.record_failure(context.now, connection);
         }
     }
 
@@ -571,8 +451,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         comparisons: &mut Comparisons,
         verdict: PageVerdict,
     ) -> StoreResult<()> {
-        // The verdict may be for a job of an earlier sync.
-        self.verifying_link.take_if(|connection| *connection == verdict.0);
+        self.pages.complete_verification(&verdict);
         self.schedule_pass();
         self.apply_verdict(context, comparisons, verdict)?;
         self.start_verification(context);
@@ -583,7 +462,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         &mut self,
         context: &mut Context<M>,
         comparisons: &mut Comparisons,
-        PageVerdict(connection, page, result): PageVerdict,
+        PageVerdict { connection, page, result }: PageVerdict,
     ) -> StoreResult<()> {
         let committee = match result {
             Ok(committee) => committee,
@@ -598,14 +477,9 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
                 return Ok(());
             }
         }
-        let get_term = |it: &Arc<Committee>| it.get_record().term;
-        let is_newer = Some(get_term(&committee)) > self.trusted_committee.as_ref().map(get_term);
-        if is_newer {
-            self.trusted_committee = Some(committee);
-            self.store_history(&page.handoffs)?;
-        }
+        let is_newer = self.trust.advance_committee(&*self.store, committee, &page.handoffs)?;
         if let Some(manifest) = page.manifest.filter(|it| it.get_height() > self.manifest_height) {
-            self.start_download(manifest)?;
+            self.start_download(&context.checkpoints, manifest)?;
         } else if !is_newer {
             self.fetches.record_failure(context.now, connection);
             return Ok(());
@@ -614,17 +488,24 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         Ok(())
     }
 
-    /// Keeps the chunks that an earlier process or manifest has brought.
-    fn start_download(&mut self, manifest: Box<Manifest>) -> StoreResult<()> {
-        let missing_hashes = list_missing_chunks(&*self.store, &manifest)?;
+    fn start_download(
+        &mut self,
+        checkpoints: &CheckpointChain,
+        manifest: Box<Manifest>,
+    ) -> StoreResult<()> {
         self.has_unused_chunks = true;
         self.manifest_height = manifest.get_height();
         self.manifest_count += 1;
-        let (chunk_count, missing_count) = (manifest.chunk_hashes.len(), missing_hashes.len());
+        let chunk_count = manifest.chunk_hashes.len();
+        let missing_count = match self
+            .download
+            .insert(Download::new(&*self.store, manifest)?)
+            .get_stage(checkpoints)
+        {
+            DownloadStage::Chunks { missing_count } => missing_count,
+            _ => 0,
+        };
         info!(height = self.manifest_height, chunk_count, missing_count, "fetching a snapshot");
-        let newest_checkpoint = manifest.root_certificate.checkpoint.clone();
-        self.download =
-            Some(Download { manifest, missing_hashes, newest_checkpoint, proven_height: 0 });
         Ok(())
     }
 
@@ -633,21 +514,12 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         context: &mut Context<M>,
         connection: ConnectionId,
         hashes: &[Hash],
-        chunks: Vec<Vec<u8>>,
+        chunks: &[Vec<u8>],
     ) -> StoreResult<()> {
-        let Some(Download { missing_hashes, .. }) = &mut self.download else { return Ok(()) };
+        let Some(download) = &mut self.download else { return Ok(()) };
         let mut batch = Batch::default();
-        for (hash, chunk) in hashes.iter().zip(chunks) {
-            if compute_chunk_hash(&chunk) != *hash {
-                context
-                    .peers
-                    .disconnect(connection, format!("snapshot chunk {hash} has another hash"));
-                break;
-            }
-            if let Some(index) = missing_hashes.iter().rposition(|missing| missing == hash) {
-                missing_hashes.remove(index);
-                batch.put(Table::SnapshotChunks, &hash.0, &chunk);
-            }
+        if let Err(hash) = download.add_chunks(hashes, chunks, &mut batch) {
+            context.peers.disconnect(connection, format!("snapshot chunk {hash} has another hash"));
         }
         match batch.writes.is_empty() {
             true => self.fetches.record_failure(context.now, connection),
