@@ -13,10 +13,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
-use pawl_bitcoin::{
-    Lane, Network, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,
-    convert_hash,
-};
+use pawl_bitcoin::{Network, NodeCommand, NodeEvent, NodeReport, NodeRole, convert_hash};
 use pawl_certificate::BlockId;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -30,8 +27,6 @@ use tracing::{error, info, warn};
 use crate::{
     CallError, PeerConnection, RpcClient,
     connection_expiry::ConnectionExpiry,
-    invalidation::list_mweb_transactions,
-    mempool_reader::{MempoolReader, list_mempool, verify_submissions},
     node_check::{
         CheckedNode, SettingFaults, Severity, check_tip_serialization, find_own_peer,
         list_other_peers,
@@ -189,13 +184,11 @@ impl NodeLink {
                     *self.lock_faults() = Faults { settings, peer_port: None };
                     self.send_report(NodeReport::Connected { session }).await;
                     let is_isolated = self.report_isolation(true).await;
-                    let mempool = MempoolReader::default();
                     let Err(error) = tokio::select! {
                         result = self.maintain_connection(session, &peer, is_setup) => result,
-                        result = self.execute_commands(session, &mut commands, &mempool) => result,
+                        result = self.execute_commands(session, &mut commands) => result,
                         result = self.check_health(&peer.is_connected, is_isolated) => result,
                         result = self.repeat_settings_check() => result,
-                        result = self.poll_mempool(&mempool), if role == NodeRole::Enforcing => match result {},
                     };
                     warn!(?role, error = error.to_string(), "work-chain node disconnected");
                     self.send_report(NodeReport::Disconnected).await;
@@ -414,60 +407,15 @@ impl NodeLink {
         }
     }
 
-    /// Announces the transactions that have entered the mempool since its previous listing. The node
-    /// discards the announcements that it has queued on a connection when that is replaced.
-    async fn poll_mempool(&self, mempool: &MempoolReader) -> Infallible {
-        loop {
-            let (hashes, delay) = mempool.poll_hashes(&self.endpoint.client).await;
-            self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
-            sleep(delay).await;
-        }
-    }
-
     async fn execute_commands(
         &self,
         session: u64,
         commands: &mut mpsc::UnboundedReceiver<NodeCommand>,
-        mempool: &MempoolReader,
     ) -> Result<Infallible, CallError> {
-        let NodeEndpoint { role, client, .. } = &self.endpoint;
-        let has_chain_request = AtomicBool::new(false);
         let execute_command = async |NodeCommand { lane, request, .. }| {
-            let is_first = lane == Lane::Chain && !has_chain_request.swap(true, Ordering::Relaxed);
-            // A failure to read the mempool must not prevent the request.
-            if *role == NodeRole::Enforcing
-                && (is_first || matches!(request, NodeRequest::InvalidateBlock(_)))
-                && let Ok(transactions) = mempool.read_unknown(client).await
-            {
-                self.send_report(NodeReport::MempoolRead(transactions)).await;
-            }
-            let mut response = self
-                .endpoint
-                .execute_request(self.network, &self.user_agent, request.clone())
-                .await?;
-            if let (
-                NodeRole::Enforcing,
-                NodeRequest::SendTransactions(sent),
-                NodeResponse::Sent(hashes),
-            ) = (role, &request, &mut response)
-            {
-                verify_submissions(client, sent, hashes).await?;
-            }
-            mempool.record_response(&request, &response);
-            let has_template = matches!(response, NodeResponse::Template(Some(_)));
+            let response =
+                self.endpoint.execute_request(self.network, &self.user_agent, request).await?;
             self.send_report(NodeReport::Response { lane, response }).await;
-            if let NodeRequest::InvalidateBlock(hash) = request
-                && let Ok(hashes) = list_mweb_transactions(client, hash).await
-            {
-                self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
-            }
-            // A template omits MWEB transactions, and those that exceed one block.
-            if *role == NodeRole::Border
-                && has_template
-                && let Ok(hashes) = list_mempool(client).await
-            {
-                self.send_report(NodeReport::TransactionsAnnounced(hashes)).await;
-            }
             Ok::<_, CallError>(())
         };
         let mut calls = FuturesUnordered::new();

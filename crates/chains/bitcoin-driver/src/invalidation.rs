@@ -3,16 +3,10 @@
 //! A block merges those transactions, so only the node's cache can restore them. `invalidateblock`
 //! does that for the first 10 blocks that it disconnects.
 
-use std::collections::HashMap;
-
 use pawl_certificate::Hash;
 use serde::{Deserialize, de::IgnoredAny};
 
-use crate::{
-    CallError, NodeHash, RpcClient,
-    mempool_reader::{MAX_READ_COUNT, count_transactions},
-    requests::get_parent_hash,
-};
+use crate::{CallError, NodeHash, RpcClient, requests::get_parent_hash};
 
 const RESTORED_BLOCK_COUNT: i64 = 10;
 /// Each step repeats the node's fork choice, so the blocks above this many steps are disconnected at once.
@@ -24,27 +18,6 @@ struct HeaderInfo {
     /// Negative for a block that is not on the active chain.
     confirmations: i64,
     mweb_header: Option<IgnoredAny>,
-}
-
-/// Returns the mempool's MWEB transactions after the invalidation of the block `hash`. The node does
-/// not announce those that it has restored, and its template does not list them.
-/// Returns none above [`MAX_READ_COUNT`] transactions, because a verbose listing locks the mempool for
-/// seconds. The next poll finds the restored ones.
-pub(crate) async fn list_mweb_transactions(
-    client: &RpcClient,
-    hash: Hash,
-) -> Result<Vec<Hash>, CallError> {
-    #[derive(Deserialize)]
-    struct MempoolEntry {
-        mwebweight: u64,
-    }
-    if client.call::<HeaderInfo>("getblockheader", [NodeHash(hash)]).await?.mweb_header.is_none()
-        || count_transactions(client).await? > MAX_READ_COUNT
-    {
-        return Ok(Vec::new());
-    }
-    let entries: HashMap<NodeHash, MempoolEntry> = client.call("getrawmempool", [true]).await?;
-    Ok(entries.into_iter().filter(|(_, it)| it.mwebweight > 0).map(|(hash, _)| hash.0).collect())
 }
 
 /// Invalidates active descendants of the block `hash` from the tip down, until at most 10 blocks

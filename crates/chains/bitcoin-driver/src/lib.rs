@@ -5,7 +5,7 @@ mod connector;
 mod driver;
 mod invalidation;
 mod large_blocks;
-mod mempool_reader;
+mod mempool;
 mod node_check;
 mod peer_connection;
 mod requests;
@@ -14,7 +14,6 @@ mod rpc_methods;
 mod supervision;
 
 pub use driver::{Driver, NodeEndpoint, SetupError};
-pub use mempool_reader::{MempoolReader, read_ancestors};
 pub use node_check::identify_network;
 pub use peer_connection::{Announcement, PeerConnection};
 pub use requests::{

@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize, Serializer, de::IgnoredAny};
 use serde_json::json;
 
 use crate::{
-    CallError, RpcClient, invalidation::invalidate_descendants, node_check::check_block_size,
+    CallError, RpcClient,
+    invalidation::invalidate_descendants,
+    mempool::{admit_transactions, list_mempool, verify_submissions},
+    node_check::check_block_size,
 };
 
 /// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block.
@@ -150,6 +153,22 @@ pub async fn execute_request(
         NodeRequest::ListBranches { min_tip_height, root_heights } => {
             NodeResponse::Branches(list_branches(client, min_tip_height, root_heights).await?)
         }
+        NodeRequest::ListTips { min_height } => {
+            let tips = client.call::<Vec<ChainTip>>("getchaintips", ()).await?.into_iter();
+            let tips = tips.filter(|it| {
+                it.branchlen > 0 && it.height >= min_height && it.status != "headers-only"
+            });
+            NodeResponse::Tips(
+                tips.map(|it| BlockId { height: it.height, hash: it.hash.0 }).collect(),
+            )
+        }
+        NodeRequest::GetAncestors { hash, count } => {
+            NodeResponse::Hashes(list_ancestors(client, hash, count).await?)
+        }
+        NodeRequest::ListMempool => NodeResponse::Hashes(list_mempool(client).await?),
+        NodeRequest::AdmitTransactions(transactions) => {
+            admit_transactions(client, &transactions).await?
+        }
         NodeRequest::GetChainWork(hashes) => {
             NodeResponse::ChainWork(get_chain_work(client, hashes).await?)
         }
@@ -197,7 +216,8 @@ async fn send_transactions(
         let retry_results = send_batch(0).await?;
         results = results.into_iter().zip(retry_results).map(|(first, retry)| first.or(retry)).collect();
     }
-    Ok(results.into_iter().map(|result| Some(result.ok()?.0)).collect())
+    let mut hashes = Vec::from_iter(results.into_iter().map(|result| Some(result.ok()?.0)));
+    verify_submissions(client, transactions, &mut hashes).await.map(|()| hashes)
 }
 
 async fn get_headers(
@@ -298,17 +318,35 @@ async fn mark_block(
     }
 }
 
+/// An entry of `getchaintips`.
+#[derive(Deserialize)]
+struct ChainTip {
+    height: u64,
+    hash: NodeHash,
+    branchlen: u64,
+    status: String,
+}
+
+async fn list_ancestors(
+    client: &RpcClient,
+    hash: Hash,
+    count: usize,
+) -> Result<Vec<Hash>, CallError> {
+    let mut hashes = Vec::new();
+    while hashes.len() < count {
+        match get_parent_hash(client, NodeHash(*hashes.last().unwrap_or(&hash))).await {
+            Ok(NodeHash(Hash::ZERO)) | Err(CallError::Refused { .. }) => break,
+            result => hashes.push(result?.0),
+        }
+    }
+    Ok(hashes)
+}
+
 async fn list_branches(
     client: &RpcClient,
     min_tip_height: u64,
     root_heights: Range<u64>,
 ) -> Result<Vec<Branch>, CallError> {
-    #[derive(Deserialize)]
-    struct ChainTip {
-        height: u64,
-        hash: NodeHash,
-        branchlen: u64,
-    }
     let mut branches = Vec::new();
     for entry in client.call::<Vec<ChainTip>>("getchaintips", ()).await? {
         let root_height = (entry.height + 1).saturating_sub(entry.branchlen);

@@ -37,17 +37,7 @@ pub const RPC_METHODS: [(&[NodeRole], &[&str]); 3] = [
         &[Enforcing, FinalOnly],
         &["disconnectnode", "getaddednodeinfo", "invalidateblock", "reconsiderblock"],
     ),
-    (
-        &[Enforcing],
-        &[
-            "decoderawtransaction",
-            "gettxout",
-            "gettxoutsetinfo",
-            "savemempool",
-            "testmempoolaccept",
-            "waitforblockheight",
-        ],
-    ),
+    (&[Enforcing], &["gettxoutsetinfo", "waitforblockheight"]),
 ];
 
 pub fn iter_rpc_methods(role: NodeRole) -> impl Iterator<Item = &'static str> {

@@ -6,15 +6,13 @@ use bitcoin::{
     Transaction, TxIn, VarInt,
     absolute::LockTime,
     consensus::{Decodable, encode},
-    hashes::{Hash as _, sha256, sha256d},
+    hashes::{Hash as _, sha256d},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_bitcoin_types::convert_hash;
 use pawl_certificate::Hash;
 
-use crate::mweb::{
-    find_first_kernel_hash, list_created_outputs, list_kernel_hashes, list_spent_outputs,
-};
+use crate::mweb::{list_block_inputs, list_kernel_hashes};
 
 const HEADER_BYTES: usize = 80;
 /// Bits of the flag byte that follows an empty list of inputs.
@@ -95,13 +93,20 @@ impl RawBlock {
     /// Returns the hashes by which a node knows the transactions that exist only in the extension block.
     /// They are in no receipt, so an extension block that cannot be decoded only lacks them.
     pub(crate) fn list_kernel_hashes(&self) -> Vec<Hash> {
-        let mut hashes = None;
+        self.find_extension_block().and_then(list_kernel_hashes).unwrap_or_default()
+    }
+
+    /// Returns the ids of the outputs that the extension block spends.
+    pub(crate) fn list_mweb_inputs(&self) -> Vec<Hash> {
+        self.find_extension_block().and_then(list_block_inputs).unwrap_or_default()
+    }
+
+    fn find_extension_block(&self) -> Option<&[u8]> {
+        let mut start = None;
         let result = self.visit_transactions(|_, marker, range| {
-            if marker == Marker::Integration {
-                hashes = list_kernel_hashes(&self.0[range.end + EXTENSION_PREFIX.len()..]);
-            }
+            start = (marker == Marker::Integration).then_some(range.end + EXTENSION_PREFIX.len());
         });
-        result.ok().and(hashes).unwrap_or_default()
+        Some(&self.0[result.ok().and(start)?..])
     }
 
     /// Rule B1. The block hash does not cover the marker of the integrating transaction. Before MWEB is active,
@@ -225,31 +230,13 @@ impl RawTransaction {
         let (body, flags) = decode_transaction_prefix(&mut reader).ok()?;
         let mweb_part = reader.strip_prefix(EXTENSION_PREFIX).filter(|_| flags & MWEB_FLAG != 0);
         let lock_time = LockTime::from_consensus(u32::from_le_bytes(*lock_time));
-        Some((Transaction { lock_time, ..body }, mweb_part))
+        (flags & MWEB_FLAG != 0 || reader.is_empty())
+            .then_some((Transaction { lock_time, ..body }, mweb_part))
     }
 
-    /// Returns an id for each output that the transaction spends, in MWEB too, as far as it can be decoded.
-    pub(crate) fn list_spent_outputs(&self) -> Vec<Hash> {
-        let Some((body, mweb_part)) = self.decode_parts() else { return Vec::new() };
-        let outpoints = body.input.iter().map(|it| encode::serialize(&it.previous_output));
-        (outpoints.map(|it| convert_hash(sha256::Hash::hash(&it))))
-            .chain(mweb_part.and_then(list_spent_outputs).unwrap_or_default())
-            .collect()
-    }
-
-    /// Returns the ids of the outputs that the transaction creates inside MWEB.
-    pub(crate) fn list_mweb_outputs(&self) -> Vec<Hash> {
-        self.decode_parts().and_then(|(_, it)| list_created_outputs(it?)).unwrap_or_default()
-    }
-
-    /// Returns the hash by which a node knows the transaction, and whether it has an MWEB part.
-    pub(crate) fn compute_node_hash(&self) -> Option<(Hash, bool)> {
-        let (body, mweb_part) = self.decode_parts()?;
-        let hash = match mweb_part.filter(|_| body.input.is_empty() && body.output.is_empty()) {
-            Some(mweb_part) => find_first_kernel_hash(mweb_part)?,
-            None => convert_hash(body.compute_txid()),
-        };
-        Some((hash, mweb_part.is_some()))
+    /// Reads only the flag byte, which follows the version and an empty list of inputs.
+    pub(crate) fn has_mweb_part(&self) -> bool {
+        matches!(self.0.get(4..6), Some([0, flags]) if flags & MWEB_FLAG != 0)
     }
 
     /// Returns a hash of all bytes. Without a witness, it is the transaction's hash.

@@ -25,7 +25,12 @@ pub enum Lane {
     Chain,
     /// Reads final blocks and headers for peers and for the other nodes.
     History,
+    /// Reads the mempool, and relays transactions.
     Transactions,
+    /// Submits the transactions of clients and of the outbox.
+    Outbox,
+    /// Reads the blocks off the pivot chain.
+    Branches,
     Flush,
     /// Takes the blocks of the gateway's miners to the border node.
     MinedBlocks,
@@ -65,6 +70,17 @@ pub enum NodeRequest {
     ListBranches { min_tip_height: u64, root_heights: Range<u64> },
     /// The `chainwork` of `getblockheader` for each. Answered by [`NodeResponse::ChainWork`].
     GetChainWork(Vec<Hash>),
+    /// The inactive entries of `getchaintips` from `min_height` on that have a body. Answered by
+    /// [`NodeResponse::Tips`].
+    ListTips { min_height: u64 },
+    /// `getblockheader`, for up to `count` ancestors of the block `hash`, its parent first. Answered by
+    /// [`NodeResponse::Hashes`].
+    GetAncestors { hash: Hash, count: usize },
+    /// `getrawmempool`, which lists parents first. Answered by [`NodeResponse::Hashes`].
+    ListMempool,
+    /// `sendrawtransaction` for each, with the node's default fee limit, and then a read of the accepted
+    /// ones with their ancestors. Answered by [`NodeResponse::Admitted`].
+    AdmitTransactions(Vec<RawTransaction>),
     /// `getrawtransaction` for each. Answered by [`NodeResponse::Transactions`].
     GetTransactions(Vec<Hash>),
     /// `sendrawtransaction` for each, without a fee limit. Answered by [`NodeResponse::Sent`].
@@ -96,10 +112,21 @@ pub enum NodeResponse {
     Branches(Vec<Branch>),
     /// One entry per hash: the work of that block and its ancestors, or `None` if the block is unknown.
     ChainWork(Vec<Option<u128>>),
+    Tips(Vec<BlockId>),
+    Hashes(Vec<Hash>),
+    Admitted {
+        /// One entry per transaction: the node's reason, if it has refused it.
+        refusals: Vec<Option<String>>,
+        /// The mempool's copies of the others and of their ancestors, parents first. One that has left the
+        /// mempool meanwhile is omitted.
+        transactions: Vec<RawTransaction>,
+        /// Not older than the refusals.
+        tip: BlockId,
+    },
     /// One entry per hash: `None` if the transaction is not in the mempool.
     Transactions(Vec<Option<RawTransaction>>),
     /// One entry per transaction: its hash if it is now in the mempool, or `None` if it was refused.
-    /// The enforcing node must also have returned the same bytes for that hash.
+    /// The node must also have returned the same bytes for that hash.
     Sent(Vec<Option<Hash>>),
     /// `None` if the node gives no template at present.
     Template(Option<Template>),
@@ -167,9 +194,6 @@ pub enum NodeReport {
     BlockAnnounced(Option<Hash>),
     /// The node announced these transactions, by their hashes without witnesses.
     TransactionsAnnounced(Vec<Hash>),
-    /// Transactions of the enforcing node's mempool that no response has named, read before the first
-    /// request of [`Lane::Chain`] and before an invalidation.
-    MempoolRead(Vec<RawTransaction>),
     Response {
         lane: Lane,
         response: NodeResponse,

@@ -36,7 +36,7 @@ pub use nodes::{MinedBlockResult, SubmissionId, TemplateGrant, TemplateRefusal};
 pub use pawl_bitcoin_types::{AddressError, Network, convert_hash, map_script, to_node_hash};
 pub use stake_proofs::StakeProof;
 pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
-pub use transactions::{AncestorSearch, ClientTransaction, RequiredOutputs, RetentionResult};
+pub use transactions::{SubmissionResult, TransactionState};
 
 type Context = pawl_gadget::Context<BitcoinMessage>;
 

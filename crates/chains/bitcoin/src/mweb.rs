@@ -122,6 +122,15 @@ impl Reader<'_> {
         self.skip_bytes(POINT_BYTES + SIGNATURE_BYTES)
     }
 
+    fn read_input_ids(&mut self) -> Option<Vec<Hash>> {
+        let mut output_ids = Vec::new();
+        for _ in 0..self.read_count()? {
+            output_ids.push(Hash(*self.0.get(1..)?.first_chunk()?));
+            self.skip_input()?;
+        }
+        Some(output_ids)
+    }
+
     /// Skips the inputs and outputs that precede the kernels.
     fn read_kernel_hashes(&mut self) -> Option<Vec<Hash>> {
         (0..self.read_count()?).try_for_each(|_| self.skip_input())?;
@@ -154,13 +163,14 @@ pub(crate) fn find_first_kernel_hash(mweb_part: &[u8]) -> Option<Hash> {
 /// Returns the ids of the outputs that the MWEB part of a transaction spends, or `None` if
 /// `mweb_part` cannot be decoded.
 pub(crate) fn list_spent_outputs(mweb_part: &[u8]) -> Option<Vec<Hash>> {
-    let mut reader = Reader(mweb_part.get(OFFSETS_BYTES..)?);
-    let mut output_ids = Vec::new();
-    for _ in 0..reader.read_count()? {
-        output_ids.push(Hash(*reader.0.get(1..)?.first_chunk()?));
-        reader.skip_input()?;
-    }
-    Some(output_ids)
+    Reader(mweb_part.get(OFFSETS_BYTES..)?).read_input_ids()
+}
+
+/// As [`list_spent_outputs`], for an extension block.
+pub(crate) fn list_block_inputs(extension_block: &[u8]) -> Option<Vec<Hash>> {
+    let mut reader = Reader(extension_block);
+    reader.skip_header()?;
+    reader.read_input_ids()
 }
 
 /// As [`list_spent_outputs`], for the outputs that it creates.

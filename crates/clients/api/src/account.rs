@@ -77,6 +77,10 @@ pub struct TransactionInfo {
     /// If it was final before a recovery: the halted chain, to which `checkpoint_height` refers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub halted_chain_id: Option<Hash>,
+    /// Once `failed` beside a Bitcoin-family chain: the final transaction that conflicts with it or with
+    /// an ancestor. That one may have made the same payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conflicting_transaction_hash: Option<Hash>,
 }
 
 /// What a transaction says, whether or not it takes effect.

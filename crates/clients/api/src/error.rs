@@ -49,7 +49,7 @@ define_error_codes! {
     Pruned = 1007,
     /// The transaction is invalid in every state.
     InvalidTransaction = 1010,
-    /// The transaction can never take effect, because another final one has its nonce.
+    /// The transaction can never take effect, because another final one has its nonce or spends its input.
     InapplicableTransaction = 1011,
     /// The node is overloaded. Send the transaction again after `data.retry_after_ms`.
     MempoolFull = 1012,
@@ -58,6 +58,8 @@ define_error_codes! {
     DeclinedTransaction = 1013,
     /// The node lacks the history from before a recovery, which may contain the transaction.
     MissingRecoveryHistory = 1014,
+    /// The transaction may take effect, and the node cannot tell yet. Repeat the same call.
+    UnknownOutcome = 1015,
 }
 
 /// A JSON-RPC error object.

@@ -165,7 +165,7 @@ define_methods! {
         /// The term of the committee record that the verifier has. The deposit's own by default.
         #[serde(skip_serializing_if = "Option::is_none")]
         pub trusted_term: Option<u64>,
-    } -> DepositProof | NotFinal | NotFound | Pruned | MissingRecoveryHistory;
+    } -> DepositProof | NotFinal | NotFound | Pruned | MissingRecoveryHistory | UnknownOutcome;
 
     /// Returns a proof that a checkpoint precedes the committee record of a later term.
     "pawl_getHistoryProof" GetHistoryProof {
@@ -181,7 +181,7 @@ define_methods! {
     } -> Vec<UnfinalizedTransfer>;
 
     /// Returns whether a transaction is pending, mined, final or failed.
-    "pawl_getTransaction" GetTransaction { pub transaction_hash: Hash } -> TransactionInfo | NotFound | Pruned | MissingRecoveryHistory;
+    "pawl_getTransaction" GetTransaction { pub transaction_hash: Hash } -> TransactionInfo | NotFound | Pruned | MissingRecoveryHistory | UnknownOutcome;
 
     /// Returns a transaction's content and a block that has it, for display. It is no proof of finality.
     "pawl_getTransactionContent" GetTransactionContent {

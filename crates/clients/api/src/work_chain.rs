@@ -42,11 +42,11 @@ define_methods! {
     /// Returns the final stake outputs of a signing key, or null.
     "pawl_getLockedStake" GetLockedStake { pub public_key: PublicKey } -> Option<LockedStake>;
 
-    /// Passes a signed transaction to the enforcing node, and relays it. Repeating the call is safe.
+    /// Stores a signed transaction, and submits it until it is final or has failed. Repeating the call is safe.
     "pawl_sendTransaction" SendRawTransaction {
         /// The chain's own serialization, in hexadecimal.
         pub transaction: String,
-    } -> crate::SentTransaction | DeclinedTransaction;
+    } -> crate::SentTransaction | InapplicableTransaction | MempoolFull | DeclinedTransaction | UnknownOutcome;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -104,8 +104,16 @@ define_tables! {
     StakeOutputs,
     /// Outpoint to the recipient of a final, unspent output that has a receipt.
     OutputRecipients,
-    /// Sequence number to an unmined transaction that may have to be submitted to the node again.
+    /// What schema version 1 has in place of [`Self::Outbox`]. Only its migration reads it.
     RetainedTransactions,
+    /// Transaction hash to a transaction that is submitted until it is final or has failed.
+    Outbox,
+    /// Output id to the hashes of the outbox's transactions that spend it.
+    OutboxSpenders,
+    /// Hash of a failed transaction, or id of one of its MWEB outputs, to the hash of the final conflict.
+    FailedTransactions,
+    /// Hash of a branch's newest block whose transactions have entered the outbox, to its fork's height.
+    DisplacedBlocks,
 
     // RPC.
     /// The checkpoints and transactions of the halted chains that a recovered chain continues.

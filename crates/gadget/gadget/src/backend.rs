@@ -24,6 +24,9 @@ pub trait ChainBackend: WorkChain {
     /// What the driver reports.
     type DriverEvent: Debug + Send + 'static;
 
+    /// The version of the keys and values of all tables. The backend migrates a store of an earlier one.
+    const SCHEMA_VERSION: u16 = 1;
+
     /// The tables of the final state, which only [`Self::finalize_checkpoint`] changes. The state root
     /// covers their bytes, so every node must store the same ones. Rule M2.
     const STATE_TABLES: &'static [Table];

@@ -85,7 +85,7 @@ impl<B: ChainBackend> Gadget<B> {
     ) -> Result<Self, EngineError> {
         let (store, scheme) = (&config.store, &config.scheme);
         let mut rng = ChaCha8Rng::from_seed(config.random_seed);
-        check_identity(&**store, genesis.chain_id)?;
+        check_identity(&**store, genesis.chain_id, B::SCHEMA_VERSION)?;
         complete_installation::<B>(&config)?;
         let mut backend = open_backend(&mut rng)?;
         let mut checkpoints = CheckpointChain::open::<B>(genesis, &config, now)?;

@@ -5,22 +5,23 @@ use pawl_store::{Batch, Store, Table};
 
 use crate::EngineError;
 
-/// Version of the keys and values of all tables.
-const SCHEMA_VERSION: u16 = 1;
 const IDENTITY_KEY: &[u8] = b"engine/identity";
 
-/// Writes the identity of a new store, and refuses a store with any other.
-pub fn check_identity(store: &dyn Store, chain_id: Hash) -> Result<(), EngineError> {
+/// Writes the identity of a new store, and refuses a store of another chain or of a later schema. An earlier
+/// schema version becomes `version`, so that older releases refuse the store before its migration starts.
+pub fn check_identity(store: &dyn Store, chain_id: Hash, version: u16) -> Result<(), EngineError> {
     match store.load::<(u16, Hash)>(Table::Metadata, IDENTITY_KEY)? {
-        None => {
-            let mut batch = Batch::default();
-            batch.put(Table::Metadata, IDENTITY_KEY, &(SCHEMA_VERSION, chain_id));
-            Ok(store.write(batch)?)
+        Some((actual, _)) if !(1..=version).contains(&actual) => {
+            Err(EngineError::WrongSchema { actual, expected: version })
         }
-        Some((SCHEMA_VERSION, actual)) if actual == chain_id => Ok(()),
-        Some((SCHEMA_VERSION, actual)) => {
+        Some((_, actual)) if actual != chain_id => {
             Err(EngineError::WrongChain { actual, expected: chain_id })
         }
-        Some((actual, _)) => Err(EngineError::WrongSchema { actual, expected: SCHEMA_VERSION }),
+        Some((actual, _)) if actual == version => Ok(()),
+        _ => {
+            let mut batch = Batch::default();
+            batch.put(Table::Metadata, IDENTITY_KEY, &(version, chain_id));
+            Ok(store.write(batch)?)
+        }
     }
 }

@@ -1,13 +1,13 @@
 //! The behavior of a node on which the backend relies.
 
-use bitcoin::{Amount, Transaction, TxOut};
+use bitcoin::{Amount, Sequence, Transaction, absolute::LockTime};
 use pawl_bitcoin::{
     Branch, COINBASE_MATURITY, NodeRequest, NodeResponse, RawBlock, RawTransaction, SubmitResult,
     convert_hash,
 };
 use pawl_certificate::{BlockId, Hash};
 
-use crate::{BlockBuilder, create_open_script, create_payment};
+use crate::{BlockBuilder, MAX_ANNOUNCED_TRANSACTIONS, create_payment};
 
 const UNKNOWN_HASH: Hash = Hash([7; 32]);
 
@@ -16,14 +16,15 @@ struct Checker<'a> {
     next_tag: u32,
 }
 
-/// Checks a node in regtest that has only block 0, by mining about 150 blocks on it.
+/// Checks a node in regtest that has only block 0, by mining about 150 blocks on it. `has_replacement` tells
+/// whether its mempool replaces a transaction by a conflict with a higher fee.
 ///
 /// # Panics
 /// If a response is not the one that the backend relies on.
-pub fn check_contract(mut execute: impl FnMut(NodeRequest) -> NodeResponse) {
+pub fn check_contract(has_replacement: bool, mut execute: impl FnMut(NodeRequest) -> NodeResponse) {
     let mut checker = Checker { execute: &mut execute, next_tag: 0 };
     let genesis = checker.get_tip();
-    let chain = checker.extend_chain(genesis, COINBASE_MATURITY + 2);
+    let chain = checker.extend_chain(genesis, COINBASE_MATURITY + 8);
     checker.check_reads(&chain);
     let tip = checker.get_tip();
     let request = NodeRequest::GetChainWork(vec![genesis.hash, tip.hash, UNKNOWN_HASH]);
@@ -33,7 +34,53 @@ pub fn check_contract(mut execute: impl FnMut(NodeRequest) -> NodeResponse) {
     checker.check_fork_choice();
     checker.check_late_validation();
     checker.check_transactions(&chain);
+    checker.check_fees(&chain[1].1, has_replacement);
+    checker.check_lock_time(&chain[2].1);
+    checker.check_ancestors(&chain[3].1);
     assert_eq!((checker.execute)(NodeRequest::Flush), NodeResponse::Flushed);
+}
+
+/// Checks the limit on announcements of a node that has only block 0. `take_announcement` waits for the
+/// hashes of its next one.
+///
+/// # Panics
+/// If an announcement exceeds [`MAX_ANNOUNCED_TRANSACTIONS`], or names another transaction.
+pub fn check_announcements(
+    mut execute: impl FnMut(NodeRequest) -> NodeResponse,
+    mut take_announcement: impl FnMut() -> Vec<Hash>,
+) {
+    const COUNT: usize = 10 * MAX_ANNOUNCED_TRANSACTIONS;
+    let mut checker = Checker { execute: &mut execute, next_tag: 0 };
+    let genesis = checker.get_tip();
+    let chain = checker.extend_chain(genesis, COINBASE_MATURITY + 1);
+    let mut split = spend_reward(&chain[0].1, 0);
+    split.output[0].value /= COUNT as u64;
+    split.output = vec![split.output[0].clone(); COUNT];
+    let payments =
+        Vec::from_iter((0..COUNT as u32).map(|index| spend_output(&split, index, 20_000)));
+    let builder =
+        BlockBuilder { transactions: vec![split], ..checker.start_block(chain[chain.len() - 1].0) };
+    checker.mine_block(builder, &[]);
+    assert!(checker.send_transactions(&payments).iter().all(Option::is_some));
+    let (mut hashes, mut max_count) = (Vec::from_iter(payments.iter().map(compute_hash)), 0);
+    while !hashes.is_empty() {
+        let (announcement, old_count) = (take_announcement(), hashes.len());
+        hashes.retain(|hash| !announcement.contains(hash));
+        assert_eq!(hashes.len() + announcement.len(), old_count);
+        max_count = max_count.max(announcement.len());
+    }
+    assert_eq!(max_count, MAX_ANNOUNCED_TRANSACTIONS);
+}
+
+fn compute_hash(transaction: &Transaction) -> Hash {
+    convert_hash(transaction.compute_txid())
+}
+
+/// Returns a payment of the output `index` of `parent`, less `fee`.
+fn spend_output(parent: &Transaction, index: u32, fee: u64) -> Transaction {
+    let mut output = parent.output[index as usize].clone();
+    output.value -= Amount::from_sat(fee);
+    create_payment((compute_hash(parent), index), vec![output])
 }
 
 fn reject(reason: &str) -> SubmitResult {
@@ -42,11 +89,7 @@ fn reject(reason: &str) -> SubmitResult {
 
 /// Returns a payment of the reward of `block`, less `fee`.
 fn spend_reward(block: &RawBlock, fee: u64) -> Transaction {
-    let output = TxOut {
-        value: Amount::ONE_BTC - Amount::from_sat(fee),
-        script_pubkey: create_open_script(),
-    };
-    create_payment((block.decode_transactions().unwrap()[0].hash, 0), vec![output])
+    spend_output(&block.decode_transactions().unwrap()[0].body, 0, fee)
 }
 
 impl Checker<'_> {
@@ -175,6 +218,18 @@ impl Checker<'_> {
         let hashes = first.iter().rev().map(|it| it.0.hash).collect();
         let branch = Branch { root: first[0].0, tip: first[2].0, hashes };
         assert_eq!(self.list_branches(fork.height + 3, fork.height + 1), [branch]);
+        let tips = (self.execute)(NodeRequest::ListTips { min_height: fork.height + 3 });
+        assert_eq!(tips, NodeResponse::Tips(vec![first[2].0]));
+        let ancestors =
+            (self.execute)(NodeRequest::GetAncestors { hash: first[2].0.hash, count: 3 });
+        assert_eq!(
+            ancestors,
+            NodeResponse::Hashes(vec![first[1].0.hash, first[0].0.hash, fork.hash])
+        );
+        let ancestors = (self.execute)(NodeRequest::GetAncestors { hash: UNKNOWN_HASH, count: 1 });
+        assert_eq!(ancestors, NodeResponse::Hashes(Vec::new()));
+        let blocks = (self.execute)(NodeRequest::GetBlocks(vec![first[1].0.hash]));
+        assert_eq!(blocks, NodeResponse::Blocks(vec![Some(first[1].1.clone())]), "a marked block");
         assert_eq!(self.submit_block(&first[1].1), reject("duplicate-invalid"));
         assert_eq!(self.request_tip(NodeRequest::ReconsiderBlock(first[0].0.hash)), first[2].0);
 
@@ -225,6 +280,92 @@ impl Checker<'_> {
         self.request_tip(NodeRequest::ReconsiderBlock(mined.hash));
         self.extend_chain(fork, 12);
         self.check_mempool(hash, Some(&raw), "a reorg returns it");
+    }
+
+    fn send_transactions(&mut self, transactions: &[Transaction]) -> Vec<Option<Hash>> {
+        let transactions = transactions.iter().map(RawTransaction::encode).collect();
+        match (self.execute)(NodeRequest::SendTransactions(transactions)) {
+            NodeResponse::Sent(hashes) => hashes,
+            response => panic!("expected hashes, got {response:?}"),
+        }
+    }
+
+    /// Returns the copies that the node has read back, or the reason of its refusal.
+    fn admit_transaction(
+        &mut self,
+        transaction: &Transaction,
+    ) -> Result<Vec<RawTransaction>, String> {
+        let request = NodeRequest::AdmitTransactions(vec![RawTransaction::encode(transaction)]);
+        match (self.execute)(request) {
+            NodeResponse::Admitted { mut refusals, transactions, tip } => {
+                assert_eq!(tip, self.get_tip());
+                refusals.remove(0).map_or(Ok(transactions), Err)
+            }
+            response => panic!("expected an admission, got {response:?}"),
+        }
+    }
+
+    #[track_caller]
+    fn assert_refusal(&mut self, transaction: &Transaction, expected: &str) {
+        let reason = self.admit_transaction(transaction).expect_err(expected);
+        assert!(reason.starts_with(expected), "expected {expected:?}, got {reason:?}");
+    }
+
+    fn check_fees(&mut self, block: &RawBlock, has_replacement: bool) {
+        self.assert_refusal(&spend_reward(block, 0), "min relay fee not met");
+        let mut payment = spend_reward(block, 0);
+        payment.output[0].value += Amount::ONE_SAT;
+        self.assert_refusal(&payment, "bad-txns-in-belowout");
+        let [payment, conflict] = [20_000, 400_000].map(|fee| {
+            let mut payment = spend_reward(block, fee);
+            payment.input[0].sequence = Sequence::ENABLE_RBF_NO_LOCKTIME;
+            payment
+        });
+        self.admit_transaction(&payment).unwrap();
+        if has_replacement {
+            self.admit_transaction(&conflict).unwrap();
+            self.check_mempool(compute_hash(&payment), None, "it is replaced");
+            self.assert_refusal(&payment, "insufficient fee");
+        } else {
+            self.assert_refusal(&conflict, "txn-mempool-conflict");
+        }
+    }
+
+    fn check_lock_time(&mut self, block: &RawBlock) {
+        let (fork, mut payment) = (self.get_tip(), spend_reward(block, 20_000));
+        payment.lock_time = LockTime::from_consensus(fork.height as u32 + 1);
+        payment.input[0].sequence = Sequence::ENABLE_LOCKTIME_NO_RBF;
+        self.assert_refusal(&payment, "non-final");
+        let builder =
+            BlockBuilder { transactions: vec![payment.clone()], ..self.start_block(fork) };
+        assert_eq!(self.mine_block(builder, &[]).2, reject("bad-txns-nonfinal"));
+
+        let (hash, raw) = (compute_hash(&payment), RawTransaction::encode(&payment));
+        self.extend_chain(fork, 1);
+        self.admit_transaction(&payment).unwrap();
+        let active = self.extend_chain(fork, 2);
+        self.check_mempool(hash, Some(&raw), "a reorg keeps it");
+        self.request_tip(NodeRequest::InvalidateBlock(active[0].0.hash));
+        assert_eq!(self.get_tip().height, fork.height + 1);
+        self.check_mempool(hash, None, "an invalidation passes through a lower tip");
+        self.admit_transaction(&payment).unwrap();
+    }
+
+    fn check_ancestors(&mut self, block: &RawBlock) {
+        let spend = |parent: &Transaction| Some(spend_output(parent, 0, 20_000));
+        let chain = std::iter::successors(Some(spend_reward(block, 20_000)), spend);
+        let chain = Vec::from_iter(chain.take(26));
+        self.assert_refusal(&chain[1], "bad-txns-inputs-missingorspent");
+        assert!(self.send_transactions(&chain[..24]).iter().all(Option::is_some));
+        let expected = chain[..25].iter().map(RawTransaction::encode).collect();
+        assert_eq!(self.admit_transaction(&chain[24]), Ok(expected));
+        self.assert_refusal(&chain[25], "too-long-mempool-chain");
+        let NodeResponse::Hashes(mut hashes) = (self.execute)(NodeRequest::ListMempool) else {
+            panic!("expected hashes")
+        };
+        let expected = Vec::from_iter(chain[..25].iter().map(compute_hash));
+        hashes.retain(|hash| expected.contains(hash));
+        assert_eq!(hashes, expected, "parents come first");
     }
 
     fn check_mempool(&mut self, hash: Hash, expected: Option<&RawTransaction>, reason: &str) {

@@ -7,5 +7,8 @@ mod mempool;
 mod node;
 
 pub use builder::{BlockBuilder, create_open_script, create_payment};
-pub use contract::check_contract;
-pub use node::{ALTERED_EXTENSION, EXTENSION_MARKER, ModelNode, TipChange};
+pub use contract::{check_announcements, check_contract};
+pub use mempool::{FAUCET_AMOUNT, MempoolPolicy};
+pub use node::{
+    ALTERED_EXTENSION, EXTENSION_MARKER, MAX_ANNOUNCED_TRANSACTIONS, ModelNode, TipChange,
+};

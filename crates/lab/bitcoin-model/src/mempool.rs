@@ -1,59 +1,122 @@
-//! The rule that a transaction spends known and unspent outputs, for a chain and for a mempool.
+//! The rules for a transaction's inputs and amounts, and a mempool's policy. No script is checked.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
 
-use bitcoin::{OutPoint, Transaction};
+use bitcoin::{Amount, OutPoint, Transaction, absolute::LockTime};
 use pawl_bitcoin::{RawTransaction, convert_hash};
 use pawl_certificate::Hash;
 
-/// A transaction of which the model checks no script, amount, output index or lock time.
+/// The amount of each output index that a coinbase lacks. So one coinbase can fund any number of payments.
+pub const FAUCET_AMOUNT: Amount = Amount::from_int_btc(1_000_000);
+/// The default `-limitancestorcount`, which includes the transaction itself.
+const MAX_ANCESTOR_COUNT: usize = 25;
+
+/// The outputs of the active chain, and the height of its tip.
+type Chain<'a> = (&'a SpendSet, u64);
+
 #[derive(Clone)]
 pub(crate) struct ModelTransaction {
     pub hash: Hash,
-    pub outpoints: Vec<OutPoint>,
     pub raw: RawTransaction,
+    /// The height of the lowest parent of a block that can have it.
+    pub min_tip_height: u64,
+    outpoints: Vec<OutPoint>,
+    amounts: Arc<[Amount]>,
 }
 
 impl From<&Transaction> for ModelTransaction {
     fn from(transaction: &Transaction) -> Self {
         let outpoints = transaction.input.iter().map(|input| input.previous_output);
+        let min_tip_height = match transaction.lock_time {
+            LockTime::Blocks(height) if transaction.is_lock_time_enabled() => {
+                height.to_consensus_u32()
+            }
+            _ => 0,
+        };
         Self {
             hash: convert_hash(transaction.compute_txid()),
-            outpoints: outpoints.filter(|outpoint| !outpoint.is_null()).collect(),
             raw: RawTransaction::encode(transaction),
+            min_tip_height: min_tip_height.into(),
+            outpoints: outpoints.filter(|outpoint| !outpoint.is_null()).collect(),
+            amounts: transaction.output.iter().map(|output| output.value).collect(),
         }
     }
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct SpendSet {
-    hashes: HashSet<Hash>,
-    spent: HashSet<OutPoint>,
+    /// The amounts of each transaction's outputs, and whether it is a coinbase.
+    outputs: HashMap<Hash, (Arc<[Amount]>, bool)>,
+    spenders: HashMap<OutPoint, Hash>,
 }
 
 impl SpendSet {
-    /// Adds `transaction` if it is valid after `earlier` and this set. Returns whether it is.
-    pub fn add_transaction(&mut self, earlier: &Self, transaction: &ModelTransaction) -> bool {
-        let is_valid = transaction.outpoints.iter().all(|outpoint| {
-            let sets = [earlier, &*self];
-            sets.iter().any(|set| set.hashes.contains(&convert_hash(outpoint.txid)))
-                && !sets.iter().any(|set| set.spent.contains(outpoint))
-        });
-        if is_valid {
-            self.hashes.insert(transaction.hash);
-            self.spent.extend(&transaction.outpoints);
+    fn get_amount(&self, outpoint: &OutPoint) -> Option<Amount> {
+        let (amounts, is_coinbase) = self.outputs.get(&convert_hash(outpoint.txid))?;
+        amounts.get(outpoint.vout as usize).copied().or(is_coinbase.then_some(FAUCET_AMOUNT))
+    }
+
+    /// Returns the fee of `transaction` after `earlier` and this set, whatever this set has spent.
+    fn compute_fee(
+        &self,
+        earlier: &Self,
+        transaction: &ModelTransaction,
+    ) -> Result<Amount, &'static str> {
+        if transaction.outpoints.is_empty() {
+            return Ok(Amount::ZERO);
         }
-        is_valid
+        let amounts = transaction.outpoints.iter().map(|outpoint| {
+            let amount = earlier.get_amount(outpoint).or_else(|| self.get_amount(outpoint));
+            amount.filter(|_| !earlier.spenders.contains_key(outpoint))
+        });
+        let amount = amounts.sum::<Option<Amount>>().ok_or("bad-txns-inputs-missingorspent")?;
+        amount.checked_sub(transaction.amounts.iter().copied().sum()).ok_or("bad-txns-in-belowout")
+    }
+
+    fn list_conflicts(&self, transaction: &ModelTransaction) -> BTreeSet<Hash> {
+        transaction.outpoints.iter().filter_map(|it| self.spenders.get(it)).copied().collect()
+    }
+
+    /// Adds `transaction` if it is valid after `earlier` and this set.
+    pub fn add_transaction(
+        &mut self,
+        earlier: &Self,
+        transaction: &ModelTransaction,
+    ) -> Result<(), &'static str> {
+        self.compute_fee(earlier, transaction)?;
+        self.list_conflicts(transaction).is_empty().then_some(()).ok_or("txn-mempool-conflict")?;
+        let outputs = (transaction.amounts.clone(), transaction.outpoints.is_empty());
+        self.outputs.insert(transaction.hash, outputs);
+        self.spenders.extend(transaction.outpoints.iter().map(|it| (*it, transaction.hash)));
+        Ok(())
     }
 
     pub fn remove_transaction(&mut self, transaction: &ModelTransaction) {
-        self.hashes.remove(&transaction.hash);
-        transaction.outpoints.iter().for_each(|outpoint| _ = self.spent.remove(outpoint));
+        self.outputs.remove(&transaction.hash);
+        transaction.outpoints.iter().for_each(|outpoint| _ = self.spenders.remove(outpoint));
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct MempoolPolicy {
+    /// In units per byte. A full mempool raises it.
+    pub min_fee_rate: u64,
+    /// Whether a higher fee replaces conflicts, as in Bitcoin Core. Litecoin Core refuses every conflict.
+    pub has_replacement: bool,
+}
+
+impl Default for MempoolPolicy {
+    fn default() -> Self {
+        Self { min_fee_rate: 1, has_replacement: false }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Mempool {
+    pub policy: MempoolPolicy,
     /// In order of arrival.
     pub transactions: Vec<ModelTransaction>,
     indexes: HashMap<Hash, usize>,
@@ -65,21 +128,83 @@ impl Mempool {
         self.indexes.get(hash).map(|index| &self.transactions[*index])
     }
 
-    /// Returns whether `transaction` is new and valid after `chain`.
-    pub fn add_transaction(&mut self, chain: &SpendSet, transaction: ModelTransaction) -> bool {
-        let is_added =
-            !transaction.outpoints.is_empty() && self.spends.add_transaction(chain, &transaction);
-        if is_added {
-            self.indexes.insert(transaction.hash, self.transactions.len());
-            self.transactions.push(transaction);
+    /// Returns the indexes of the transactions `hashes` and of their ancestors.
+    fn list_ancestors(&self, hashes: impl Iterator<Item = Hash>) -> BTreeSet<usize> {
+        let (mut hashes, mut indexes) = (Vec::from_iter(hashes), BTreeSet::new());
+        while let Some(hash) = hashes.pop() {
+            if let Some(&index) = self.indexes.get(&hash).filter(|index| indexes.insert(**index)) {
+                hashes.extend(
+                    self.transactions[index].outpoints.iter().map(|it| convert_hash(it.txid)),
+                );
+            }
         }
-        is_added
+        indexes
+    }
+
+    /// Returns the transactions `hashes` with their ancestors, parents first.
+    pub fn list_packages(&self, hashes: impl Iterator<Item = Hash>) -> Vec<RawTransaction> {
+        self.list_ancestors(hashes)
+            .into_iter()
+            .map(|it| self.transactions[it].raw.clone())
+            .collect()
+    }
+
+    /// Returns the fee of `transaction` if nothing but a conflict in the mempool keeps it out.
+    fn check_policy(
+        &self,
+        (chain, height): Chain,
+        transaction: &ModelTransaction,
+    ) -> Result<Amount, &'static str> {
+        let require = |is_true: bool, reason| is_true.then_some(()).ok_or(reason);
+        require(!transaction.outpoints.is_empty(), "coinbase")?;
+        require(transaction.min_tip_height <= height, "non-final")?;
+        let fee = self.spends.compute_fee(chain, transaction)?;
+        let min_fee = self.policy.min_fee_rate * transaction.raw.0.len() as u64;
+        require(fee.to_sat() >= min_fee, "min relay fee not met")?;
+        let parents = transaction.outpoints.iter().map(|it| convert_hash(it.txid));
+        require(self.list_ancestors(parents).len() < MAX_ANCESTOR_COUNT, "too-long-mempool-chain")?;
+        Ok(fee)
+    }
+
+    fn add_transaction(
+        &mut self,
+        chain: Chain,
+        transaction: ModelTransaction,
+    ) -> Result<(), &'static str> {
+        self.check_policy(chain, &transaction)?;
+        self.spends.add_transaction(chain.0, &transaction)?;
+        self.indexes.insert(transaction.hash, self.transactions.len());
+        self.transactions.push(transaction);
+        Ok(())
+    }
+
+    /// Adds the new `transaction`, in place of its conflicts if the policy allows that.
+    pub fn submit_transaction(
+        &mut self,
+        chain: Chain,
+        transaction: ModelTransaction,
+    ) -> Result<(), &'static str> {
+        let conflicts = self.spends.list_conflicts(&transaction);
+        if self.policy.has_replacement && !conflicts.is_empty() {
+            let replaced = conflicts.iter().filter_map(|hash| self.get_transaction(hash));
+            let old_fee =
+                replaced
+                    .map(|it| self.spends.compute_fee(chain.0, it))
+                    .sum::<Result<Amount, _>>()?;
+            (self.check_policy(chain, &transaction)? > old_fee)
+                .then_some(())
+                .ok_or("insufficient fee")?;
+            self.transactions.retain(|it| !conflicts.contains(&it.hash));
+            self.rebuild(chain, [].into_iter());
+        }
+        self.add_transaction(chain, transaction)
     }
 
     /// Keeps those of `returned` and of the present transactions that are valid after `chain`.
-    pub fn rebuild(&mut self, chain: &SpendSet, returned: impl Iterator<Item = ModelTransaction>) {
-        for transaction in returned.chain(std::mem::take(self).transactions) {
-            self.add_transaction(chain, transaction);
+    pub fn rebuild(&mut self, chain: Chain, returned: impl Iterator<Item = ModelTransaction>) {
+        let old = std::mem::replace(self, Self { policy: self.policy, ..Self::default() });
+        for transaction in returned.chain(old.transactions) {
+            _ = self.add_transaction(chain, transaction);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
 };
@@ -19,7 +19,7 @@ use pawl_certificate::{BlockId, Hash};
 use crate::{
     BlockBuilder,
     builder::has_model_work,
-    mempool::{Mempool, ModelTransaction, SpendSet},
+    mempool::{Mempool, MempoolPolicy, ModelTransaction, SpendSet},
 };
 
 /// Bytes after the transactions are kept as an extension block if they start with this one.
@@ -32,6 +32,8 @@ const BLOCK_WORK: u128 = 2;
 const MAX_REWARD: Amount = Amount::from_int_btc(100);
 /// `invalidateblock` returns only the transactions of this many blocks to the mempool.
 const MAX_RETURNED_BLOCKS: usize = 10;
+/// A node sends one announcement of up to this many transactions per pass of its message thread.
+pub const MAX_ANNOUNCED_TRANSACTIONS: usize = 35;
 const MAX_TEMPLATE_BYTES: usize = 1_000_000;
 
 /// One step of the active chain.
@@ -109,6 +111,7 @@ pub struct ModelNode {
     deprioritized_hashes: Vec<Hash>,
     tip_changes: Vec<TipChange>,
     reports: Vec<NodeReport>,
+    unannounced_hashes: VecDeque<Hash>,
 }
 
 impl Default for ModelNode {
@@ -143,8 +146,9 @@ impl ModelNode {
             deprioritized_hashes: Vec::new(),
             tip_changes: Vec::new(),
             reports: Vec::new(),
+            unannounced_hashes: VecDeque::new(),
         };
-        node.activate_best_chain(Vec::new());
+        node.activate_best_chain();
         (node.tip_changes, node.reports) = Default::default();
         node
     }
@@ -209,7 +213,29 @@ impl ModelNode {
         mem::take(&mut self.tip_changes)
     }
 
-    /// Returns what the node has announced to its peers since the last call.
+    /// Evicts the transactions that `policy` refuses, as a full mempool does. A restart resets it.
+    pub fn set_policy(&mut self, policy: MempoolPolicy) {
+        self.mempool.policy = policy;
+        self.mempool.rebuild((&self.spends, self.get_tip().height), [].into_iter());
+    }
+
+    /// Returns the next announcement of transactions. One that has left the mempool is skipped.
+    pub fn take_announcement(&mut self) -> Vec<Hash> {
+        let hashes = std::iter::from_fn(|| self.unannounced_hashes.pop_front());
+        let hashes = hashes.filter(|hash| self.mempool.get_transaction(hash).is_some());
+        hashes.take(MAX_ANNOUNCED_TRANSACTIONS).collect()
+    }
+
+    pub fn has_announcements(&self) -> bool {
+        !self.unannounced_hashes.is_empty()
+    }
+
+    /// A node queues announcements per connection, so a new one has none.
+    pub fn discard_announcements(&mut self) {
+        self.unannounced_hashes.clear();
+    }
+
+    /// Returns the blocks that the node has announced to its peers since the last call.
     pub fn take_reports(&mut self) -> Vec<NodeReport> {
         mem::take(&mut self.reports)
     }
@@ -252,6 +278,26 @@ impl ModelNode {
                 };
                 NodeResponse::ChainWork(hashes.iter().map(get_work).collect())
             }
+            NodeRequest::ListTips { min_height } => {
+                NodeResponse::Tips(self.list_branches(min_height).iter().map(|it| it.tip).collect())
+            }
+            NodeRequest::GetAncestors { hash, count } => {
+                let get_parent = |hash: &Hash| Some(self.index.blocks.get(hash)?.parent_hash);
+                let hashes = std::iter::successors(get_parent(&hash), get_parent);
+                NodeResponse::Hashes(hashes.filter(|it| *it != Hash::ZERO).take(count).collect())
+            }
+            NodeRequest::ListMempool => {
+                NodeResponse::Hashes(self.mempool.transactions.iter().map(|it| it.hash).collect())
+            }
+            NodeRequest::AdmitTransactions(transactions) => {
+                let results =
+                    Vec::from_iter(transactions.iter().map(|it| self.accept_transaction(it)));
+                NodeResponse::Admitted {
+                    refusals: results.iter().map(|it| it.err().map(String::from)).collect(),
+                    transactions: self.mempool.list_packages(results.iter().flatten().copied()),
+                    tip: self.get_tip(),
+                }
+            }
             NodeRequest::GetTransactions(hashes) => {
                 let get_transaction = |hash| Some(self.mempool.get_transaction(hash)?.raw.clone());
                 NodeResponse::Transactions(hashes.iter().map(get_transaction).collect())
@@ -267,19 +313,28 @@ impl ModelNode {
         }
     }
 
+    /// Returns the hash of `raw` if the mempool now has those bytes.
     pub fn send_transaction(&mut self, raw: &RawTransaction) -> Option<Hash> {
-        let transaction = ModelTransaction::from(&deserialize::<Transaction>(&raw.0).ok()?);
+        let hash = self.accept_transaction(raw).ok()?;
+        self.mempool.get_transaction(&hash).filter(|it| it.raw == *raw).map(|_| hash)
+    }
+
+    /// Any witness is accepted for a hash that the mempool has.
+    fn accept_transaction(&mut self, raw: &RawTransaction) -> Result<Hash, &'static str> {
+        let transaction = deserialize::<Transaction>(&raw.0).map_err(|_| "TX decode failed")?;
+        let transaction = ModelTransaction::from(&transaction);
         let hash = transaction.hash;
-        if self.mempool.add_transaction(&self.spends, transaction) {
-            self.reports.push(NodeReport::TransactionsAnnounced(vec![hash]));
+        if !self.has_transaction(&hash) {
+            self.mempool.submit_transaction((&self.spends, self.get_tip().height), transaction)?;
+            self.unannounced_hashes.push_back(hash);
         }
-        self.mempool.get_transaction(&hash).map(|_| hash)
+        Ok(hash)
     }
 
     pub fn submit_block(&mut self, raw: &RawBlock) -> SubmitResult {
         match self.store_block(raw) {
             Err(reason) => SubmitResult::Rejected(reason.into()),
-            Ok(hash) => match self.activate_best_chain(Vec::new()).contains(&hash) {
+            Ok(hash) => match self.activate_best_chain().contains(&hash) {
                 true => SubmitResult::Rejected("bad-block".into()),
                 false => SubmitResult::Stored,
             },
@@ -299,6 +354,9 @@ impl ModelNode {
         block.check_merkle_root().then_some(()).ok_or("bad-txnmrklroot")?;
         let parent = index.blocks.get(&parent_hash).ok_or("prev-blk-not-found")?;
         (!index.is_invalid(&parent_hash)).then_some(()).ok_or("bad-prevblk")?;
+        let transactions = Vec::from_iter(block.txdata.iter().map(ModelTransaction::from));
+        let is_final = transactions.iter().all(|it| it.min_tip_height <= parent.id.height);
+        is_final.then_some(()).ok_or("bad-txns-nonfinal")?;
         let block = StoredBlock {
             id: BlockId { height: parent.id.height + 1, hash },
             parent_hash,
@@ -308,7 +366,7 @@ impl ModelNode {
             } else {
                 RawBlock(raw.0[..length].into())
             },
-            transactions: block.txdata.iter().map(ModelTransaction::from).collect(),
+            transactions,
             has_valid_reward: block.txdata[0].output.iter().map(|it| it.value).sum::<Amount>()
                 <= MAX_REWARD,
         };
@@ -329,9 +387,13 @@ impl ModelNode {
         while self.is_active(id) {
             disconnected.push(self.disconnect_tip());
         }
-        disconnected.truncate(MAX_RETURNED_BLOCKS);
+        // The mempool follows the lower tip before the node switches to another branch.
+        if !disconnected.is_empty() {
+            disconnected.truncate(MAX_RETURNED_BLOCKS);
+            self.return_transactions(&disconnected);
+        }
         self.index.set_invalid(hash, true);
-        self.activate_best_chain(disconnected);
+        self.activate_best_chain();
     }
 
     fn reconsider_block(&mut self, hash: Hash) {
@@ -341,7 +403,7 @@ impl ModelNode {
             self.index.candidates.insert(block.get_rank());
             ancestor = self.index.blocks.get(&block.parent_hash).cloned();
         }
-        self.activate_best_chain(Vec::new());
+        self.activate_best_chain();
     }
 
     /// Returns the blocks that lead from the active chain to the block `hash`, newest first.
@@ -381,7 +443,7 @@ impl ModelNode {
         let count = block
             .transactions
             .iter()
-            .take_while(|it| self.spends.add_transaction(&empty, it))
+            .take_while(|it| self.spends.add_transaction(&empty, it).is_ok())
             .count();
         let is_altered = block.raw.0.ends_with(&ALTERED_EXTENSION);
         self.index.discarded_hashes.extend(is_altered.then_some(block.id.hash));
@@ -395,9 +457,10 @@ impl ModelNode {
         is_valid
     }
 
-    /// Returns the blocks that were found to be invalid. `disconnected` is newest first.
-    fn activate_best_chain(&mut self, mut disconnected: Vec<Arc<StoredBlock>>) -> Vec<Hash> {
-        let (old_tip, mut invalid_hashes) = (self.get_tip(), Vec::new());
+    /// Returns the blocks that were found to be invalid.
+    fn activate_best_chain(&mut self) -> Vec<Hash> {
+        let (old_tip, mut invalid_hashes, mut disconnected) =
+            (self.get_tip(), Vec::new(), Vec::new());
         loop {
             let (.., best_hash) = *self.index.candidates.first().expect("block 0 is valid");
             let path = self.list_side_path(&best_hash);
@@ -414,10 +477,15 @@ impl ModelNode {
             self.reports.push(NodeReport::BlockAnnounced(Some(self.get_tip().hash)));
         }
         if self.get_tip() != old_tip || !disconnected.is_empty() {
-            let returned =
-                disconnected.iter().rev().flat_map(|block| block.transactions.iter().cloned());
-            self.mempool.rebuild(&self.spends, returned);
+            self.return_transactions(&disconnected);
         }
         invalid_hashes
+    }
+
+    /// Updates the mempool for the new tip. `disconnected` is newest first.
+    fn return_transactions(&mut self, disconnected: &[Arc<StoredBlock>]) {
+        let returned =
+            disconnected.iter().rev().flat_map(|block| block.transactions.iter().cloned());
+        self.mempool.rebuild((&self.spends, self.get_tip().height), returned);
     }
 }

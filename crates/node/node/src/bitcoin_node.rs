@@ -1,19 +1,18 @@
 //! A node beside unmodified Bitcoin-family nodes.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use pawl_api::Status;
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinConfig, BitcoinMessage, ClientTransaction, NodeEvent, NodeRole,
-    RetentionResult,
+    BitcoinBackend, BitcoinConfig, BitcoinMessage, NodeEvent, NodeRole, SubmissionResult,
 };
 use pawl_bitcoin_driver::{Driver, SetupError};
 use pawl_certificate::Bls;
 use pawl_disk::DiskStore;
 use pawl_gadget::{EngineError, Gadget, Input, Output};
 use pawl_mining_gateway::{GatewayRequest, MiningGateway};
-use pawl_rpc::RpcServer;
+use pawl_rpc::{RpcServer, TransactionRequest};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -27,7 +26,7 @@ use crate::{
     work_chain_config::get_section_name,
 };
 
-const MAX_QUEUED_RETENTION_REQUESTS: usize = 16;
+const MAX_QUEUED_TRANSACTIONS: usize = 16;
 
 /// Sees what a node beside a Bitcoin-family chain does, before it takes effect.
 pub trait NodeMonitor {
@@ -39,12 +38,9 @@ pub trait NodeMonitor {
     fn finish_turn(&mut self, gadget: &Gadget<BitcoinBackend>) -> Option<Output<BitcoinMessage>>;
 }
 
-/// A client's transaction, and the sender for whether it has been stored.
-type RetentionRequest = (ClientTransaction, oneshot::Sender<RetentionResult>);
-
 pub(crate) enum BitcoinEvent {
     Node(Result<NodeEvent, SetupError>),
-    Retention(RetentionRequest),
+    Transaction(TransactionRequest),
     Gateway(GatewayRequest),
 }
 
@@ -52,7 +48,9 @@ pub(crate) struct BitcoinNode {
     gadget: Gadget<BitcoinBackend>,
     driver: Driver,
     gateway: Option<MiningGateway>,
-    retention_requests: mpsc::Receiver<RetentionRequest>,
+    transaction_requests: mpsc::Receiver<TransactionRequest>,
+    /// For the transactions that the backend has yet to answer, by their ids.
+    transaction_replies: BTreeMap<u64, oneshot::Sender<SubmissionResult>>,
     monitor: Option<Box<dyn NodeMonitor>>,
 }
 
@@ -81,10 +79,10 @@ pub(crate) async fn start_bitcoin_node(
     };
     let node = OpenedNode::open(config_path, config, signals, chain_id, open_store).await?;
     let client = work_chain.enforcing_node.create_client()?;
-    let (retention_sender, retention_requests) = mpsc::channel(MAX_QUEUED_RETENTION_REQUESTS);
+    let (transaction_sender, transaction_requests) = mpsc::channel(MAX_QUEUED_TRANSACTIONS);
     let rpc = node
         .start_rpc_server(async |config, store| {
-            RpcServer::start_beside_node(config, store, &genesis, client, retention_sender).await
+            RpcServer::start_beside_node(config, store, &genesis, client, transaction_sender).await
         })
         .await?;
     let endpoints = work_chain.create_endpoints()?;
@@ -116,7 +114,14 @@ pub(crate) async fn start_bitcoin_node(
     let driver = Driver::start(genesis.work_chain, genesis.anchor, endpoints);
     node.into_event_loop(
         &genesis.name,
-        BitcoinNode { gadget, driver, gateway, retention_requests, monitor },
+        BitcoinNode {
+            gadget,
+            driver,
+            gateway,
+            transaction_requests,
+            transaction_replies: BTreeMap::new(),
+            monitor,
+        },
         rpc,
     )
 }
@@ -151,6 +156,11 @@ impl HostedChain for BitcoinNode {
         if let Some(gateway) = &mut self.gateway {
             gateway.publish_state(self.gadget.get_backend_mut());
         }
+        let ticket = self.gadget.get_persistence().get_durable_ticket();
+        while let Some((id, result)) = self.gadget.get_backend_mut().poll_submission(ticket) {
+            // The client may have disconnected.
+            _ = self.transaction_replies.remove(&id).map(|reply| reply.send(result));
+        }
         let output = self.gadget.poll_output();
         match (&mut self.monitor, &output) {
             (Some(monitor), Some(output)) => monitor.observe_output(output),
@@ -169,7 +179,7 @@ impl HostedChain for BitcoinNode {
         tokio::select! {
             event = self.driver.wait_for_event() => BitcoinEvent::Node(event),
             Some(request) = wait_for_miner => BitcoinEvent::Gateway(request),
-            Some(request) = self.retention_requests.recv() => BitcoinEvent::Retention(request),
+            Some(request) = self.transaction_requests.recv() => BitcoinEvent::Transaction(request),
         }
     }
 
@@ -185,12 +195,12 @@ impl HostedChain for BitcoinNode {
                 let gateway = self.gateway.as_mut().expect("only a gateway has requests");
                 gateway.handle_request(&mut self.gadget, now, request)?;
             }
-            BitcoinEvent::Retention((transaction, reply)) => {
-                let result = self.gadget.call_backend(now, |backend, context| {
-                    backend.retain_client_transaction(context, transaction)
+            BitcoinEvent::Transaction((transaction, reply)) => {
+                let id = self.transaction_replies.last_key_value().map_or(0, |(id, _)| id + 1);
+                self.transaction_replies.insert(id, reply);
+                self.gadget.call_backend(now, |it, context| {
+                    it.submit_transaction(context, id, transaction)
                 })?;
-                // The client may have disconnected.
-                _ = reply.send(result);
             }
         }
         Ok(())

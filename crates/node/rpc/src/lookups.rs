@@ -87,6 +87,7 @@ fn describe_transaction(queries: &Queries, transaction_hash: Hash) -> QueryResul
     let unfinalized_at_height =
         is_unfinalized.then(|| require_current(&queries.status)).transpose()?;
     Ok(TransactionInfo {
+        conflicting_transaction_hash: None,
         transaction_hash,
         status,
         block_hash,

@@ -193,6 +193,7 @@ pub(crate) fn get_transaction(
     let position = require_position(view, &transaction_hash, unknown_error)?;
     let checkpoint = load_entry(view, position.entry_index)?.checkpoint;
     Ok(TransactionInfo {
+        conflicting_transaction_hash: None,
         transaction_hash,
         status: TransactionStatus::Final,
         block_hash: None,

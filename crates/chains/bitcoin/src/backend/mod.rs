@@ -11,16 +11,15 @@ use pawl_certificate::{BlockId, Checkpoint, Hash, Parameters, PublicKey};
 use pawl_finality::{election::Handoff, pivot_time::PivotChain, stake::Stake};
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, EngineError, FinalizationEffects, Gadget, GadgetConfig,
-    StakeStatus,
+    StakeStatus, SyncTicket,
 };
 use pawl_peers::{ConnectionId, Quota};
 use pawl_status::RefusedFork;
 use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{
-    AncestorSearch, BitcoinGenesis, BitcoinMessage, BlockInfo, ClientTransaction, Context,
-    NodeCommand, NodeEvent, NodeReport, NodeRole, RequiredOutputs, RetentionResult, Source,
-    StakeOutput,
+    BitcoinGenesis, BitcoinMessage, BlockInfo, Context, NodeCommand, NodeEvent, NodeReport,
+    NodeRole, RawTransaction, Source, StakeOutput, SubmissionResult, TransactionState,
     activation::Activation,
     candidates::Candidates,
     certified::CertifiedBlocks,
@@ -32,7 +31,7 @@ use crate::{
         StallDetector,
     },
     stake_proofs::StakeProofs,
-    transactions::{DisplacedTransactions, RetainedTransactions, TransactionRelay},
+    transactions::Transactions,
 };
 
 /// Local settings.
@@ -72,7 +71,7 @@ pub struct BitcoinBackend {
     pub(crate) execution: Option<Execution>,
     pub(crate) enforcer: Enforcer,
     pub(crate) activation: Activation,
-    pub(crate) transactions: TransactionRelay,
+    pub(crate) transactions: Transactions,
     pub(crate) stake_proofs: StakeProofs,
     stakes: Stakes,
     sessions: Sessions,
@@ -88,7 +87,6 @@ pub struct BitcoinBackend {
     candidates: Candidates,
     downloader: Downloader,
     relay: BlockRelay,
-    displaced: DisplacedTransactions,
     /// Messages that were within their senders' quotas.
     inbox: VecDeque<(ConnectionId, BitcoinMessage)>,
     is_signer: bool,
@@ -120,14 +118,10 @@ impl BitcoinBackend {
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
                 enforcer: Enforcer::open(&mirror, config.may_probe, now)?,
                 activation: Activation::new(genesis, &config, is_signer, &mirror.tree),
-                displaced: DisplacedTransactions::open(&*store)?,
+                transactions: Transactions::open(&mirror, config.transaction_batch_delay)?,
                 mirror,
                 parameters: genesis.parameters,
                 execution: None,
-                transactions: TransactionRelay::new(
-                    config.transaction_batch_delay,
-                    RetainedTransactions::open(store.clone(), now)?,
-                ),
                 sessions: Sessions::default(),
                 border: Feeder::new(NodeRole::Border),
                 final_only: Feeder::new(NodeRole::FinalOnly),
@@ -162,13 +156,14 @@ impl BitcoinBackend {
         }
     }
 
-    /// Returns the pivot block that contains a transaction which has yet to take effect. That block is
-    /// unfinalized, unless the transaction is an immature coinbase.
-    pub fn find_mining_block(&self, transaction_hash: &Hash) -> StoreResult<Option<BlockId>> {
-        let hashes = self.mirror.load_containing_hashes(transaction_hash)?;
-        let blocks = hashes.iter().map(|hash| self.mirror.get_block(hash));
-        let blocks = blocks.collect::<StoreResult<Vec<_>>>()?;
-        Ok(blocks.into_iter().flatten().find(|block| block.is_pivot).map(|block| block.id))
+    /// Returns the state of a transaction that has yet to take effect.
+    pub fn find_transaction_state(&self, hash: &Hash) -> StoreResult<TransactionState> {
+        for block_hash in self.mirror.load_containing_hashes(hash)? {
+            if self.mirror.get_block(&block_hash)?.is_some_and(|block| block.is_pivot) {
+                return Ok(TransactionState::Mined(block_hash));
+            }
+        }
+        self.transactions.find_state(&self.mirror, hash)
     }
 
     /// Returns the most recently refused forks, oldest first.
@@ -194,34 +189,24 @@ impl BitcoinBackend {
         }
     }
 
-    /// Writes a client's transaction to the store, without a sync, to be submitted again until it is mined
-    /// (rule B20).
-    pub fn retain_client_transaction(
+    /// Takes a client's transaction (rule O1). [`Self::poll_submission`] returns one result for `id`.
+    pub fn submit_transaction(
         &mut self,
-        context: &Context,
-        transaction: ClientTransaction,
-    ) -> StoreResult<RetentionResult> {
-        self.transactions.retain_client_transaction(context, transaction)
+        context: &mut Context,
+        id: u64,
+        transaction: RawTransaction,
+    ) -> StoreResult<()> {
+        self.is_slice_due = true;
+        self.transactions.submit_transaction(context, &self.mirror, id, transaction)
     }
 
-    /// Returns a logical clock that orders a call to the enforcing node after the answers recorded so far.
-    pub fn get_retention_sequence(&self) -> u64 {
-        self.transactions.retained.get_next_sequence()
+    /// Returns the next answer to a client. `ticket` is the gadget's newest durable one.
+    pub fn poll_submission(&mut self, ticket: SyncTicket) -> Option<(u64, SubmissionResult)> {
+        self.transactions.submissions.poll_completion(ticket)
     }
 
-    /// Returns whether transactions of an invalidated branch may be unknown to
-    /// [`Self::list_required_outputs`], and be submitted later (rule B16).
-    pub fn is_reading_displaced_blocks(&self) -> bool {
-        self.displaced.is_reading()
-    }
-
-    /// Returns the next outputs that must be unspent for the transaction of `search` to be mined, or `None`
-    /// if it is neither retained (rule B20) nor in a stored block.
-    pub fn list_required_outputs(
-        &self,
-        search: AncestorSearch,
-    ) -> StoreResult<Option<RequiredOutputs>> {
-        self.transactions.retained.list_required_outputs(&self.mirror, search)
+    pub fn count_outbox_rows(&self) -> usize {
+        self.transactions.count_outbox_rows()
     }
 
     /// Returns whether the final-only node is connected and has caught up, and its tip is final.
@@ -250,8 +235,10 @@ impl BitcoinBackend {
         message: BitcoinMessage,
     ) {
         let quota = match message {
-            BitcoinMessage::Transactions(_) => Quota::Transactions,
-            BitcoinMessage::Request { .. } | BitcoinMessage::GetTemplate => Quota::Requests,
+            BitcoinMessage::Transactions(_)
+            | BitcoinMessage::Mempool(_)
+            | BitcoinMessage::RequestedTransactions(_) => Quota::Transactions,
+            _ if message.is_request() => Quota::Requests,
             _ => Quota::Announcements,
         };
         let is_within_share =
@@ -272,7 +259,6 @@ impl BitcoinBackend {
                 self.enforcer.reset_session(&mut self.mirror);
                 self.miner_admission.reset_session();
                 self.mined_blocks.reset_session();
-                self.displaced.reset_session();
             }
             NodeRole::Border => self.border = Feeder::new(role),
             NodeRole::FinalOnly => self.final_only = Feeder::new(role),
@@ -285,13 +271,16 @@ impl ChainBackend for BitcoinBackend {
     type DriverCommand = NodeCommand;
     type DriverEvent = NodeEvent;
 
+    /// Version 1 has `Table::RetainedTransactions` in place of the outbox.
+    const SCHEMA_VERSION: u16 = 2;
     const STATE_TABLES: &'static [Table] =
         &[Table::Stakes, Table::ImmatureReceipts, Table::StakeOutputs, Table::OutputRecipients];
 
     fn advance_clock(&mut self, now: Duration) -> StoreResult<()> {
         self.mirror.tree.advance_clock(now);
         self.monitors.now = now;
-        self.is_slice_due |= self.transactions.get_batch_time().is_some_and(|time| time <= now);
+        self.is_slice_due |=
+            self.transactions.relay.get_batch_time().is_some_and(|time| time <= now);
         Ok(())
     }
 
@@ -476,7 +465,6 @@ impl ChainBackend for BitcoinBackend {
                 self.is_slice_due |= self.transactions.handle_announcement(role, hashes);
                 return Ok(());
             }
-            NodeReport::MempoolRead(list) => self.transactions.retain_mempool(context, list)?,
             NodeReport::Response { lane, response } => {
                 self.sessions.add_response(role, lane, response)
             }
@@ -486,7 +474,7 @@ impl ChainBackend for BitcoinBackend {
     }
 
     fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<BitcoinMessage> {
-        self.transactions.for_peers.take_messages(connection)
+        self.transactions.relay.for_peers.take_messages(connection)
     }
 
     fn get_deadline(&self) -> Option<Duration> {

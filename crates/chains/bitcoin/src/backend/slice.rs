@@ -12,6 +12,7 @@ use crate::{
     links::{answer_request, send_blocks},
     nodes::{MINER_SOURCE, Recipient, Step},
     stake_proofs::VERIFICATION_COST,
+    transactions::NodeView,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -27,7 +28,6 @@ macro_rules! create_step {
             certified: &mut $backend.certified,
             candidates: &mut $backend.candidates,
             relay: &mut $backend.relay,
-            displaced: &mut $backend.displaced,
         }
     };
 }
@@ -41,9 +41,7 @@ impl BitcoinBackend {
         while cost < SLICE_COST
             && let Some((connection, message)) = self.inbox.pop_front()
         {
-            let is_request =
-                matches!(message, BitcoinMessage::Request { .. } | BitcoinMessage::GetTemplate);
-            cost += if is_request { SLICE_COST } else { message.estimate_cost() };
+            cost += if message.is_request() { SLICE_COST } else { message.estimate_cost() };
             if context.peers.get(connection).is_some() {
                 self.handle_message(context, connection, message)?;
             }
@@ -56,15 +54,27 @@ impl BitcoinBackend {
             context.emit_event(Event::Reorg { depth });
             self.transactions.template.record_reorg();
         }
-        if self.enforcer.take_mark_change() || depth > 0 {
-            self.transactions.retained.record_mempool_loss();
+        let has_changed_mark = self.enforcer.take_mark_change();
+        if has_changed_mark || depth > 0 {
+            self.transactions.record_disconnection(has_changed_mark);
         }
         let is_synchronized = self.enforcer.is_synchronized(&self.mirror);
         self.wakeup_count += u64::from(self.activation.update_state(context, &self.mirror.tree));
         self.update_miner_admission(context, is_synchronized);
-        self.delete_blocks(context, is_synchronized)?;
-        self.transactions.run_step(context, &mut self.sessions, &self.mirror, is_synchronized)?;
-        self.is_slice_due |= is_synchronized && self.transactions.can_continue_scan();
+        // Rule B8.
+        if self.mirror.has_flushed_bodies() {
+            self.is_slice_due = true;
+            self.mirror.delete_flushed_bodies()?;
+        }
+        let nodes = NodeView {
+            is_synchronized,
+            is_caught_up: self.certified.admits_uncertified(context),
+            refused_tip: self.border.get_refused_tip(),
+            final_only_tip: self.final_only.get_node_tip(),
+        };
+        let readers = (&mut self.sessions, &mut self.history);
+        self.is_slice_due |=
+            self.transactions.run_step(context, readers, &mut self.mirror, nodes)?;
         self.mirror.write_changes()
     }
 
@@ -93,10 +103,6 @@ impl BitcoinBackend {
                 (connection, id),
                 request,
             )?,
-            BitcoinMessage::Transactions(list) => {
-                self.transactions.add_transactions(Source::Peer(connection), list)
-            }
-            BitcoinMessage::GetTemplate => self.transactions.send_template(context, connection),
             BitcoinMessage::StakeProof(proof) => {
                 let (peers, cost) = (&mut context.peers, VERIFICATION_COST);
                 if self.stake_proofs.is_new(&self.stakes, &proof)
@@ -105,6 +111,7 @@ impl BitcoinBackend {
                     self.stake_proofs.verify_proof(context, Some(connection), proof);
                 }
             }
+            message => self.transactions.handle_message(context, connection, message),
         }
         Ok(())
     }
@@ -138,7 +145,6 @@ impl BitcoinBackend {
         let mirror = &self.mirror;
         let has_anchor = self.enforcer.has_active_block(mirror, mirror.final_chain.anchor.height);
         let oldest_height = mirror.final_chain.get_oldest_header_height();
-        self.displaced.request_block(context, mirror, &mut self.history)?;
         self.kernel_backfill.request_blocks(context.now, mirror, &mut self.history)?;
         let read = self.history.run_step(create_step!(self, context), has_anchor)?;
         self.is_slice_due |=
@@ -149,7 +155,7 @@ impl BitcoinBackend {
                 send_blocks(context, (connection, id), blocks, offset)
             }
             Recipient::Node(NodeRole::Enforcing) => {
-                self.displaced.add_read_blocks(&self.mirror, blocks)?
+                self.transactions.scan.add_read_blocks(context.now, blocks)
             }
             Recipient::KernelIndex => {
                 self.kernel_backfill.add_blocks(context.now, &self.mirror, &blocks)?
@@ -158,19 +164,6 @@ impl BitcoinBackend {
             Recipient::Node(NodeRole::FinalOnly) => {
                 self.final_only.add_read_blocks(context.now, blocks)
             }
-        }
-        Ok(())
-    }
-
-    /// Rules B8 and B16. A dead block waits until the node can take back its transactions.
-    fn delete_blocks(&mut self, context: &Context, is_synchronized: bool) -> StoreResult<()> {
-        if self.mirror.has_flushed_bodies() {
-            self.is_slice_due = true;
-            self.mirror.delete_flushed_bodies()?;
-        } else if is_synchronized && self.transactions.accepts_displaced() {
-            let retain_transactions = |it| self.transactions.add_displaced(context, it);
-            self.is_slice_due |=
-                self.displaced.take_block(&mut self.mirror, retain_transactions)?;
         }
         Ok(())
     }

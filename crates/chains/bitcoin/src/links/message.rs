@@ -13,6 +13,9 @@ use crate::{RawBlock, RawHeader, RawTransaction, StakeProof};
 pub const MAX_HEADERS: usize = 4096;
 pub const MAX_BLOCKS: usize = 128;
 pub const MAX_MESSAGE_TRANSACTIONS: usize = 256;
+pub const MAX_LISTED_HASHES: usize = 1 << 14;
+/// The driver's limit on a response holds this many of the largest standard transactions.
+pub const MAX_REQUESTED_TRANSACTIONS: usize = 64;
 /// A larger block is announced, and sent only on request.
 pub const MAX_PUSHED_BLOCK_BYTES: usize = 32 << 10;
 /// Fits one frame. Only a block with an extension block can be larger.
@@ -52,6 +55,20 @@ pub enum BitcoinMessage {
     StakeProof(StakeProof),
     /// Asks for the transactions of the receiver's template, as [`Self::Transactions`].
     GetTemplate,
+    /// Asks for the hashes of the receiver's mempool from the index `offset` on.
+    GetMempool {
+        offset: u32,
+    },
+    /// Parents first. Only the last page has fewer than the maximum.
+    Mempool(#[borsh(deserialize_with = "decode_list::<_, _, MAX_LISTED_HASHES>")] Vec<Hash>),
+    GetTransactions(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_REQUESTED_TRANSACTIONS>")] Vec<Hash>,
+    ),
+    /// Those of [`Self::GetTransactions`] that the sender's node has, up to 1 MiB.
+    RequestedTransactions(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_REQUESTED_TRANSACTIONS>")]
+        Vec<RawTransaction>,
+    ),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -80,6 +97,16 @@ pub enum Response {
 }
 
 impl BitcoinMessage {
+    pub(crate) fn is_request(&self) -> bool {
+        matches!(
+            self,
+            Self::Request { .. }
+                | Self::GetTemplate
+                | Self::GetMempool { .. }
+                | Self::GetTransactions(_)
+        )
+    }
+
     /// Returns the estimated time to handle this message, without the node's (rule S9).
     pub(crate) fn estimate_cost(&self) -> Duration {
         MESSAGE_COST + BYTE_COST * count_bytes(self) as u32

@@ -8,6 +8,9 @@ mod server;
 
 pub(crate) use downloader::Downloader;
 pub use message::{BitcoinMessage, Request, Response};
-pub(crate) use message::{MAX_BLOCKS, MAX_HEADERS, MAX_MESSAGE_TRANSACTIONS};
+pub(crate) use message::{
+    MAX_BLOCKS, MAX_HEADERS, MAX_LISTED_HASHES, MAX_MESSAGE_TRANSACTIONS,
+    MAX_REQUESTED_TRANSACTIONS,
+};
 pub(crate) use relay::BlockRelay;
 pub(crate) use server::{answer_request, send_blocks};

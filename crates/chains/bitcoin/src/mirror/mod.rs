@@ -210,13 +210,11 @@ impl Mirror {
         Ok(())
     }
 
-    /// Deletes the oldest block that has left the tree, and returns its transactions.
-    pub fn delete_dead_block(&mut self) -> StoreResult<Option<Vec<BlockTransaction>>> {
+    /// Deletes the oldest block that has left the tree.
+    pub fn delete_dead_block(&mut self) -> StoreResult<()> {
         let mut batch = Batch::default();
-        let Some(BlockId { hash, .. }) = self.tree.pop_dead_block(&mut batch) else {
-            return Ok(None);
-        };
-        self.delete_body(hash, batch).map(Some)
+        let block = self.tree.pop_dead_block(&mut batch);
+        block.map_or(Ok(()), |block| self.delete_body(block.hash, batch))
     }
 
     /// Deletes the side block `root`, which is above the base, and its descendants. They may be stored again.
@@ -244,15 +242,15 @@ impl Mirror {
         self.store.write(batch)
     }
 
-    /// Writes `batch` with the deletion of the body of `hash`, and returns its transactions.
-    fn delete_body(&mut self, hash: Hash, mut batch: Batch) -> StoreResult<Vec<BlockTransaction>> {
+    /// Writes `batch` with the deletion of the body of `hash`.
+    fn delete_body(&mut self, hash: Hash, mut batch: Batch) -> StoreResult<()> {
         let transactions = self.load_transactions(&hash)?;
         let kernel_hashes = self.load_body(&hash)?.list_kernel_hashes();
         for transaction_hash in transactions.iter().map(|it| it.hash).chain(kernel_hashes) {
             self.remove_containing_hash(&transaction_hash, hash, &mut batch)?;
         }
         batch.delete(Table::MirrorBodies, &hash.0);
-        self.store.write(batch).map(|()| transactions)
+        self.store.write(batch)
     }
 
     pub fn has_flushed_bodies(&self) -> bool {

@@ -85,6 +85,8 @@ pub(crate) struct BlockTree {
     pivot: VecDeque<Hash>,
     /// Blocks that have left the tree, and whose rows remain. Oldest first.
     dead_blocks: BTreeSet<BlockId>,
+    /// The blocks off the pivot chain that [`Self::take_side_block`] has not returned since they left it.
+    unread_side_blocks: BTreeSet<BlockId>,
     changed_hashes: BTreeSet<Hash>,
     is_state_changed: bool,
     /// The pivot blocks from this height on joined after the newest clock reading.
@@ -114,6 +116,7 @@ impl BlockTree {
             ids: BTreeSet::new(),
             pivot: VecDeque::new(),
             dead_blocks: BTreeSet::new(),
+            unread_side_blocks: BTreeSet::new(),
             changed_hashes: BTreeSet::new(),
             is_state_changed: false,
             first_untimed_height: None,
@@ -143,6 +146,7 @@ impl BlockTree {
             return Err(StoreError::corrupt_row(Table::MirrorBlocks, &block.hash.0, reason));
         }
         tree.pivot = tree.list_side_path(tip.hash).1.into();
+        tree.unread_side_blocks = tree.iter_blocks(0).filter(|it| !tree.is_pivot(*it)).collect();
         tree.set_base(base);
         // The last process may have ended during a probe.
         tree.suspend_timers(0);
@@ -279,6 +283,7 @@ impl BlockTree {
             BlockRecord { height, header, arrival_index, stored_at, timer, validity, summary },
         );
         self.ids.insert(id);
+        self.unread_side_blocks.insert(id);
         self.state.next_arrival_index += 1;
         self.edit_record(hash);
     }
@@ -313,13 +318,17 @@ impl BlockTree {
             let record = self.edit_record(hash);
             record.timer.start_period(clock);
             record.validity = Validity::Valid;
+            let height = record.height;
+            self.unread_side_blocks.remove(&BlockId { height, hash });
             self.pivot.push_back(hash);
         }
     }
 
     fn truncate_pivot(&mut self, height: u64) {
         let clock = self.state.clock;
-        for hash in self.pivot.split_off((height - self.state.checkpoint.height) as usize) {
+        let hashes = self.pivot.split_off((height - self.state.checkpoint.height) as usize);
+        for (height, hash) in (height + 1..).zip(hashes) {
+            self.unread_side_blocks.insert(BlockId { height, hash });
             self.edit_record(hash).timer.end_period(clock);
             self.reorg_depth += 1;
         }
@@ -350,6 +359,7 @@ impl BlockTree {
             }
             self.records.remove(&block.hash);
             self.ids.remove(&block);
+            self.unread_side_blocks.remove(&block);
             self.dead_blocks.insert(block);
         }
         (self.state.base, self.is_state_changed) = (base, true);
@@ -366,6 +376,7 @@ impl BlockTree {
             );
             self.records.remove(&block.hash);
             self.ids.remove(&block);
+            self.unread_side_blocks.remove(&block);
             index += 1;
         }
         self.revision += 1;
@@ -391,6 +402,11 @@ impl BlockTree {
         (self.state.checkpoint, self.is_state_changed) = (checkpoint, true);
         self.write_changes(batch);
         blocks
+    }
+
+    /// Returns the oldest block that is new off the pivot chain, or has left it since it was last returned.
+    pub fn take_side_block(&mut self) -> Option<BlockId> {
+        self.unread_side_blocks.pop_first()
     }
 
     pub fn get_oldest_dead_block(&self) -> Option<BlockId> {

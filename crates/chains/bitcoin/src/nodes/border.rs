@@ -42,6 +42,8 @@ pub(crate) struct BorderReader {
     /// The need that the outstanding request on [`Lane::History`] serves.
     need: Option<Need>,
     need_retry_at: Duration,
+    /// The newest tip whose chain forks below the base.
+    pub(super) refused_tip: Option<BlockId>,
 }
 
 impl BorderReader {
@@ -97,6 +99,7 @@ impl BorderReader {
     ) -> Option<NodeRequest> {
         let first_hash = locator.iter_successors(common).next()?;
         if step.mirror.tree.find_parent(&common.hash).is_none() {
+            self.refused_tip = locator.get_tip();
             step.relay.record_refused_fork(
                 step.context,
                 &step.mirror.tree,

@@ -66,8 +66,6 @@ struct SessionState {
     /// Requests that precede all others.
     queued_requests: VecDeque<NodeRequest>,
     sweeper: Sweeper,
-    /// Whether the outstanding request lists the tips of invalidated branches (rule B16).
-    is_listing_displaced: bool,
     /// The newest invalidated block of the active chain, and when that may be repeated.
     invalidation: Option<(Hash, Duration)>,
     /// No block is submitted or read again before this time, after a request without effect.
@@ -204,10 +202,6 @@ impl Enforcer {
             }
             (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks)) => {
                 self.import_blocks(step, &hashes, blocks)?;
-            }
-            (_, NodeResponse::Branches(branches)) if self.state.is_listing_displaced => {
-                self.state.is_listing_displaced = false;
-                step.displaced.add_listed_branches(step.mirror, &branches)?;
             }
             (_, NodeResponse::Branches(branches)) => {
                 let requests = self.state.sweeper.list_invalidations(step.mirror, &branches)?;
@@ -404,10 +398,6 @@ impl Enforcer {
         {
             return Ok(Some(request));
         }
-        if let Some(request) = step.displaced.request_branches(step.mirror)? {
-            self.state.is_listing_displaced = true;
-            return Ok(Some(request));
-        }
         if !admits_uncertified || !is_tip || common.height < base.height {
             return Ok(None);
         }
@@ -457,8 +447,6 @@ impl Enforcer {
             return None;
         }
         info!(%hash, height = common.height + 1, "invalidating a block that conflicts with a certificate");
-        step.displaced.add_branch(self.get_node_tip()?, common.height);
-        step.displaced.add_unlisted_roots([BlockId { height: common.height + 1, hash }]);
         // The mark must survive a crash of the node.
         self.flusher.request_flush();
         self.state.invalidation = Some((hash, now + RETRY_DELAY));

@@ -74,6 +74,11 @@ impl Feeder {
         self.locator.get_tip()
     }
 
+    /// Returns the border node's newest tip whose chain forks below the base.
+    pub fn get_refused_tip(&self) -> Option<BlockId> {
+        self.reader.as_ref()?.refused_tip
+    }
+
     /// Returns the node's tip, unless it has other peers, or hidden or lost blocks that may return.
     pub fn get_resolved_tip(&self) -> Option<BlockId> {
         self.get_node_tip()

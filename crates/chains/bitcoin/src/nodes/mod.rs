@@ -37,7 +37,6 @@ pub(crate) use stall_detector::StallDetector;
 
 use crate::{
     Context, candidates::Candidates, certified::CertifiedBlocks, links::BlockRelay, mirror::Mirror,
-    transactions::DisplacedTransactions,
 };
 
 /// What `submitblock` returns for a block that is marked invalid.
@@ -51,5 +50,4 @@ pub(crate) struct Step<'a> {
     pub certified: &'a mut CertifiedBlocks,
     pub candidates: &'a mut Candidates,
     pub relay: &'a mut BlockRelay,
-    pub displaced: &'a mut DisplacedTransactions,
 }

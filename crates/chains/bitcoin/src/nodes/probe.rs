@@ -144,8 +144,6 @@ impl Prober {
             probe.pending_mark = None;
             let mark = self.marks.last().filter(|hash| tree.get_record(hash).is_some());
             if let Some(mark) = mark {
-                // A certificate can displace an ancestor of `mark` before the branches are listed.
-                step.displaced.add_unlisted_roots(tree.iter_path(*mark));
                 return Ok(ProbeStep::Request(NodeRequest::InvalidateBlock(*mark)));
             }
         }

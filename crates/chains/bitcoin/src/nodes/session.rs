@@ -18,6 +18,13 @@ struct Session {
 pub(crate) struct Sessions {
     sessions: BTreeMap<NodeRole, Session>,
     commands: VecDeque<NodeCommand>,
+    /// Keeps the enforcing node's next `InvalidateBlock` in `commands`, while its mempool is read (rule O5).
+    pub is_invalidation_held: bool,
+}
+
+fn is_invalidation(command: &NodeCommand) -> bool {
+    command.role == NodeRole::Enforcing
+        && matches!(command.request, NodeRequest::InvalidateBlock(_))
 }
 
 impl Sessions {
@@ -55,8 +62,13 @@ impl Sessions {
         self.commands.push_back(NodeCommand { role, session: session.id, lane, request });
     }
 
+    pub fn has_queued_invalidation(&self) -> bool {
+        self.commands.iter().any(is_invalidation)
+    }
+
     pub fn poll_command(&mut self) -> Option<NodeCommand> {
-        self.commands.pop_front()
+        let is_ready = |command| !self.is_invalidation_held || !is_invalidation(command);
+        self.commands.remove(self.commands.iter().position(is_ready)?)
     }
 
     pub fn add_response(&mut self, role: NodeRole, lane: Lane, response: NodeResponse) {

@@ -1,518 +1,365 @@
-//! Moves transactions between peers and nodes. Only what the enforcing node accepts is passed on (rule B16).
+//! Delivers transactions, by the rules of `docs/protocol/bitcoin-transactions.md`.
+//!
+//! Every acknowledged or displaced transaction is in the [`Outbox`] until it is final or has failed. All
+//! others are a cache, which links and the border node repair.
 
-mod displaced;
+mod branches;
+mod clients;
+mod decoded;
+mod exchange;
+mod final_scan;
+mod mempool;
+mod migration;
 mod outbound;
+mod outbox;
 mod queue;
 mod recent_set;
-mod retention;
-mod side_blocks;
+mod relay;
+mod repair;
 mod support;
 mod template;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{mem, time::Duration};
 
-pub(crate) use displaced::DisplacedTransactions;
-use indexmap::{IndexMap, IndexSet};
-use outbound::OutboundQueues;
-use pawl_certificate::Hash;
-use pawl_gadget::{count_bytes, estimate_response_cost};
-use pawl_peers::{ConnectionId, Quota};
+use branches::{BranchReader, DisplacedBlock};
+pub use clients::SubmissionResult;
+use clients::{Admission, Submissions};
+use decoded::DecodedTransaction;
+use exchange::{EnforcingExchange, OtherExchange};
+use final_scan::FinalScan;
+use mempool::MempoolCache;
+use outbox::{CopyKind, EXPIRY_TIME, Origin, Outbox, compute_expiry_time_ms, is_mined};
+use pawl_certificate::{BlockId, Hash};
+use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
-use queue::{Queued, TransactionQueue};
-use recent_set::RecentSet;
-pub(crate) use retention::RetainedTransactions;
-pub use retention::{AncestorSearch, ClientTransaction, RequiredOutputs, RetentionResult};
-use retention::{Origin, PredecessorSearch};
+use relay::TransactionRelay;
+use repair::{LinkRepair, LinkRotation};
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
-    BitcoinMessage, Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source,
-    mirror::Mirror, nodes::Sessions,
+    Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source,
+    mirror::Mirror,
+    nodes::{HistoryReader, Sessions},
 };
 
-const OWN_NODE: Source = Source::Node(NodeRole::Enforcing);
-/// For each node. A mempool of the default 300 MB holds about half as many of the smallest transactions.
-const MAX_ANNOUNCED_HASHES: usize = 1 << 19;
-const MAX_UNVERIFIED_HASHES: usize = 1 << 15;
-/// The driver's limit on a response holds this many of the largest standard transactions.
-const MAX_HASHES_PER_READ: usize = 64;
-/// The time before a border node that gave no template is asked again.
-const TEMPLATE_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// The estimated time in which the node checks one transaction, and each of its bytes.
-const VALIDATION_COST: Duration = Duration::from_micros(100);
-const VALIDATION_BYTE_COST: Duration = Duration::from_nanos(400);
-
-pub(crate) struct TransactionRelay {
-    batch_delay: Duration,
-    /// The hashes and digests of what the enforcing node has accepted lately.
-    accepted: RecentSet,
-    /// What each node has announced, and has yet to be read from it.
-    announced: BTreeMap<NodeRole, VecDeque<Hash>>,
-    /// Transactions to read from the enforcing node again, because an answer may have been outdated.
-    unverified_hashes: IndexSet<Hash>,
-    /// [`RetainedTransactions::get_next_sequence`] before the enforcing node's outstanding request.
-    request_sequence: u64,
-    /// The same for [`Lane::Chain`], in whose requests the driver reads the mempool.
-    chain_request_sequence: u64,
-    /// What waits for the enforcing node, in the order of the sources' turns.
-    inbound: IndexMap<Source, TransactionQueue>,
-    /// Until this time, transactions from peers wait to share a request.
-    validate_at: Option<Duration>,
-    /// The digests of the outstanding batch, with the sources that have them.
-    holders: BTreeMap<Hash, BTreeSet<Source>>,
-    /// Whether the next request to the enforcing node prefers a read to a batch.
-    is_read_next: bool,
-    /// Whether the border node's template has been requested in its session. It holds the best of the
-    /// transactions that the node announced earlier.
-    has_border_template: bool,
-    border_template_retry_at: Duration,
-    /// The members to ask for their templates, in the order of their turns. A new link comes last.
-    polled_links: IndexSet<ConnectionId>,
-    for_border: TransactionQueue,
-    pub for_peers: OutboundQueues,
-    pub template: TemplateTracker,
-    pub retained: RetainedTransactions,
+/// What a node's own state says of a transaction that is not final.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionState {
+    /// In this pivot block. That is unfinalized, unless the transaction is an immature coinbase.
+    Mined(Hash),
+    /// The transaction with this hash is final, and conflicts with it or with an ancestor.
+    Failed(Hash),
+    /// In the outbox, or in a block that is about to enter it.
+    Pending,
+    /// The enforcing node may have it in a displaced block that has yet to be read.
+    Undecided,
+    /// At most the enforcing node's mempool has it.
+    Absent,
 }
 
-impl TransactionRelay {
-    pub fn new(batch_delay: Duration, retained: RetainedTransactions) -> Self {
-        Self {
-            batch_delay,
-            accepted: RecentSet::default(),
-            announced: BTreeMap::new(),
-            unverified_hashes: IndexSet::new(),
-            request_sequence: 0,
-            chain_request_sequence: 0,
-            inbound: IndexMap::new(),
-            validate_at: None,
-            holders: BTreeMap::new(),
-            is_read_next: false,
-            has_border_template: false,
-            border_template_retry_at: Duration::ZERO,
-            polled_links: IndexSet::new(),
-            for_border: TransactionQueue::default(),
-            for_peers: OutboundQueues::default(),
+/// What the other parts of the backend know of the nodes.
+#[derive(Clone, Copy)]
+pub(crate) struct NodeView {
+    /// Whether the enforcing node's tip is that of the mirror.
+    pub is_synchronized: bool,
+    /// Whether no certificate is known to be missing or unexecuted.
+    pub is_caught_up: bool,
+    /// The border node's tip, if its active chain forks below the base.
+    pub refused_tip: Option<BlockId>,
+    pub final_only_tip: Option<BlockId>,
+}
+
+pub(crate) struct Transactions {
+    outbox: Outbox,
+    pub scan: FinalScan,
+    pub submissions: Submissions,
+    /// For the enforcing and the border node.
+    branch_readers: [BranchReader; 2],
+    /// The rows of the outstanding request on [`Lane::Outbox`].
+    sent_hashes: Vec<Hash>,
+    /// The finalized height before that request, and at the newest listing of the mempool.
+    request_height: u64,
+    listed_height: u64,
+    /// Whether that lane's next request prefers the outbox's rows to the clients' transactions.
+    is_row_next: bool,
+    mempool: MempoolCache,
+    pub relay: TransactionRelay,
+    repair: LinkRepair,
+    /// The members to ask for their templates.
+    members: LinkRotation,
+    pub template: TemplateTracker,
+    enforcing: EnforcingExchange,
+    border: OtherExchange,
+    final_only: OtherExchange,
+    last_step_at: Duration,
+}
+
+impl Transactions {
+    pub fn open(mirror: &Mirror, batch_delay: Duration) -> StoreResult<Self> {
+        let (mut outbox, mut scan) =
+            (Outbox::open(mirror.store.clone())?, FinalScan::open(mirror)?);
+        migration::migrate_retained_transactions(mirror, &mut outbox, &mut scan)?;
+        let (mut relay, height) =
+            (TransactionRelay::default(), mirror.tree.get_checkpoint().height);
+        relay.batch_delay = batch_delay;
+        Ok(Self {
+            outbox,
+            scan,
+            submissions: Submissions::default(),
+            branch_readers: [NodeRole::Enforcing, NodeRole::Border].map(BranchReader::new),
+            sent_hashes: Vec::new(),
+            request_height: height,
+            listed_height: height,
+            is_row_next: false,
+            mempool: MempoolCache::default(),
+            relay,
+            repair: LinkRepair::default(),
+            members: LinkRotation::default(),
             template: TemplateTracker::default(),
-            retained,
+            enforcing: EnforcingExchange::default(),
+            border: OtherExchange::default(),
+            final_only: OtherExchange::default(),
+            last_step_at: Duration::ZERO,
+        })
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let retry_time = self.submissions.get_retry_time(self.last_step_at);
+        self.relay.get_deadline().into_iter().chain(retry_time).min()
+    }
+
+    pub fn count_outbox_rows(&self) -> usize {
+        self.outbox.count_rows()
+    }
+
+    /// Returns the state of a transaction that is neither final nor mined.
+    pub fn find_state(&self, mirror: &Mirror, hash: &Hash) -> StoreResult<TransactionState> {
+        Ok(if let Some(conflict) = self.outbox.load_conflict(hash)? {
+            TransactionState::Failed(conflict)
+        } else if self.outbox.contains(hash) || !mirror.load_containing_hashes(hash)?.is_empty() {
+            TransactionState::Pending
+        } else if self.branch_readers[0].is_reading() {
+            TransactionState::Undecided
+        } else {
+            TransactionState::Absent
+        })
+    }
+
+    pub fn submit_transaction(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        id: u64,
+        transaction: RawTransaction,
+    ) -> StoreResult<()> {
+        let (outbox, mempool) = (&mut self.outbox, &self.mempool);
+        let admission = &mut Admission { context, mirror, outbox, mempool };
+        self.submissions.add_submission(admission, id, transaction)
+    }
+
+    /// The node may have restarted, and lost its mempool.
+    pub fn reset_session(&mut self, role: NodeRole) {
+        match role {
+            NodeRole::Enforcing => {
+                (self.enforcing, self.template) = Default::default();
+                self.branch_readers[0] = BranchReader::new(role);
+                self.submissions.reset_session();
+                self.sent_hashes.drain(..).for_each(|hash| self.outbox.make_due(hash));
+                self.relay.reset_session();
+                self.mempool.reset_session();
+                self.outbox.record_mempool_loss();
+            }
+            NodeRole::Border => {
+                self.border = OtherExchange::default();
+                self.branch_readers[1] = BranchReader::new(role);
+            }
+            NodeRole::FinalOnly => self.final_only = OtherExchange::default(),
         }
     }
 
-    /// A batch that is due waits up to a quarter of its delay for another input, which saves a wakeup.
-    pub fn get_deadline(&self) -> Option<Duration> {
-        self.get_batch_time().map(|time| time + self.batch_delay / 4)
-    }
-
-    /// Returns from when the waiting transactions may go to the enforcing node.
-    pub fn get_batch_time(&self) -> Option<Duration> {
-        self.validate_at.filter(|_| !self.inbound.is_empty())
-    }
-
-    /// The node may have lost its mempool.
-    pub fn reset_session(&mut self, role: NodeRole) {
-        self.announced.remove(&role);
-        self.has_border_template &= role != NodeRole::Border;
-        if role == NodeRole::Enforcing {
-            (self.accepted, self.holders, self.template) = Default::default();
-            self.retained.record_mempool_loss();
-            self.chain_request_sequence = self.retained.get_next_sequence();
+    /// The enforcing node has disconnected blocks: in a reorg, or with `has_changed_mark` at pawl's request.
+    pub fn record_disconnection(&mut self, has_changed_mark: bool) {
+        self.mempool.record_possible_loss();
+        self.outbox.record_mempool_loss();
+        if has_changed_mark {
+            self.branch_readers[0].request_listing();
         }
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
-        self.inbound.shift_remove(&Source::Peer(connection));
-        self.for_peers.remove_queue(connection);
+        self.relay.remove_source(Source::Peer(connection));
+        self.repair.remove_peer(connection);
     }
 
-    /// Returns whether any of `hashes` is new. A node also announces what it was sent.
-    pub fn handle_announcement(&mut self, role: NodeRole, mut hashes: Vec<Hash>) -> bool {
-        hashes.retain(|hash| !self.accepted.contains(hash));
-        let has_new_hash = !hashes.is_empty();
-        let queue = self.announced.entry(role).or_default();
-        queue.extend(hashes.into_iter().take(MAX_ANNOUNCED_HASHES - queue.len()));
-        has_new_hash
-    }
-
-    /// Queues `transactions` for the enforcing node, up to the capacity for `source`.
-    pub fn add_transactions(
-        &mut self,
-        source: Source,
-        transactions: impl IntoIterator<Item = RawTransaction>,
-    ) {
-        let mut accepted_digests = BTreeSet::new();
-        for transaction in transactions.into_iter().map(Queued::new) {
-            if let Some(holders) = self.holders.get_mut(&transaction.digest) {
-                holders.insert(source);
-            } else if self.accepted.contains(&transaction.digest) {
-                accepted_digests.insert(transaction.digest);
-            } else {
-                self.inbound.entry(source).or_default().push(transaction);
-            }
-        }
-        if let Source::Peer(connection) = source {
-            self.for_peers.remove_transactions(connection, &accepted_digests);
-        }
-    }
-
-    /// Returns whether the transactions of a displaced block can be queued.
-    pub fn accepts_displaced(&self) -> bool {
-        !self.inbound.contains_key(&OWN_NODE)
-    }
-
-    /// Stores and queues the transactions of one displaced block, whatever their size.
-    pub fn add_displaced(
-        &mut self,
-        context: &Context,
-        transactions: Vec<RawTransaction>,
-    ) -> StoreResult<()> {
-        for transaction in transactions.into_iter().map(Queued::new) {
-            self.retained.add_transaction(context, Origin::DeadBlock, &transaction);
-            self.inbound.entry(OWN_NODE).or_default().extend([transaction]);
-        }
-        self.retained.write_changes()
-    }
-
-    pub fn retain_client_transaction(
-        &mut self,
-        context: &Context,
-        transaction: ClientTransaction,
-    ) -> StoreResult<RetentionResult> {
-        let result = self.retained.add_client_transaction(context, transaction);
-        self.retained.write_changes().map(|()| result)
-    }
-
-    /// Retains transactions that the enforcing node's mempool may be about to lose.
-    pub fn retain_mempool(
-        &mut self,
-        context: &Context,
-        transactions: Vec<RawTransaction>,
-    ) -> StoreResult<()> {
-        for transaction in transactions.into_iter().map(Queued::new) {
-            let sequence = self.chain_request_sequence;
-            if !self.retained.record_acceptance(context, Origin::Mempool, &transaction, sequence) {
-                let hash = transaction.transaction.compute_node_hash().map(|(hash, _)| hash);
-                self.unverified_hashes.extend(hash);
-            }
-        }
-        self.retained.write_changes()
-    }
-
-    /// Retains and queues transactions of the node with `role`, which offers each only once.
-    fn add_node_transactions(
-        &mut self,
-        context: &Context,
-        role: NodeRole,
-        transactions: Vec<RawTransaction>,
-    ) {
-        for transaction in transactions.iter().cloned().map(Queued::new) {
-            self.retained.add_transaction(context, Origin::OtherNode, &transaction);
-        }
-        self.add_transactions(Source::Node(role), transactions);
-    }
-
-    /// Returns whether the scan of the retained transactions can continue without a response.
-    pub fn can_continue_scan(&self) -> bool {
-        self.retained.is_scanning() && self.accepts_displaced()
-    }
-
-    /// Passes on `transactions`, which are in the enforcing node's mempool, to all but their holders.
-    /// `is_cached` is true for those of a template, which the node caches beyond a replacement.
-    fn relay_transactions(
+    /// Returns whether another step can follow without a response.
+    pub fn run_step(
         &mut self,
         context: &mut Context,
-        transactions: impl IntoIterator<Item = (Hash, RawTransaction)>,
-        is_cached: bool,
-    ) {
-        let (mut holders, mut entries) = (mem::take(&mut self.holders), Vec::new());
-        for (hash, transaction) in transactions {
-            let transaction = Queued::new(transaction);
-            self.accepted.insert(context.now, &hash);
-            self.accepted.insert(context.now, &transaction.digest);
-            let holders = holders.remove(&transaction.digest).unwrap_or_default();
-            let origin = match holders.iter().any(|it| matches!(it, Source::Peer(_))) {
-                true => Origin::Peer,
-                false => Origin::Mempool,
-            };
-            let is_verified = match is_cached {
-                true => self.retained.contains_digest(&transaction.digest),
-                false => self.retained.record_acceptance(
-                    context,
-                    origin,
-                    &transaction,
-                    self.request_sequence,
-                ),
-            };
-            if !is_verified && self.unverified_hashes.len() < MAX_UNVERIFIED_HASHES {
-                self.unverified_hashes.insert(hash);
-            }
-            if !is_verified && !is_cached {
-                continue;
-            }
-            // Each peer restores its own node's mempool.
-            if self.retained.record_relay(&transaction.digest) && holders.iter().eq([&OWN_NODE]) {
-                continue;
-            }
-            if !holders.contains(&Source::Node(NodeRole::Border)) {
-                self.for_border.push(transaction.clone());
-            }
-            entries.push((transaction, holders));
-        }
-        self.for_peers.queue_transactions(context, &entries);
+        (sessions, history): (&mut Sessions, &mut HistoryReader),
+        mirror: &mut Mirror,
+        nodes: NodeView,
+    ) -> StoreResult<bool> {
+        self.last_step_at = context.now;
+        let has_read = self.read_mirror_block(context, mirror, nodes.is_synchronized)?;
+        self.read_branches(context, sessions, mirror, nodes)?;
+        let has_scanned = self.scan.run_step(context.now, mirror, &mut self.outbox, history)?;
+        let can_exchange = self.run_exchanges(context, sessions, mirror, nodes)?;
+        let can_deliver = self.deliver_rows(context, sessions, mirror, nodes.is_synchronized)?;
+        Ok(has_read || has_scanned || can_exchange || can_deliver)
     }
 
-    /// Asks the next of the members that have no relay slot for this node, and so send it no transaction.
-    fn poll_member(&mut self, context: &mut Context) {
-        let members = context
-            .peers
-            .iter()
-            .filter(|(_, it)| it.is_trusted && it.carries_blocks() && !it.is_relay);
-        let members = BTreeSet::from_iter(members.map(|(connection, _)| connection));
-        self.polled_links.retain(|connection| members.contains(connection));
-        self.polled_links.extend(members);
-        if let Some(connection) = self.polled_links.shift_remove_index(0) {
-            self.polled_links.insert(connection);
-            context.peers.send(connection, BitcoinMessage::GetTemplate);
+    /// Rule O2. Adds the transactions of `block` that the pivot chain lacks to the outbox.
+    fn add_displaced_block(
+        &mut self,
+        context: &Context,
+        mirror: &Mirror,
+        origin: Origin,
+        block: &DisplacedBlock,
+    ) -> StoreResult<()> {
+        let terms = (origin, compute_expiry_time_ms(context));
+        let transactions = block.body.decode_transactions().unwrap_or_default();
+        // The row of a coinbase only fails its descendants, and none is acknowledged on the border's fork.
+        if origin == Origin::BorderFork && transactions.iter().skip(1).all(|it| it.is_integration) {
+            return Ok(());
         }
+        let copies = transactions.iter().map(|it| {
+            let kind = if it.is_integration { CopyKind::Integration } else { CopyKind::Unverified };
+            (it.hash, Some((kind, RawTransaction::encode(&it.body))))
+        });
+        let kernels = block.body.list_kernel_hashes().into_iter().map(|hash| (hash, None));
+        for (hash, copy) in copies.chain(kernels) {
+            let cached = self.mempool.get_copy(&hash).map(|it| (CopyKind::Verified, it.clone()));
+            match cached.or(copy) {
+                _ if is_mined(mirror, &hash)? => {}
+                Some((kind, copy)) => self.outbox.add_transaction(terms, kind, copy)?,
+                None => self.outbox.make_due(hash),
+            }
+        }
+        self.outbox.request_selection();
+        Ok(())
     }
 
-    /// Answers [`BitcoinMessage::GetTemplate`].
-    pub fn send_template(&mut self, context: &mut Context, connection: ConnectionId) {
-        if !context.peers.charge_quota(context.now, connection, Quota::Requests, Duration::ZERO) {
-            return;
+    /// Reads the oldest dead block of the mirror and deletes it, or reads a new side block. Returns
+    /// whether there was one.
+    fn read_mirror_block(
+        &mut self,
+        context: &Context,
+        mirror: &mut Mirror,
+        is_synchronized: bool,
+    ) -> StoreResult<bool> {
+        let dead_block = mirror.tree.get_oldest_dead_block();
+        // Before the node's tip is known, a new pivot block looks like a side block.
+        let take_side_block = || is_synchronized.then(|| mirror.tree.take_side_block())?;
+        let Some(id) = dead_block.or_else(take_side_block) else { return Ok(false) };
+        // The scan waits for the dead blocks, so it has not passed the height of their fork.
+        let fork_height = self.scan.get_scanned_height();
+        let block = DisplacedBlock { id, fork_height, body: mirror.load_body(&id.hash)? };
+        self.add_displaced_block(context, mirror, Origin::Displaced, &block)?;
+        if dead_block.is_some() {
+            block.mark_read(mirror)?;
+            mirror.delete_dead_block()?;
         }
-        let mut queue = TransactionQueue::default();
-        queue.extend(self.template.get_transactions().iter().cloned().map(Queued::new));
-        for message in queue.into_messages() {
-            let cost = estimate_response_cost(count_bytes(&message));
-            context.peers.charge_quota(context.now, connection, Quota::Requests, cost);
-            context.peers.send(connection, message);
-        }
+        Ok(true)
     }
 
-    /// The template is read only if `is_synchronized`: the node's tip is that of `mirror`.
-    pub fn run_step(
+    /// Reads the nodes' own branches. While an origin is full, its blocks wait in the node.
+    fn read_branches(
+        &mut self,
+        context: &Context,
+        sessions: &mut Sessions,
+        mirror: &Mirror,
+        nodes: NodeView,
+    ) -> StoreResult<()> {
+        let parameters = &context.checkpoints.get_election().get_context().parameters;
+        let max_depth = EXPIRY_TIME.div_duration_f64(parameters.get_block_interval()) as u64;
+        self.branch_readers[1].set_refused_tip(nodes.refused_tip);
+        for (index, origin) in [Origin::Displaced, Origin::BorderFork].into_iter().enumerate() {
+            for block in self.branch_readers[index].take_blocks(sessions, mirror)? {
+                self.scan.queue_rescan(mirror, block.fork_height)?;
+                self.add_displaced_block(context, mirror, origin, &block)?;
+                block.mark_read(mirror)?;
+            }
+            if nodes.is_synchronized && nodes.is_caught_up && self.outbox.has_capacity(origin) {
+                self.branch_readers[index].send_request(sessions, mirror, max_depth)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Rules O1 and O4. The clients' transactions and the due rows take turns on [`Lane::Outbox`]. Returns
+    /// whether more rows can be checked without a response.
+    fn deliver_rows(
         &mut self,
         context: &mut Context,
         sessions: &mut Sessions,
         mirror: &Mirror,
         is_synchronized: bool,
-    ) -> StoreResult<()> {
-        self.accepted.remove_expired(context.now);
-        self.validate_at.take_if(|time| *time <= context.now);
-        if sessions.is_idle(NodeRole::Enforcing, Lane::Chain) {
-            self.chain_request_sequence = self.retained.get_next_sequence();
+    ) -> StoreResult<bool> {
+        const ROLE: NodeRole = NodeRole::Enforcing;
+        if let Some((request, response)) = sessions.take_response(ROLE, Lane::Outbox) {
+            self.handle_delivery(context, mirror, request, response)?;
         }
-        if is_synchronized && self.accepts_displaced() {
-            let due = self.retained.scan_entries(context, mirror)?;
-            self.inbound.extend((!due.is_empty()).then_some((OWN_NODE, due)));
+        self.submissions.remove_expired(context, sessions.is_connected(ROLE));
+        if !is_synchronized || !sessions.is_idle(ROLE, Lane::Outbox) {
+            return Ok(false);
         }
-        for role in [NodeRole::FinalOnly, NodeRole::Border, NodeRole::Enforcing] {
-            if let Some((request, response)) = sessions.take_response(role, Lane::Transactions) {
-                self.handle_response(context, mirror, role, request, response)?;
+        self.request_height = mirror.tree.get_checkpoint().height;
+        self.is_row_next = !self.is_row_next;
+        for is_row in [self.is_row_next, !self.is_row_next] {
+            let (batch, create_request): (_, fn(_) -> _) = if is_row {
+                let times = (context.now, context.checkpoints.get_executed().time_ms);
+                let batch;
+                (self.sent_hashes, batch) =
+                    self.outbox.take_due_rows(times, mirror.tree.get_tip().height, |it| {
+                        is_mined(mirror, it)
+                    })?;
+                (batch, NodeRequest::SendTransactions)
+            } else {
+                (self.submissions.take_batch(context.now), NodeRequest::AdmitTransactions)
+            };
+            if !batch.is_empty() {
+                sessions.send_request(ROLE, Lane::Outbox, create_request(batch));
+                return Ok(false);
             }
-            if sessions.is_idle(role, Lane::Transactions)
-                && let Some(request) =
-                    self.select_request(context, mirror, role, is_synchronized)?
-            {
-                if role == NodeRole::Enforcing {
-                    self.retained.record_request();
-                    self.request_sequence = self.retained.get_next_sequence();
-                }
-                sessions.send_request(role, Lane::Transactions, request);
-            }
         }
-        if !sessions.is_connected(NodeRole::Border) {
-            self.for_border = TransactionQueue::default();
-        }
-        self.retained.write_changes()
+        Ok(self.outbox.has_due_rows())
     }
 
-    fn handle_response(
+    fn handle_delivery(
         &mut self,
         context: &mut Context,
         mirror: &Mirror,
-        role: NodeRole,
         request: NodeRequest,
         response: NodeResponse,
     ) -> StoreResult<()> {
-        match (role, request, response) {
-            (
-                NodeRole::Enforcing,
-                NodeRequest::GetTransactions(hashes),
-                NodeResponse::Transactions(found),
-            ) => {
-                let found =
-                    hashes.into_iter().zip(found).filter_map(|(hash, it)| Some((hash, it?)));
-                self.relay_transactions(context, found, false);
-            }
-            (_, _, NodeResponse::Transactions(found)) => {
-                self.add_node_transactions(context, role, found.into_iter().flatten().collect());
-            }
-            (
-                NodeRole::Enforcing,
-                NodeRequest::SendTransactions(sent),
-                NodeResponse::Sent(hashes),
-            ) => {
-                for (_, transaction) in hashes.iter().zip(&sent).filter(|(hash, _)| hash.is_none())
-                {
-                    self.retained.record_refusal(context.now, &transaction.compute_digest());
+        match (request, response) {
+            (NodeRequest::SendTransactions(sent), NodeResponse::Sent(results)) => {
+                for (hash, result) in mem::take(&mut self.sent_hashes).into_iter().zip(&results) {
+                    if result.is_none() {
+                        self.outbox.record_refusal(context.now, hash);
+                    }
                 }
-                let sent = hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash?, it)));
-                // A request can repeat a transaction as the predecessor of another.
-                self.relay_transactions(context, IndexMap::<_, _>::from_iter(sent), false);
+                self.accept_transactions(
+                    context,
+                    results.into_iter().zip(sent.into_iter().map(Some)),
+                    true,
+                )
             }
-            (NodeRole::Border, _, NodeResponse::Template(Some(template))) => {
-                self.add_node_transactions(context, role, template.transactions);
-            }
-            (NodeRole::Border, _, NodeResponse::Template(None)) => {
-                self.has_border_template = false;
-                self.border_template_retry_at = context.now + TEMPLATE_RETRY_DELAY;
-            }
-            (_, _, NodeResponse::Template(template)) => {
-                let is_defending = context.checkpoints.get_election().get_context().is_defending();
-                let stale = self.template.set_template(mirror, template, is_defending)?;
-                self.relay_transactions(context, stale, true);
-                self.poll_member(context);
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn select_request(
-        &mut self,
-        context: &mut Context,
-        mirror: &Mirror,
-        role: NodeRole,
-        is_synchronized: bool,
-    ) -> StoreResult<Option<NodeRequest>> {
-        Ok(match role {
-            NodeRole::Enforcing if is_synchronized && self.template.start_poll(context) => {
-                Some(NodeRequest::GetTemplate)
-            }
-            NodeRole::Enforcing => {
-                self.is_read_next = !self.is_read_next;
-                let read = if self.is_read_next { self.request_announced(role) } else { None };
-                match read {
-                    Some(_) => read,
-                    None => self
-                        .request_validation(context, mirror)?
-                        .or_else(|| self.request_announced(role)),
+            (_, NodeResponse::Admitted { refusals, transactions, tip }) => {
+                self.scan.queue_rescan(mirror, tip.height.min(self.request_height))?;
+                let mut accepted = Vec::new();
+                for transaction in transactions {
+                    let terms = (Origin::Acknowledged, u64::MAX);
+                    self.outbox.add_transaction(terms, CopyKind::Verified, transaction.clone())?;
+                    let hash = DecodedTransaction::decode(&transaction).map(|it| it.hash);
+                    accepted.push((hash, Some(transaction)));
                 }
+                self.accept_transactions(context, accepted, true)?;
+                let (outbox, mempool) = (&mut self.outbox, &self.mempool);
+                let admission = &mut Admission { context, mirror, outbox, mempool };
+                self.submissions.handle_refusals(admission, refusals, tip == mirror.tree.get_tip())
             }
-            NodeRole::Border
-                if is_synchronized
-                    && context.now >= self.border_template_retry_at
-                    && !mem::replace(&mut self.has_border_template, true) =>
-            {
-                Some(NodeRequest::GetTemplate)
-            }
-            NodeRole::Border if !self.for_border.is_empty() => {
-                let batch = self.for_border.take_batch().into_iter().map(|it| it.transaction);
-                Some(NodeRequest::SendTransactions(batch.collect()))
-            }
-            // Reading more would overflow the queue.
-            _ if self.inbound.contains_key(&Source::Node(role)) => None,
-            _ => self.request_announced(role),
-        })
-    }
-
-    fn request_announced(&mut self, role: NodeRole) -> Option<NodeRequest> {
-        let queue = self.announced.entry(role).or_default();
-        let unknown =
-            std::iter::from_fn(|| queue.pop_front()).filter(|it| !self.accepted.contains(it));
-        // Two connections announce the same hash while one replaces the other.
-        let mut hashes: IndexSet<Hash> = IndexSet::from_iter(unknown.take(MAX_HASHES_PER_READ));
-        if queue.is_empty() {
-            queue.shrink_to(MAX_HASHES_PER_READ);
-        }
-        if role == NodeRole::Enforcing {
-            let count = self.unverified_hashes.len().min(MAX_HASHES_PER_READ - hashes.len());
-            hashes.extend(self.unverified_hashes.drain(..count));
-        }
-        (!hashes.is_empty()).then(|| NodeRequest::GetTransactions(hashes.into_iter().collect()))
-    }
-
-    /// Sends one batch to the enforcing node. The sources take turns to fill it.
-    fn request_validation(
-        &mut self,
-        context: &mut Context,
-        mirror: &Mirror,
-    ) -> StoreResult<Option<NodeRequest>> {
-        let may_wait = |(source, queue): (&Source, &TransactionQueue)| {
-            matches!(source, Source::Peer(_)) && !queue.has_full_batch()
-        };
-        if self.validate_at.is_some() && self.inbound.iter().all(may_wait) {
-            return Ok(None);
-        }
-        let is_pivot = |block| mirror.tree.is_pivot(block);
-        let mut search = PredecessorSearch::new(&is_pivot);
-        let estimate_cost =
-            |it: &Queued| VALIDATION_COST + VALIDATION_BYTE_COST * it.transaction.0.len() as u32;
-        let mut batch = TransactionQueue::default();
-        while !batch.has_full_batch()
-            && let Some((source, mut queue)) = self.inbound.shift_remove_index(0)
-        {
-            let mut cost = Duration::ZERO;
-            let mut entries = queue.take_batch().into_iter();
-            while !batch.is_full()
-                && let Some(entry) = entries.next()
-            {
-                if source != OWN_NODE && self.accepted.contains(&entry.digest) {
-                    continue;
-                }
-                let Some(predecessors) =
-                    self.retained.load_predecessors(&mut search, &entry, source == OWN_NODE)?
-                else {
-                    continue;
-                };
-                for predecessor in predecessors {
-                    self.holders.entry(predecessor.digest).or_default().insert(OWN_NODE);
-                    cost += estimate_cost(&predecessor);
-                    batch.extend([predecessor]);
-                }
-                let holders = self.holders.entry(entry.digest).or_default();
-                let is_new = holders.insert(source);
-                // The first holder pays, also for its own duplicates.
-                if holders.len() == 1 {
-                    cost += estimate_cost(&entry);
-                    batch.extend(is_new.then_some(entry));
-                }
-            }
-            queue.restore_entries(entries);
-            self.inbound.extend((!queue.is_empty()).then_some((source, queue)));
-            source.charge_quota(context, Quota::Transactions, cost);
-        }
-        if batch.is_empty() {
-            return Ok(None);
-        }
-        self.validate_at = self.inbound.is_empty().then(|| context.now + self.batch_delay);
-        Ok(Some(NodeRequest::SendTransactions(batch.into_transactions())))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use pawl_store::MemoryStore;
-
-    use super::*;
-
-    #[test]
-    fn every_transaction_of_a_full_border_mempool_is_requested() {
-        let store = Arc::new(MemoryStore::default());
-        let retained = RetainedTransactions::open(store, Duration::ZERO).unwrap();
-        let mut relay = TransactionRelay::new(Duration::ZERO, retained);
-        let create_hash = |index: u32| RawTransaction(index.to_be_bytes().into()).compute_digest();
-        let hashes = Vec::from_iter((0..270_000).map(create_hash));
-        relay.handle_announcement(NodeRole::Border, hashes.clone());
-        for chunk in hashes.chunks(MAX_HASHES_PER_READ) {
-            let expected = NodeRequest::GetTransactions(chunk.to_vec());
-            assert_eq!(relay.request_announced(NodeRole::Border), Some(expected));
+            _ => Ok(()),
         }
     }
 }

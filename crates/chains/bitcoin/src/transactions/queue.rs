@@ -44,18 +44,6 @@ impl TransactionQueue {
         self.byte_count >= BATCH_BYTES || self.entries.len() >= MAX_MESSAGE_TRANSACTIONS
     }
 
-    pub fn is_full(&self) -> bool {
-        self.byte_count >= CAPACITY_BYTES
-    }
-
-    /// Returns `entries`, which [`Self::take_batch`] has removed, to the front.
-    pub fn restore_entries(&mut self, entries: impl DoubleEndedIterator<Item = Queued>) {
-        for entry in entries.rev() {
-            self.byte_count += entry.count_bytes();
-            self.entries.push_front(entry);
-        }
-    }
-
     pub fn count_entries(&self) -> usize {
         self.entries.len()
     }

@@ -75,7 +75,7 @@ impl TemplateTracker {
         mirror: &Mirror,
         template: Option<Template>,
         is_defending: bool,
-    ) -> StoreResult<Vec<(Hash, RawTransaction)>> {
+    ) -> StoreResult<Vec<RawTransaction>> {
         let Some(Template { parent_hash, transactions }) = template else { return Ok(Vec::new()) };
         // The node has moved to a branch that the mirror has yet to follow, or is being probed.
         if mirror.tree.find_block(&parent_hash).is_some_and(|block| !mirror.tree.is_pivot(block)) {
@@ -113,7 +113,7 @@ impl TemplateTracker {
                 && entry.miss_count.is_power_of_two()
                 && stale.len() < MAX_REBROADCASTS_PER_POLL
             {
-                stale.push((hash, raw));
+                stale.push(raw);
             }
         }
         self.displaced.is_truncated |= byte_count > BLOCK_BYTES / 2;

@@ -75,6 +75,16 @@ impl Checker {
         self.final_hashes.len() as u64 - 1
     }
 
+    pub fn get_final_hash(&self, height: u64) -> Option<Hash> {
+        self.final_hashes.get(height as usize).copied()
+    }
+
+    /// Returns the valid blocks among `tip` and its ancestors that are not final.
+    pub fn list_displaced_blocks(&self, tip: BlockId) -> Vec<BlockId> {
+        let blocks = self.list_ancestors(tip, 1).into_iter().take_while(|it| !self.is_final(*it));
+        blocks.filter(|it| self.blocks[&it.hash].is_valid).collect()
+    }
+
     pub fn find_block(&self, hash: &Hash) -> Option<BlockId> {
         self.blocks.get(hash).map(|block| BlockId { height: block.height, hash: *hash })
     }

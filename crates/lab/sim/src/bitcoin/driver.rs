@@ -14,6 +14,10 @@ const MIN_REQUEST_TIME: Duration = Duration::from_micros(200);
 const MAX_REQUEST_TIME: Duration = Duration::from_millis(4);
 /// A node that is paused for longer loses its session.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The sleep of a node's message thread beside a silent peer.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(100);
+/// The driver replaces its connection to an enforcing node this often (rule B19).
+const CONNECTION_PERIOD_S: u64 = 9;
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) struct NodeProcess {
@@ -31,6 +35,9 @@ pub(super) struct NodeProcess {
     invalidation_delay: Duration,
     /// The hash in the `InvalidateBlock` of this session that the node has yet to execute.
     pending_invalidation: Option<Hash>,
+    /// The earliest time of the next announcement of transactions, and whether that is scheduled.
+    announce_at: Duration,
+    is_announcing: bool,
 }
 
 impl NodeProcess {
@@ -49,6 +56,8 @@ impl NodeProcess {
             executed_height_at_invalidation: None,
             invalidation_delay: Duration::ZERO,
             pending_invalidation: None,
+            announce_at: Duration::ZERO,
+            is_announcing: false,
         }
     }
 
@@ -183,6 +192,24 @@ impl BitcoinSimulation {
         self.send_report(machine, role, NodeReport::Response { lane, response });
     }
 
+    pub(super) fn send_announcement(&mut self, machine: usize, role: NodeRole) {
+        let node = self.machines[machine].nodes.get_mut(&role).expect("the machine has that node");
+        let hashes = node.model.take_announcement();
+        node.announce_at = self.now + ANNOUNCEMENT_INTERVAL;
+        let [period, next_period] =
+            [self.now, node.announce_at].map(|it| it.as_secs() / CONNECTION_PERIOD_S);
+        if !node.is_connected || role == NodeRole::Enforcing && period != next_period {
+            node.model.discard_announcements();
+        }
+        node.is_announcing = node.model.has_announcements();
+        if node.is_announcing {
+            self.queue.push(node.announce_at, Task::Announce { machine, role });
+        }
+        if node.is_connected && !hashes.is_empty() {
+            self.send_report(machine, role, NodeReport::TransactionsAnnounced(hashes));
+        }
+    }
+
     /// Calls a node, checks what that has done to its chain, and forwards its announcements.
     pub fn call_node<T>(
         &mut self,
@@ -194,6 +221,9 @@ impl BitcoinSimulation {
         let value = call(&mut node.model);
         let (changes, reports, is_connected) =
             (node.model.take_tip_changes(), node.model.take_reports(), node.is_connected);
+        if node.model.has_announcements() && !std::mem::replace(&mut node.is_announcing, true) {
+            self.queue.push(node.announce_at.max(self.now), Task::Announce { machine, role });
+        }
         self.check_tip_changes(machine, role, &changes);
         for report in reports.into_iter().filter(|_| is_connected) {
             self.send_report(machine, role, report);

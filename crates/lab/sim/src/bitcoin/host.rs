@@ -58,6 +58,7 @@ impl BitcoinSimulation {
         if medium != Medium::Intact {
             self.machines[index].disk.lock_state().replace_tables(medium == Medium::Backup);
             self.checker.forget_reports(index);
+            self.delivery.forget_machine(index);
         }
         match self.create_process(index) {
             Ok(process) => self.machines[index].process = Some(process),
@@ -217,6 +218,7 @@ impl BitcoinSimulation {
             self.send_command(index, command);
         }
         self.collect_mined_block_results(index);
+        self.collect_submission_results(index);
         let (now, process) = (self.now, self.get_process(index));
         let deadline = process.gadget.get_deadline().max(now);
         if process.timer_at.is_none_or(|time| deadline < time) {

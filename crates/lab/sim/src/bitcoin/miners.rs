@@ -15,6 +15,8 @@ use rand::RngExt;
 use super::{BitcoinSimulation, MachineConfig, MachineKind, ProcessStep, Task};
 
 const MAX_BLOCK_TRANSACTIONS: usize = 4000;
+/// Besides its first block, this one of a fork has payments. Their lock time is above the fork's height.
+const FORK_PAYMENT_INDEX: usize = 12;
 /// Keeps a pushed block below the size from which it would be announced.
 const MAX_PUSHED_TRANSACTIONS: usize = 100;
 
@@ -193,20 +195,27 @@ impl BitcoinSimulation {
         }
     }
 
-    pub(super) fn release_fork(&mut self, depth: u64, lead: u64) {
+    /// Mines the blocks of [`super::BitcoinAction::ReleaseFork`].
+    fn mine_fork(&mut self, depth: u64, lead: u64) -> Vec<RawBlock> {
         let honest = (0..self.machines.len())
             .filter(|it| self.config.machines[*it].kind == MachineKind::Honest);
         let Some(tip) =
             honest.map(|machine| self.get_node(machine, NodeRole::Enforcing).get_tip()).max()
         else {
-            return;
+            return Vec::new();
         };
         let mut chain = self
             .checker
             .list_ancestors(tip, tip.height.saturating_sub(depth).max(self.genesis.anchor.height));
         let (mut parent, mut blocks) = (chain.pop().unwrap_or(tip), Vec::new());
         let mut transactions = self.create_double_spends(&chain);
+        let displaced = chain.iter().flat_map(|block| self.checker.list_transactions(&block.hash));
+        let mut displaced_hashes = Vec::from_iter(displaced.map(|it| it.hash));
         while parent.height < tip.height + lead {
+            if [0, FORK_PAYMENT_INDEX].contains(&blocks.len()) {
+                let hashes = std::mem::take(&mut displaced_hashes);
+                transactions.extend(self.create_fork_payments(parent.height, &hashes));
+            }
             let builder = BlockBuilder {
                 transactions: std::mem::take(&mut transactions),
                 ..self.start_block(parent)
@@ -215,6 +224,23 @@ impl BitcoinSimulation {
             (parent, block) = self.finish_block(builder, true);
             blocks.push(block);
         }
+        blocks
+    }
+
+    pub(super) fn feed_fork(&mut self, machine: usize, depth: u64, lead: u64) {
+        let is_responsive =
+            self.machines[machine].nodes[&NodeRole::Enforcing].is_responsive(self.now);
+        if is_responsive && self.machines[machine].process.is_none() {
+            let blocks = self.mine_fork(depth, lead);
+            self.checker.record_node_start(machine);
+            self.call_node(machine, NodeRole::Enforcing, |node| {
+                blocks.iter().for_each(|block| _ = node.submit_block(block))
+            });
+        }
+    }
+
+    pub(super) fn release_fork(&mut self, depth: u64, lead: u64) {
+        let blocks = self.mine_fork(depth, lead);
         for machine in 0..self.machines.len() {
             let is_nonenforcing = self.config.machines[machine].kind == MachineKind::Nonenforcing;
             let role = if is_nonenforcing { NodeRole::Enforcing } else { NodeRole::Border };
@@ -232,7 +258,7 @@ impl BitcoinSimulation {
 
     pub(super) fn push_invalid_sibling(&mut self, machine: usize) {
         let node = self.get_node(machine, NodeRole::Enforcing);
-        let (height, transactions) = (
+        let (height, mut transactions) = (
             node.get_tip().height.saturating_sub(1),
             node.list_transactions(MAX_PUSHED_TRANSACTIONS),
         );
@@ -241,6 +267,8 @@ impl BitcoinSimulation {
         else {
             return;
         };
+        // A node would not store a block that violates a lock time.
+        transactions.retain(|it| u64::from(it.lock_time.to_consensus_u32()) <= height);
         let builder = BlockBuilder { transactions, ..self.start_block(BlockId { height, hash }) };
         let (id, block) = self.finish_block(builder.with_excessive_reward(), false);
         self.inject_message(machine, BitcoinMessage::Block { height: id.height, block });

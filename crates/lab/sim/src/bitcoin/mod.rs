@@ -5,10 +5,12 @@
 
 mod activation;
 mod checker;
+mod delivery;
 mod driver;
 mod gateway;
 mod host;
 mod miners;
+mod payments;
 mod scenario;
 mod setup;
 mod wallets;
@@ -17,17 +19,19 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use crate::campaign::run_bitcoin_campaign;
 use checker::Checker;
+pub use delivery::Answer;
 use driver::NodeProcess;
 use pawl_bitcoin::{
     BitcoinBackend, BitcoinGenesis, BitcoinMessage, BlockTransaction, NodeCommand, NodeEvent,
     NodeRole,
 };
-use pawl_bitcoin_model::ModelNode;
+use pawl_bitcoin_model::{MempoolPolicy, ModelNode};
 use pawl_certificate::{Hash, PublicKey};
 use pawl_finality::inclusion::InclusionSource;
 use pawl_gadget::{ChainInput, Gadget, Input, Job, JobRunner};
 use pawl_peers::NodeId;
 use pawl_signer::SecretKey;
+pub use payments::{create_child, create_conflict};
 use rand_chacha::ChaCha8Rng;
 pub use scenario::BitcoinScenario;
 pub use setup::{BitcoinConfig, MachineConfig, MachineKind};
@@ -93,6 +97,17 @@ pub enum BitcoinAction {
     ReleaseFork {
         depth: u64,
         lead: u64,
+    },
+    /// As [`Self::ReleaseFork`], but for the enforcing node of `machine` alone, and only if its process is down.
+    FeedFork {
+        machine: usize,
+        depth: u64,
+        lead: u64,
+    },
+    /// Lasts until the enforcing node of `machine` restarts, or the faults end.
+    SetMempoolPolicy {
+        machine: usize,
+        policy: MempoolPolicy,
     },
     /// Has the peers of `machine` push it an invalid sibling of its tip that holds its mempool.
     PushInvalidSibling {
@@ -163,6 +178,11 @@ enum Task {
         generation: u32,
     },
     SendDeposit,
+    SendPayment,
+    Announce {
+        machine: usize,
+        role: NodeRole,
+    },
 }
 
 enum ProcessStep {
@@ -213,7 +233,9 @@ pub struct BitcoinSimulation {
     machines: Vec<Machine>,
     miners: miners::Miners,
     wallets: wallets::Wallets,
+    payments: payments::Payments,
     checker: Checker,
+    delivery: delivery::DeliveryChecker,
     outcome: Outcome,
     rng: ChaCha8Rng,
 }
@@ -280,6 +302,8 @@ impl BitcoinSimulation {
                 }
                 Task::MineBlock { machine, generation } => self.mine_block(machine, generation),
                 Task::SendDeposit => self.send_deposit(),
+                Task::SendPayment => self.send_payment(),
+                Task::Announce { machine, role } => self.send_announcement(machine, role),
             }
         }
         self.now = end;
@@ -343,6 +367,14 @@ impl BitcoinSimulation {
                 self.release_fork(depth, lead);
                 "private_fork"
             }
+            BitcoinAction::FeedFork { machine, depth, lead } => {
+                self.feed_fork(machine, depth, lead);
+                "fed_fork"
+            }
+            BitcoinAction::SetMempoolPolicy { machine, policy } => {
+                self.call_node(machine, NodeRole::Enforcing, |node| node.set_policy(policy));
+                "mempool_policy"
+            }
             BitcoinAction::PushInvalidSibling { machine } => {
                 self.push_invalid_sibling(machine);
                 "invalid_sibling"
@@ -394,8 +426,12 @@ impl BitcoinSimulation {
             for role in Vec::from_iter(self.machines[machine].nodes.keys().copied()) {
                 self.start_node(machine, role, NodeDisk::Flushed);
             }
+            self.call_node(machine, NodeRole::Enforcing, |it| {
+                it.set_policy(MempoolPolicy::default())
+            });
             self.start_process(machine, Medium::Intact);
         }
+        self.expect_displaced_outcomes();
         let (min_height, step) =
             (self.checker.get_final_height() + 1, self.genesis.parameters.get_block_interval());
         while self.outcome.errors.is_empty()
@@ -407,6 +443,7 @@ impl BitcoinSimulation {
             }
             self.run_for(step);
         }
+        self.wait_for_outcomes(started_at);
         (self.outcome.duration, self.outcome.heal_duration) = (self.now, self.now - started_at);
         self.write_report();
         self.outcome

@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use pawl_bitcoin::{Network, NodeRole};
+use pawl_bitcoin_model::MempoolPolicy;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind, NodeDisk};
+use super::{
+    BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind, NodeDisk,
+    payments::FULL_MEMPOOL_FEE_RATE,
+};
 use crate::{
     Conditions, Config, Hardware, Medium, NodeConfig, Outcome, Partition, outcome::catch_panic,
 };
@@ -75,12 +79,18 @@ impl BitcoinScenario {
         for _ in 0..rng.random_range(2..16) {
             scenario.add_fault(rng);
         }
+        scenario.config.payments_per_second = draw_item(rng, &[0.5, 3.0]);
+        for _ in 0..rng.random_range(0..6) {
+            scenario.add_mempool_fault(rng);
+        }
         scenario.actions.retain(|(time, _)| *time < duration);
         scenario.actions.sort_by_key(|(time, _)| *time);
         // Each checkpoint covers a bounded part of a long fork, and takes up to 2 s.
         let base = &mut scenario.config.base;
         for (_, action) in &scenario.actions {
-            if let BitcoinAction::ReleaseFork { lead, .. } = action {
+            if let BitcoinAction::ReleaseFork { lead, .. } | BitcoinAction::FeedFork { lead, .. } =
+                action
+            {
                 base.heal_timeout +=
                     Duration::from_secs(2 * lead / u64::from(base.parameters.max_epoch_blocks));
             }
@@ -104,6 +114,7 @@ impl BitcoinScenario {
         base.heal_timeout *= factor;
         self.duration *= factor;
         self.config.genesis_time *= factor;
+        self.config.payments_per_second *= rate_factor;
         self.config.machines.iter_mut().flat_map(|it| &mut it.lock_end).for_each(convert_lock_end);
         for (time, action) in &mut self.actions {
             *time *= factor;
@@ -113,6 +124,30 @@ impl BitcoinScenario {
                 LockStake { end, .. } => convert_lock_end(end),
                 _ => {}
             }
+        }
+    }
+
+    fn add_mempool_fault(&mut self, rng: &mut ChaCha8Rng) {
+        use BitcoinAction::*;
+        let machine = rng.random_range(0..self.config.machines.len() - 2);
+        let start = rng.random_range(Duration::ZERO..self.duration);
+        let end = start + Duration::from_secs(draw_item(rng, &[1, 8, 30]));
+        if rng.random_bool(0.3) {
+            let (depth, lead) = (draw_item(rng, &[1, 15, 60]), draw_item(rng, &[1, 20]));
+            return self.actions.extend([
+                (start, Kill { machine, is_power_loss: rng.random() }),
+                (start, FeedFork { machine, depth, lead }),
+                (end, Start { machine, disk: Medium::Intact }),
+            ]);
+        }
+        let has_replacement = rng.random();
+        let machines =
+            if rng.random() { machine..machine + 1 } else { 0..self.config.machines.len() };
+        for (time, min_fee_rate) in [(start, FULL_MEMPOOL_FEE_RATE), (end, 1)] {
+            let policy = MempoolPolicy { min_fee_rate, has_replacement };
+            self.actions.extend(
+                machines.clone().map(|machine| (time, SetMempoolPolicy { machine, policy })),
+            );
         }
     }
 

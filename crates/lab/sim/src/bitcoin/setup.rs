@@ -57,6 +57,8 @@ pub struct BitcoinConfig {
     pub anchor_height: u64,
     /// The simulated time for which the genesis schedules the activation.
     pub genesis_time: Duration,
+    /// Attempts to pay through `pawl_sendTransaction` or a final-only node, besides the deposits.
+    pub payments_per_second: f64,
 }
 
 impl From<Config> for BitcoinConfig {
@@ -66,6 +68,7 @@ impl From<Config> for BitcoinConfig {
             base,
             anchor_height: 120,
             genesis_time: Duration::ZERO,
+            payments_per_second: 0.0,
         }
     }
 }
@@ -147,6 +150,8 @@ impl BitcoinSimulation {
             link_count: 0,
             miners: Default::default(),
             wallets: Wallets::new(&history[0]),
+            payments: Default::default(),
+            delivery: Default::default(),
             checker: Checker::new(&history, machines.len()),
             outcome: Outcome::default(),
             machines,
@@ -159,6 +164,9 @@ impl BitcoinSimulation {
             simulation.set_block_rate(machine, simulation.config.base.nodes[machine].block_rate);
         }
         simulation.queue.push(Duration::ZERO, Task::SendDeposit);
+        if simulation.config.payments_per_second > 0.0 {
+            simulation.queue.push(Duration::ZERO, Task::SendPayment);
+        }
         simulation
     }
 }

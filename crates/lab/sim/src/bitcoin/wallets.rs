@@ -28,7 +28,7 @@ pub(super) struct Deposit {
 }
 
 pub(super) struct Wallets {
-    /// The model checks no output index, so one transaction funds all payments.
+    /// In the model, a coinbase has an output for every index.
     faucet_hash: Hash,
     spent_count: u32,
     pub deposits: BTreeMap<Hash, Deposit>,
@@ -59,7 +59,11 @@ impl Wallets {
         }
     }
 
-    fn take_outpoint(&mut self) -> (Hash, u32) {
+    pub fn has_faucet_input(&self, transaction: &Transaction) -> bool {
+        convert_hash(transaction.input[0].previous_output.txid) == self.faucet_hash
+    }
+
+    pub fn take_outpoint(&mut self) -> (Hash, u32) {
         self.spent_count += 1;
         (self.faucet_hash, self.spent_count)
     }

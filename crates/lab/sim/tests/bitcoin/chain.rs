@@ -27,7 +27,10 @@ fn deposits_and_matured_rewards_are_final_soon_after_the_delay() {
     let is_reward_pending = |height| {
         let hash = backend.get_pivot_block(height).unwrap().unwrap().id.hash;
         let transactions = simulation.list_transactions(&hash);
-        backend.find_mining_block(&transactions[0].hash).unwrap().is_some()
+        matches!(
+            backend.find_transaction_state(&transactions[0].hash).unwrap(),
+            pawl_bitcoin::TransactionState::Mined(_)
+        )
     };
     let matured_height = status.finalized_height - COINBASE_MATURITY;
     assert_eq!([matured_height, matured_height + 1].map(is_reward_pending), [false, true]);

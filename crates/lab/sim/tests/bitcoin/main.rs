@@ -9,6 +9,7 @@ mod exclusion;
 mod faults;
 mod gateway;
 mod node_status;
+mod outbox;
 mod peers;
 mod relay_slots;
 mod side_branches;
@@ -49,7 +50,15 @@ fn finish_run(simulation: BitcoinSimulation) -> Outcome {
 fn random_faults_break_no_promise() {
     let campaign = run_bitcoin_campaign(0..8, |_, _| true);
     assert!(campaign.failed_seeds.is_empty(), "{:#?}", campaign.failed_seeds);
-    for name in ["forks_refused", "blocks_invalidated", "handoffs", "unsynced_batches_lost"] {
+    for name in [
+        "forks_refused",
+        "blocks_invalidated",
+        "handoffs",
+        "unsynced_batches_lost",
+        "payments_acknowledged",
+        "transactions_displaced",
+        "transactions_failed",
+    ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
     }
 }

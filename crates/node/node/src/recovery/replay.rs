@@ -13,7 +13,7 @@ use pawl_finality::{
     retention::load_first_retained_height,
     trusted_history::{CheckpointId, load_search_progress},
 };
-use pawl_gadget::Replica;
+use pawl_gadget::{ChainBackend, Replica};
 use pawl_store::{Store, Table, decode_value};
 use rand::SeedableRng;
 
@@ -36,7 +36,11 @@ impl Replay {
             source_store.contains_prefix(Table::StakeTables, &[])?,
             "the chain store of the data directory is empty; use that of a node that has run this chain"
         );
-        pawl_gadget::check_identity(&*source_store, gadget_genesis.chain_id)?;
+        pawl_gadget::check_identity(
+            &*source_store,
+            gadget_genesis.chain_id,
+            DagBackend::SCHEMA_VERSION,
+        )?;
         let first_height = load_first_retained_height(&*source_store)?;
         ensure!(
             first_height == 0,

@@ -1,10 +1,6 @@
 //! MWEB payments and blocks, which neither a template nor a block's hash fully covers.
 
-use std::{
-    sync::mpsc,
-    thread,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::time::{Duration, UNIX_EPOCH};
 
 use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
 use serde_json::json;
@@ -43,19 +39,12 @@ fn payment_whose_announcement_stays_queued_reaches_the_miner() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn invalidated_fork_does_not_displace_an_acknowledged_peg_in_during_its_backoff() {
+fn invalidated_fork_does_not_displace_an_acknowledged_peg_in() {
     if !is_litecoin() {
         return;
     }
     let cluster = Cluster::create_files();
     let nodes @ [node, pool] = [cluster.get_enforcing_node(0), &cluster.work_chain.stock_pool_node];
-    let (node_address, (sender, receiver)) = (node.get_rpc_address().to_string(), mpsc::channel());
-    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
-        if request.contains("sendrawtransaction") {
-            _ = sender.send(());
-        }
-    });
-    configure_proxy(&cluster, &node_address, &proxy_address);
     let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
     create_funded_wallet(node);
     cluster.wait_for_final_tip(0, node);
@@ -67,14 +56,8 @@ fn invalidated_fork_does_not_displace_an_acknowledged_peg_in_during_its_backoff(
     let hash = send_through_pawl(&cluster, peg_in.as_str().unwrap());
     call_node(node, "unloadwallet", json!(["test"]));
 
-    // The interval between attempts grows to 8 s. The second attempt is at the start of one.
-    thread::sleep(Duration::from_secs(33));
-    for height in [fork_height - 1, fork_height] {
-        receiver.try_iter().for_each(drop);
-        mine_blocks(pool, 1);
-        copy_blocks(pool, node, height);
-        wait_until("the peg-in is submitted again", || receiver.try_recv().is_ok());
-    }
+    mine_blocks(pool, 2);
+    copy_blocks(pool, node, fork_height - 1);
     cluster.wait_for_final_tip(0, node);
     call_node(pool, "invalidateblock", json!([get_tip_hash(pool)]));
     // The descriptor makes this block differ from the final one.

@@ -1,12 +1,7 @@
 //! Acknowledged payments that spend an unmined transaction from a peer.
 
-use std::{
-    sync::mpsc,
-    thread,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::time::UNIX_EPOCH;
 
-use pawl_api::{ErrorCode, methods::GetTransaction};
 use pawl_testnet::process::stop_processes;
 use serde_json::{Value, json};
 
@@ -54,11 +49,6 @@ fn replace_payment(cluster: &Cluster, payments: &Payments, on_relay: impl FnOnce
     call_node(miner, "sendrawtransaction", json!([payments.unrelated]));
     call_node(miner, "setmocktime", json!([0]));
     call_node(miner, "sendrawtransaction", json!([payments.replacement]));
-    let transaction_hash = original_hash.as_str().unwrap().parse().unwrap();
-    wait_until("the signer has removed the original", || {
-        call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
-            .is_err_and(|it| it.has_code(ErrorCode::NotFound))
-    });
     let replacement_hash = send_through_pawl(cluster, &payments.replacement);
     // Flushes the node's blocks, but not its mempool.
     call_node(miner, "gettxoutsetinfo", json!([]));
@@ -70,49 +60,33 @@ fn replace_payment(cluster: &Cluster, payments: &Payments, on_relay: impl FnOnce
 fn replacement_with_a_relayed_parent_survives_a_kill_of_both_processes() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
-    let (node_address, (sender, receiver)) = (miner.get_rpc_address().to_string(), mpsc::channel());
-    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
-        _ = sender.send(request.to_owned());
-    });
     let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
     let (signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
-    let (parent_hash, payments) = relay_parent(&cluster, 0);
-    let parent = call_node(miner, "getrawtransaction", json!([parent_hash]));
+    let (_, payments) = relay_parent(&cluster, 0);
     let hashes @ [original_hash, _] = &replace_payment(&cluster, &payments, || {});
     drop((follower, signer, miner_process));
 
-    configure_proxy(&cluster, &node_address, &proxy_address);
     let _processes = (cluster.start_node(miner), cluster.start_pawl(0));
-    wait_until("the replacement is submitted without its parent", || {
-        receiver.try_iter().any(|it| it.contains(&payments.replacement))
-    });
-    // The signer processes the refusal. Then the border node supplies the parent and the original.
-    thread::sleep(Duration::from_secs(3));
-    let border = &cluster.work_chain.border_node;
-    let _border = cluster.start_node(border);
-    wait_until("the border node has the tip", || get_tip_hash(border) == get_tip_hash(miner));
-    call_node(border, "sendrawtransaction", json!([parent]));
-    call_node(border, "sendrawtransaction", json!([payments.original]));
     wait_until("a payment is restored", || hashes.iter().any(|it| is_in_mempool(miner, it)));
-    assert!(!is_in_mempool(miner, original_hash), "the cancelled payment is in the mempool");
+    assert!(!is_in_mempool(miner, original_hash), "the older payment is in the mempool");
 }
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn acknowledged_replacement_from_the_nodes_wallet_survives_a_saved_mempool() {
+fn one_payment_is_paid_if_a_saved_mempool_restores_the_original_of_a_wallets_replacement() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, _] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
     let (signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
     let (_, payments) = relay_parent(&cluster, 0);
-    let hashes @ [original_hash, _] = &replace_payment(&cluster, &payments, || {
+    let hashes = replace_payment(&cluster, &payments, || {
         call_node(miner, "savemempool", json!([]));
     });
     drop((follower, signer, miner_process));
 
     let _processes = (cluster.start_node(miner), cluster.start_pawl(0));
     wait_until("a payment is restored", || hashes.iter().any(|it| is_in_mempool(miner, it)));
-    assert!(!is_in_mempool(miner, original_hash), "the cancelled payment is in the mempool");
+    mine_until_one_is_paid(&cluster, 0, hashes);
 }
 
 #[test]

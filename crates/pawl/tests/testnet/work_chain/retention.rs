@@ -10,11 +10,13 @@ use std::{
 };
 
 use pawl_api::{
-    ErrorCode, TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction,
+    ErrorCode, TransactionInfo, TransactionStatus, methods::GetTransaction,
+    work_chain::SendRawTransaction,
 };
 use pawl_bitcoin_driver::NodeHash;
+use pawl_client::ClientError;
 use pawl_testnet::{
-    process::stop_processes,
+    process::{Process, stop_processes},
     work_chain::{WorkNode, ensure_wallet},
 };
 use serde_json::{Value, json};
@@ -74,6 +76,48 @@ pub fn mine_until_final(cluster: &Cluster, hashes: &[Value]) {
         mine_blocks(cluster.get_enforcing_node(0), 1);
         hashes.iter().all(is_final)
     });
+}
+
+pub fn get_transaction(
+    cluster: &Cluster,
+    index: usize,
+    hash: &Value,
+) -> Result<TransactionInfo, ClientError> {
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    call_pawl(cluster.get_rpc_url(index), GetTransaction { transaction_hash })
+}
+
+/// Waits until the pawl node `index` reports that the payment `hash` has failed, and returns its conflict.
+#[track_caller]
+pub fn wait_for_failure(cluster: &Cluster, index: usize, hash: &Value) -> Value {
+    let mut conflict = None;
+    wait_until("the payment has failed", || match get_transaction(cluster, index, hash) {
+        Ok(info) if info.status == TransactionStatus::Failed => {
+            conflict = info.conflicting_transaction_hash;
+            true
+        }
+        Ok(info) => {
+            assert_eq!(info.status, TransactionStatus::Pending);
+            false
+        }
+        Err(error) => {
+            assert!(!error.has_code(ErrorCode::NotFound), "{error}");
+            false
+        }
+    });
+    json!(NodeHash(conflict.unwrap()))
+}
+
+/// Mines until one of two acknowledged conflicts is final on the pawl node `index`, and the other has failed.
+#[track_caller]
+pub fn mine_until_one_is_paid(cluster: &Cluster, index: usize, mut hashes: [Value; 2]) {
+    wait_until("one payment is final", || {
+        mine_blocks(cluster.get_enforcing_node(0), 1);
+        hashes.reverse();
+        get_transaction(cluster, index, &hashes[0])
+            .is_ok_and(|it| it.status == TransactionStatus::Final)
+    });
+    assert_eq!(wait_for_failure(cluster, index, &hashes[1]), hashes[0]);
 }
 
 /// Starts the signer and its node, whose tip was `tip_hash`, and mines until the payment `hash` is final.
@@ -320,24 +364,7 @@ fn replacement_of_an_evicted_payment_survives_a_kill_of_both_processes() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn saved_mempool_does_not_restore_a_replaced_payment() {
-    assert_replacement_survives_saved_mempool(send_through_pawl);
-}
-
-#[test]
-#[ignore = "pawl calls savemempool only after a replacement by pawl_sendTransaction"]
-fn open_defect_saved_mempool_does_not_restore_a_payment_that_was_replaced_on_the_node() {
-    assert_replacement_survives_saved_mempool(|cluster, transaction| {
-        let hash =
-            call_node(cluster.get_enforcing_node(0), "sendrawtransaction", json!([transaction]));
-        // pawl reads and stores the announced replacement.
-        thread::sleep(Duration::from_secs(3));
-        hash
-    });
-}
-
-/// `send_replacement` takes a transaction in hexadecimal, and returns its hash.
-fn assert_replacement_survives_saved_mempool(send_replacement: fn(&Cluster, &str) -> Value) {
+fn one_payment_is_paid_if_a_saved_mempool_restores_a_replaced_one() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
@@ -358,40 +385,31 @@ fn assert_replacement_survives_saved_mempool(send_replacement: fn(&Cluster, &str
     call_node(node, "prioritisetransaction", json!([old_hash, 0, -FEE_PENALTY]));
     let signer = cluster.start_pawl(0);
     cluster.wait_for_final_tip(0, node);
-    let hash = send_replacement(&cluster, replacement.as_str().unwrap());
+    let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
     drop((signer, process));
     let _processes = (cluster.start_node(node), cluster.start_pawl(0));
     wait_until("the node gives a template", || cluster.get_template(node).is_some());
-    assert_within_timeout("the replacement is restored", || is_in_mempool(node, &hash));
+    mine_until_one_is_paid(&cluster, 0, [old_hash, hash]);
 }
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn replacement_is_not_acknowledged_while_savemempool_fails() {
+fn replacement_is_acknowledged_while_savemempool_fails() {
     let cluster = Cluster::create_files();
     let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
-    let (_, replacement) = create_evicted_payment(&cluster);
-    let digits = replacement.as_str().unwrap();
+    let (original_hash, replacement) = create_evicted_payment(&cluster);
     // The node cannot open a directory as its temporary file.
     let temporary_path =
         cluster.launcher.network_directory.join(&node.directory).join("regtest/mempool.dat.new");
     fs::create_dir(&temporary_path).unwrap();
-    for _ in 0..2 {
-        let request = SendRawTransaction { transaction: digits.into() };
-        let error = call_pawl(cluster.get_rpc_url(0), request).unwrap_err();
-        assert!(error.has_code(ErrorCode::Syncing), "{error}");
-        assert!(error.to_string().contains("savemempool"), "{error}");
-    }
-    fs::remove_dir(&temporary_path).unwrap();
-    send_through_pawl(&cluster, digits);
-    assert!(temporary_path.with_extension("").is_file());
+    let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
+    mine_until_one_is_paid(&cluster, 0, [original_hash, hash]);
 }
 
-/// Together, the copies exceed the capacity for clients.
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn copies_with_invalid_witnesses_neither_use_capacity_nor_replace_a_payment() {
+fn copies_with_invalid_witnesses_do_not_replace_a_payment() {
     const WITNESS_ITEM_BYTES: u32 = 256 << 10;
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
@@ -435,48 +453,47 @@ fn border_peg_out_during_a_restart_of_pawl_reaches_the_enforcing_node() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn retained_payment_is_pending_until_a_conflicting_one_is_mined() {
+fn evicted_payment_is_pending_until_a_conflict_is_final() {
     let cluster = Cluster::create_files();
     let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
     let (hash, replacement) = create_evicted_payment(&cluster);
-    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
-    let get_transaction = || call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash });
     assert!(!is_in_mempool(node, &hash));
     wait_until("the payment is pending", || {
-        get_transaction().is_ok_and(|it| it.status == TransactionStatus::Pending)
+        get_transaction(&cluster, 0, &hash).is_ok_and(|it| it.status == TransactionStatus::Pending)
     });
 
-    call_node(node, "sendrawtransaction", json!([replacement]));
+    let payment = call_node(nodes[1], "getrawtransaction", json!([hash]));
+    let conflict_hash = call_node(node, "sendrawtransaction", json!([replacement]));
     mine_blocks(node, 1);
-    wait_until("the payment is not found", || {
-        get_transaction().is_err_and(|it| it.has_code(ErrorCode::NotFound))
-    });
+    assert_eq!(wait_for_failure(&cluster, 0, &hash), conflict_hash);
+    assert_eq!(
+        get_transaction(&cluster, 0, &conflict_hash).unwrap().status,
+        TransactionStatus::Final
+    );
+    let request = SendRawTransaction { transaction: payment.as_str().unwrap().into() };
+    let error = call_pawl(cluster.get_rpc_url(0), request).unwrap_err();
+    assert!(error.has_code(ErrorCode::InapplicableTransaction), "{error}");
 }
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn retained_payment_whose_input_is_spent_is_not_found() {
+fn payment_whose_input_is_spent_while_pawl_is_down_fails() {
     let cluster = Cluster::create_files();
     let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
     let (hash, replacement) = create_evicted_payment(&cluster);
     drop(signer);
 
-    call_node(node, "sendrawtransaction", json!([replacement]));
+    let conflict_hash = call_node(node, "sendrawtransaction", json!([replacement]));
     mine_blocks(node, 1);
     let _signer = cluster.start_pawl(0);
-    cluster.wait_for_final_tip(0, node);
-    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
-    wait_until("the payment is not found", || {
-        call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
-            .is_err_and(|it| it.has_code(ErrorCode::NotFound))
-    });
+    assert_eq!(wait_for_failure(&cluster, 0, &hash), conflict_hash);
 }
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn retained_sweep_whose_last_input_is_spent_is_not_found() {
+fn sweep_whose_last_input_is_spent_fails() {
     let cluster = Cluster::create_files();
     let nodes @ [node, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
@@ -500,20 +517,15 @@ fn retained_sweep_whose_last_input_is_spent_is_not_found() {
     let coins = coins.as_array().unwrap();
     let conflict = create_sweep(&coins[coins.len() - 1..]);
     let hash = evict_payment(&cluster, &create_sweep(coins));
-    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
-    let get_transaction = || call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash });
     wait_until("the sweep is pending", || {
-        get_transaction().is_ok_and(|it| it.status == TransactionStatus::Pending)
+        get_transaction(&cluster, 0, &hash).is_ok_and(|it| it.status == TransactionStatus::Pending)
     });
     drop(signer);
 
-    call_node(node, "sendrawtransaction", json!([conflict]));
+    let conflict_hash = call_node(node, "sendrawtransaction", json!([conflict]));
     mine_blocks(node, 1);
     let _signer = cluster.start_pawl(0);
-    cluster.wait_for_final_tip(0, node);
-    wait_until("the sweep is not found", || {
-        get_transaction().is_err_and(|it| it.has_code(ErrorCode::NotFound))
-    });
+    assert_eq!(wait_for_failure(&cluster, 0, &hash), conflict_hash);
 }
 
 #[test]
@@ -548,28 +560,21 @@ fn evicted_payment_from_mweb_is_pending_until_its_input_is_spent() {
     call_node(node, "setmocktime", json!([0]));
     call_node(node, "prioritisetransaction", json!([hashes[0], 0, -FEE_PENALTY]));
     call_node(node, "sendrawtransaction", json!([unrelated_payment["hex"]]));
-    let get_transaction = |hash: &Value| {
-        let transaction_hash = hash.as_str().unwrap().parse().unwrap();
-        call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash })
-    };
     for hash in &hashes {
         assert!(!is_in_mempool(node, hash));
         assert_within_timeout("the payment is pending", || {
-            get_transaction(hash).is_ok_and(|it| it.status == TransactionStatus::Pending)
+            get_transaction(&cluster, 0, hash)
+                .is_ok_and(|it| it.status == TransactionStatus::Pending)
         });
     }
     drop(signer);
 
     call_node(node, "abandontransaction", json!([hashes[0]]));
     send_balance(node, "mweb");
-    mine_blocks(node, 1);
+    let mut block = call_node(node, "getblock", json!([mine_blocks(node, 1)]));
+    let integration_hash = block["tx"].as_array_mut().unwrap().pop().unwrap();
     let _signer = cluster.start_pawl(0);
-    cluster.wait_for_final_tip(0, node);
-    wait_until("neither payment is found", || {
-        hashes
-            .iter()
-            .all(|it| get_transaction(it).is_err_and(|it| it.has_code(ErrorCode::NotFound)))
-    });
+    hashes.iter().for_each(|it| assert_eq!(wait_for_failure(&cluster, 0, it), integration_hash));
 }
 
 #[test]
@@ -609,8 +614,6 @@ fn assert_pending_after_reorg(is_sent_through_pawl: bool) {
     }));
     let _signer = signer.unwrap_or_else(|| cluster.start_pawl(0));
     wait_for_tip();
-    // pawl looks up its retained transactions in the blocks once a second.
-    thread::sleep(Duration::from_secs(3));
 
     mine_blocks(pool, 3);
     copy_blocks(pool, node, first_height);
@@ -634,7 +637,8 @@ fn send_follower_balance(cluster: &Cluster, address_type: &str) -> Value {
 
 /// The follower's wallet pays its only coin, of `address_type`. The payment expires from the mempools
 /// of both enforcing nodes, and the wallet abandons it. `on_relay` runs while both mempools have it.
-fn abandon_relayed_payment(cluster: &Cluster, address_type: &str, on_relay: fn(&Cluster)) {
+/// Returns its hash.
+fn abandon_relayed_payment(cluster: &Cluster, address_type: &str, on_relay: fn(&Cluster)) -> Value {
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     create_funded_wallet(payer);
     send_balance(payer, address_type);
@@ -643,8 +647,6 @@ fn abandon_relayed_payment(cluster: &Cluster, address_type: &str, on_relay: fn(&
     create_funded_wallet(miner);
     cluster.wait_for_final_tip(1, miner);
     let unrelated_payment = create_payment(miner);
-    // A scan that detects the new tip after the payment would submit the payment again.
-    thread::sleep(Duration::from_secs(2));
 
     let set_time = |time: u64| nodes.map(|it| call_node(it, "setmocktime", json!([time])));
     set_time(1);
@@ -652,47 +654,46 @@ fn abandon_relayed_payment(cluster: &Cluster, address_type: &str, on_relay: fn(&
     wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
     on_relay(cluster);
     set_time(0);
+    // The follower's outbox would otherwise restore it at once.
+    call_node(payer, "prioritisetransaction", json!([hash, 0, -FEE_PENALTY]));
     for node in nodes {
         call_node(node, "sendrawtransaction", json!([unrelated_payment]));
         assert!(!is_in_mempool(node, &hash));
     }
     call_node(payer, "abandontransaction", json!([hash]));
+    hash
 }
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn replacement_during_a_restart_of_the_miners_pawl_is_mined() {
-    assert_replacement_is_mined_after_restart(|_| {});
+    let (cluster, _processes, [original_hash, hash]) = replace_payment_during_restart(|_| {});
+    mine_until_final(&cluster, std::slice::from_ref(&hash));
+    assert_eq!(wait_for_failure(&cluster, 1, &original_hash), hash);
 }
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn replacement_of_a_relayed_parent_of_an_acknowledged_child_is_mined() {
-    assert_replacement_is_mined_after_restart(|cluster| {
+fn either_the_parent_of_an_acknowledged_child_or_its_replacement_is_paid() {
+    let (cluster, _processes, hashes) = replace_payment_during_restart(|cluster| {
         let payer = cluster.get_enforcing_node(1);
         let child = call_node(payer, "getrawtransaction", json!([send_balance(payer, "bech32")]));
         send_through_pawl(cluster, child.as_str().unwrap());
     });
+    mine_until_one_is_paid(&cluster, 1, hashes);
 }
 
-fn assert_replacement_is_mined_after_restart(on_relay: fn(&Cluster)) {
+/// The follower acknowledges a payment, and while the signer is down its replacement. Returns both hashes.
+fn replace_payment_during_restart(on_relay: fn(&Cluster)) -> (Cluster, [Process; 4], [Value; 2]) {
     let cluster = Cluster::create_files();
-    let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
-    let _processes = nodes.map(|it| cluster.start_node(it));
-    let (signer, _follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
-    abandon_relayed_payment(&cluster, "bech32", on_relay);
+    let [miner, payer] = [0, 1].map(|it| cluster.start_node(cluster.get_enforcing_node(it)));
+    let (signer, follower) = (cluster.start_pawl(0), cluster.start_pawl(1));
+    let original_hash = abandon_relayed_payment(&cluster, "bech32", on_relay);
     stop_processes(vec![signer]);
 
     let hash = send_follower_balance(&cluster, "bech32");
-    // The follower reads the announced replacement while it has no peer to relay it to.
-    thread::sleep(Duration::from_secs(3));
-    let _signer = cluster.start_pawl(0);
-    thread::sleep(Duration::from_secs(5));
-    assert_within_timeout("the replacement is mined", || {
-        mine_blocks(miner, 1);
-        thread::sleep(Duration::from_millis(500));
-        call_node(payer, "gettransaction", json!([hash]))["confirmations"].as_i64() > Some(0)
-    });
+    let processes = [miner, payer, cluster.start_pawl(0), follower];
+    (cluster, processes, [original_hash, hash])
 }
 
 #[test]
@@ -713,8 +714,8 @@ fn relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
 }
 
 #[test]
-#[ignore = "after its own restart, pawl cannot tell a peer's lost payment from a cancelled one"]
-fn open_defect_relayed_payment_survives_a_kill_of_both_processes() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn relayed_payment_returns_from_its_first_node_after_a_kill_of_both_processes() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let [miner_process, _payer] = nodes.map(|it| cluster.start_node(it));
@@ -723,11 +724,9 @@ fn open_defect_relayed_payment_survives_a_kill_of_both_processes() {
     cluster.wait_for_final_tip(1, payer);
     let hash = send_follower_balance(&cluster, "bech32");
     wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
-    // The signer stores the accepted payment.
-    thread::sleep(Duration::from_secs(3));
     drop((follower, signer, miner_process));
 
-    let _processes = (cluster.start_node(miner), cluster.start_pawl(0));
+    let _processes = (cluster.start_node(miner), cluster.start_pawl(0), cluster.start_pawl(1));
     assert_within_timeout("the payment is restored", || is_in_mempool(miner, &hash));
 }
 
@@ -735,18 +734,6 @@ pub fn configure_proxy(cluster: &Cluster, node_address: &str, proxy_address: &st
     let path = cluster.launcher.network_directory.join("nodes/node-0/config.toml");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(node_address, proxy_address))
         .unwrap();
-}
-
-/// As [`start_observing_proxy`]. Runs `callback` before the first `getrawtransaction` call that is not in a batch.
-fn start_rpc_proxy(node_address: String, callback: impl FnOnce() + Send + 'static) -> String {
-    let callback = Mutex::new(Some(callback));
-    start_observing_proxy(node_address, move |request| {
-        let is_match = request.contains("getrawtransaction") && request.ends_with('}');
-        let due_callback = callback.lock().unwrap().take_if(|_| is_match);
-        if let Some(callback) = due_callback {
-            callback();
-        }
-    })
 }
 
 /// Forwards connections to `node_address`, and returns its own address. Passes each part of a request to
@@ -777,44 +764,9 @@ pub fn start_observing_proxy(
     address.to_string()
 }
 
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn delayed_send_of_a_payment_does_not_remove_its_replacement() {
-    let cluster = Cluster::create_files();
-    let node = cluster.get_enforcing_node(0);
-    let ((pause_sender, pause_receiver), (resume_sender, resume_receiver)) =
-        (mpsc::channel(), mpsc::channel());
-    let node_address = node.get_rpc_address().to_string();
-    let proxy_address = start_rpc_proxy(node_address.clone(), move || {
-        pause_sender.send(()).unwrap();
-        resume_receiver.recv().unwrap()
-    });
-    configure_proxy(&cluster, &node_address, &proxy_address);
-    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
-    create_funded_wallet(node);
-    let [payment, replacement] = [(); 2].map(|()| create_payment(node));
-    let unrelated_payment = create_unrelated_payment(&cluster);
-
-    call_node(node, "setmocktime", json!([1]));
-    let hash = thread::scope(|scope| {
-        scope.spawn(|| send_through_pawl(&cluster, payment.as_str().unwrap()));
-        pause_receiver.recv_timeout(Duration::from_secs(20)).unwrap();
-        call_node(node, "setmocktime", json!([0]));
-        call_node(node, "sendrawtransaction", json!([unrelated_payment]));
-        let hash = send_through_pawl(&cluster, replacement.as_str().unwrap());
-        // A later read of the announced replacement would retain it again.
-        thread::sleep(Duration::from_secs(3));
-        resume_sender.send(()).unwrap();
-        hash
-    });
-    drop((signer, process));
-    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
-    assert_within_timeout("the replacement is restored", || is_in_mempool(node, &hash));
-}
-
 /// Runs the signer, and stops it. Then the border node mines 50 blocks from below the checkpoint, with a
 /// payment whose hash is returned.
-pub fn mine_payment_in_border_fork(cluster: &Cluster) -> Value {
+fn mine_payment_in_border_fork(cluster: &Cluster) -> Value {
     let (miner, border) = (cluster.get_enforcing_node(0), &cluster.work_chain.border_node);
     let signer = cluster.start_pawl(0);
     create_funded_wallet(border);
@@ -833,8 +785,8 @@ pub fn mine_payment_in_border_fork(cluster: &Cluster) -> Value {
 }
 
 #[test]
-#[ignore = "pawl reads no block of a refused fork, and so none of its transactions"]
-fn open_defect_payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_that_a_border_fork_mines_during_a_restart_reaches_the_miners() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, _] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let _processes = nodes.map(|it| cluster.start_node(it));
@@ -851,23 +803,20 @@ fn slow_status_queries_do_not_delay_a_payment() {
     let (gate, (query_sender, query_receiver)) = (Arc::new(Mutex::new(())), mpsc::channel());
     let (node_address, proxy_gate) = (node.get_rpc_address().to_string(), gate.clone());
     let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
-        if request.contains("\"gettxout\"") {
+        if request.contains(&"11".repeat(32)) {
             _ = query_sender.send(());
             drop(proxy_gate.lock());
         }
     });
     configure_proxy(&cluster, &node_address, &proxy_address);
     let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
-    let (hash, replacement) = create_evicted_payment(&cluster);
-    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
-    let get_transaction =
-        || call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash }).is_ok();
+    let (_, replacement) = create_evicted_payment(&cluster);
+    let unknown_hash = json!("11".repeat(32));
     thread::scope(|scope| {
         let _guard = gate.lock();
-        let queries = [(); 4].map(|()| scope.spawn(get_transaction));
-        query_receiver.recv_timeout(Duration::from_secs(20)).unwrap();
-        // A second query would occupy the last of the calls that may wait for the node.
-        assert!(query_receiver.recv_timeout(Duration::from_secs(1)).is_err());
+        let queries = [(); 4].map(|()| scope.spawn(|| get_transaction(&cluster, 0, &unknown_hash)));
+        // These occupy both calls that may wait for the node.
+        (0..2).for_each(|_| query_receiver.recv_timeout(Duration::from_secs(20)).unwrap());
         send_through_pawl(&cluster, replacement.as_str().unwrap());
         assert!(queries.iter().any(|it| !it.is_finished()));
     });

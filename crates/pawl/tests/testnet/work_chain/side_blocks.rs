@@ -98,7 +98,7 @@ fn acknowledged_child_of_a_payment_in_a_side_block_is_pending() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn coinbase_and_double_spent_payments_of_a_side_block_are_not_found() {
+fn coinbase_and_double_spent_payments_of_a_side_block_are_pending() {
     run_reorg(
         "bech32",
         |node, pool| {
@@ -111,7 +111,9 @@ fn coinbase_and_double_spent_payments_of_a_side_block_are_not_found() {
             assert_eq!(wait_for_status(cluster, &hashes[29]), Some(TransactionStatus::Mined));
         },
         |cluster, hashes| {
-            hashes.iter().for_each(|it| assert_eq!(wait_for_status(cluster, it), None))
+            hashes.iter().for_each(|it| {
+                assert_eq!(wait_for_status(cluster, it), Some(TransactionStatus::Pending))
+            })
         },
     );
 }
@@ -155,13 +157,13 @@ pub fn install_call_gate(
     gate
 }
 
-/// Asserts that the signer, which is current, answers error 1001 for `hash`.
+/// Asserts that the signer, which is current, answers error 1015 for `hash`.
 #[track_caller]
 fn assert_undecided(cluster: &Cluster, hash: &Value) {
     wait_until("pawl reports that the payment may be pending", || {
         let error = get_status(cluster, hash).unwrap_err();
         assert!(!error.has_code(ErrorCode::NotFound), "{error}");
-        error.has_code(ErrorCode::Syncing) && error.to_string().contains("may be pending")
+        error.has_code(ErrorCode::UnknownOutcome)
     });
 }
 
@@ -180,9 +182,9 @@ fn acknowledged_payment_is_not_unknown_while_the_node_lacks_its_parent_block() {
     drop(process);
     std::fs::remove_dir_all(cluster.launcher.network_directory.join(&node.directory)).unwrap();
     let _process = cluster.start_node(node);
-    assert_undecided(&cluster, &hash);
-    drop(guard);
     assert_eq!(wait_for_status(&cluster, &hash), Some(TransactionStatus::Pending));
+    drop(guard);
+    wait_until("the payment is restored", || is_in_mempool(node, &hash));
 }
 
 /// Stops `signer`, and gives its node a heavier fork. Returns the hashes of the final tip and of the
@@ -297,7 +299,7 @@ fn mine_distant_payment(node: &WorkNode, pool: &WorkNode) -> Value {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn payment_with_a_double_spent_139th_ancestor_is_not_found() {
+fn payment_whose_139th_ancestor_has_an_unfinalized_conflict_is_pending() {
     run_reorg(
         "bech32",
         |node, pool| {
@@ -305,7 +307,9 @@ fn payment_with_a_double_spent_139th_ancestor_is_not_found() {
             mine_distant_payment(node, pool)
         },
         |cluster, hash| assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Mined)),
-        |cluster, hash| assert_eq!(wait_for_status(cluster, hash), None),
+        |cluster, hash| {
+            assert_eq!(wait_for_status(cluster, hash), Some(TransactionStatus::Pending))
+        },
     );
 }
 
@@ -346,7 +350,7 @@ fn resumed_read_of_an_invalidated_branch_does_not_displace_an_acknowledged_repla
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn acknowledgement_of_a_mined_replacement_removes_the_cancelled_payment() {
+fn acknowledgement_of_a_mined_replacement_withholds_the_original() {
     let cluster = Cluster::create_with_options("--confirmation-delay 1h");
     let nodes @ [node, pool] = [cluster.get_enforcing_node(0), &cluster.work_chain.stock_pool_node];
     let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
@@ -371,8 +375,15 @@ fn acknowledgement_of_a_mined_replacement_removes_the_cancelled_payment() {
     call_node(node, "invalidateblock", json!([block_hashes[0]]));
     call_node(node, "generatetodescriptor", json!([1, "raw(51)"]));
     cluster.wait_for_tip(0, node);
-    assert_eq!(wait_for_status(&cluster, &payment_hash), None);
-    assert_eq!(wait_for_status(&cluster, &hash), Some(TransactionStatus::Pending));
+    for hash in [&payment_hash, &hash] {
+        assert_eq!(wait_for_status(&cluster, hash), Some(TransactionStatus::Pending));
+    }
+    // The original is valid at once, and would enter the mempool ahead of the replacement.
+    for _ in 0..2 {
+        call_node(node, "generatetodescriptor", json!([1, "raw(51)"]));
+        cluster.wait_for_tip(0, node);
+    }
+    wait_until("the replacement is restored", || is_in_mempool(node, &hash));
 }
 
 #[test]
@@ -389,14 +400,14 @@ fn retained_branch_is_not_read_again_after_a_restart() {
     assert_eq!(wait_for_status(&cluster, &unknown_hash), None);
     stop_processes(vec![signer]);
 
-    // During a blocked read, an unknown hash would get error 1001.
+    // During a blocked read, an unknown hash would get error 1015.
     let (_guard, _signer) = (gate.lock(), cluster.start_pawl(0));
     assert_eq!(wait_for_status(&cluster, &unknown_hash), None);
 }
 
 #[test]
-#[ignore = "an invalidation does not wait for the sync of the branch's tip"]
-fn open_defect_invalidated_branch_is_read_after_a_crash_before_its_sync() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn invalidated_branch_is_read_after_a_crash_before_its_sync() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (_process, signer) = (cluster.start_node(node), cluster.start_pawl(0));

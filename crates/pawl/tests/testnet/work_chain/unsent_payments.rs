@@ -1,4 +1,4 @@
-//! pawl takes no transaction from a refused fork's blocks, or from a node's wallet.
+//! pawl takes no transaction from a node's wallet.
 
 use std::sync::{Arc, Mutex};
 
@@ -25,33 +25,6 @@ fn assert_unknown_after_checkpoints(cluster: &Cluster, hashes: &[Value]) {
                 .has_code(ErrorCode::NotFound)
         });
     }
-}
-
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn no_body_of_a_refused_border_fork_is_requested() {
-    let cluster = Cluster::create_files();
-    let nodes @ [_, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
-    let _processes = nodes.map(|it| cluster.start_node(it));
-    let hash = mine_payment_in_border_fork(&cluster);
-
-    let requests = Arc::new(Mutex::new(String::new()));
-    let (node_address, proxy_requests) = (border.get_rpc_address().to_string(), requests.clone());
-    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
-        proxy_requests.lock().unwrap().push_str(request)
-    });
-    configure_proxy(&cluster, &node_address, &proxy_address);
-    let _signer = cluster.start_pawl(0);
-    wait_for_line(&cluster.get_log_path(0), "fork from below the checkpoint refused");
-    assert_unknown_after_checkpoints(&cluster, &[hash]);
-    let requests = requests.lock().unwrap();
-    let tip_height = call_node(border, "getblockcount", json!([])).as_u64().unwrap();
-    let is_requested = |height: &u64| {
-        let hash = call_node(border, "getblockhash", json!([height]));
-        requests.contains(&format!("\"getblock\",\"params\":[{hash}"))
-    };
-    // The check of `rpcserialversion` reads the tip of every node, and discards it.
-    assert_eq!(Vec::from_iter((tip_height - 49..=tip_height).filter(is_requested)), [tip_height]);
 }
 
 #[test]

@@ -6,7 +6,10 @@ use pawl_api::{TransactionStatus, methods::GetTransaction, work_chain::SendRawTr
 use pawl_certificate::Hash;
 use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store, StoreReader, Table};
-use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
+use pawl_testnet::{
+    process::stop_processes,
+    work_chain::{WorkNode, ensure_wallet},
+};
 use serde_json::{Value, json};
 
 use super::{cluster::*, fixture::*, retention::*};
@@ -15,10 +18,15 @@ use crate::support::*;
 /// Gives `node` a wallet with 100 mined coins, so that few of its payments depend on each other.
 fn create_split_wallet(node: &WorkNode) {
     create_funded_wallet(node);
-    let outputs =
-        (0..100).map(|_| (create_address(node, "bech32").as_str().unwrap().to_owned(), "0.0003"));
-    call_node(node, "sendmany", json!(["", Value::from_iter(outputs)]));
-    mine_blocks(node, 1);
+    send_split_payment(node, node);
+}
+
+/// Mines a payment of 100 coins from the wallet of `payer` to that of `recipient`.
+fn send_split_payment(payer: &WorkNode, recipient: &WorkNode) {
+    let create_output =
+        |_| (create_address(recipient, "bech32").as_str().unwrap().to_owned(), "0.0003");
+    call_node(payer, "sendmany", json!(["", Value::from_iter((0..100).map(create_output))]));
+    mine_blocks(payer, 1);
 }
 
 pub fn send_wallet_payment(node: &WorkNode) -> Value {
@@ -103,10 +111,10 @@ fn wallet_payments_in_a_deep_fork_become_final() {
     // The fork mines each payment, whose lock time is far above the certified chain.
     let hashes = Vec::from_iter((0..10).map(|_| {
         let hash = send_wallet_payment(border);
+        mine_blocks(border, 7);
         wait_until("pawl has the payment", || {
             has_status(&cluster, &hash, TransactionStatus::Pending)
         });
-        mine_blocks(border, 7);
         mine_blocks(miner, 3);
         hash
     }));
@@ -119,6 +127,17 @@ fn wallet_payments_in_a_deep_fork_become_final() {
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn wallet_payments_under_a_censor_become_final() {
+    finalize_payments_under_censor(true);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payments_of_an_enforcing_wallet_under_a_censor_become_final_if_refused_ones_are_sent_again() {
+    finalize_payments_under_censor(false);
+}
+
+/// The wallet is that of the final-only node, or else that of the miner's enforcing node.
+fn finalize_payments_under_censor(is_final_only: bool) {
     let cluster = Cluster::create_with_options("--confirmation-delay 4s --inclusion-grace 1s");
     let nodes @ [_, miner, censor] = [
         cluster.get_enforcing_node(0),
@@ -127,8 +146,13 @@ fn wallet_payments_under_a_censor_become_final() {
     ];
     let _processes =
         (nodes.map(|it| cluster.start_node(it)), [0, 1].map(|it| cluster.start_pawl(it)));
-    create_split_wallet(miner);
+    let payer = if is_final_only { &cluster.work_chain.final_only_node } else { miner };
+    let _payer = is_final_only.then(|| cluster.start_node(payer));
+    create_funded_wallet(miner);
+    RUNTIME.block_on(async { ensure_wallet(&payer.create_client(), None).await }).unwrap();
+    send_split_payment(miner, payer);
     cluster.wait_for_final_tip(1, miner);
+    wait_until("the payer has the coins", || get_tip_hash(payer) == get_tip_hash(miner));
 
     // The censor replaces each honest block with two blocks that lack the payments.
     let mine_round = || {
@@ -159,14 +183,15 @@ fn wallet_payments_under_a_censor_become_final() {
     wait_until("the wallet has made 10 payments during defense", || {
         let is_defending = cluster.get_status(0).is_some_and(|it| it.is_defending);
         if is_defending || hashes.len() < 10 {
-            hashes.push(send_wallet_payment(miner));
+            hashes.push(send_wallet_payment(payer));
         }
         mine_round();
         defended_count += usize::from(is_defending);
         defended_count >= 10
     });
-    // These belong to the open defect above, and get the remedy of `docs/bitcoin.md`.
-    let mut refused_hashes = list_refused_payments(&cluster, miner, &hashes);
+    // These belong to the open defect above, and get the remedy of `docs/bitcoin-payments.md`.
+    let mut refused_hashes =
+        if is_final_only { Vec::new() } else { list_refused_payments(&cluster, miner, &hashes) };
     wait_until("each payment is final", || {
         refused_hashes.retain(|hash| {
             let transaction =
@@ -208,33 +233,4 @@ fn final_payment_from_mweb_is_indexed_after_an_upgrade() {
     drop(store);
     let _signer = cluster.start_pawl(0);
     wait_until("the payment is final", || has_status(&cluster, &hash, TransactionStatus::Final));
-}
-
-/// An expiry time of 0 in the store stands for 14 days of downtime.
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn acknowledged_payment_is_submitted_after_14_days() {
-    let cluster = Cluster::create_files();
-    let node = cluster.get_enforcing_node(0);
-    let (process, signer) = (cluster.start_node(node), cluster.start_pawl(0));
-    create_funded_wallet(node);
-    cluster.wait_for_final_tip(0, node);
-    let hash = send_wallet_payment(node);
-    let transaction = call_node(node, "getrawtransaction", json!([hash])).as_str().unwrap().into();
-    call_pawl(cluster.get_rpc_url(0), SendRawTransaction { transaction }).unwrap();
-    call_node(node, "unloadwallet", json!(["test", false]));
-    drop((signer, process));
-
-    let store =
-        DiskStore::open(&cluster.launcher.network_directory.join("nodes/node-0/data")).unwrap();
-    let mut batch = Batch::default();
-    for (key, _) in store.scan(Table::RetainedTransactions, &[], 100).unwrap() {
-        let (origin, _expiry_time_s, bytes): (u8, u64, Vec<u8>) =
-            (&store as &dyn Store).load(Table::RetainedTransactions, &key).unwrap().unwrap();
-        batch.put(Table::RetainedTransactions, &key, &(origin, 0u64, bytes));
-    }
-    store.write(batch).and_then(|()| store.sync()).unwrap();
-    drop(store);
-    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
-    assert_within_timeout("the payment is restored", || is_in_mempool(node, &hash));
 }

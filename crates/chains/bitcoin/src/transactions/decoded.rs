@@ -1,0 +1,77 @@
+//! What the outbox reads from a transaction: its hash, and the outputs that it spends and creates.
+
+use bitcoin::{OutPoint, Transaction, absolute::LockTime};
+use pawl_certificate::{Hash, hash_value};
+
+use crate::{RawTransaction, convert_hash, mweb};
+
+/// Identifies an output, inside or outside MWEB. Two transactions that spend the same one conflict.
+pub(super) type OutputId = Hash;
+
+fn compute_output_id(transaction_hash: Hash, index: u32) -> OutputId {
+    hash_value("pawl/outpoint", &(transaction_hash, index))
+}
+
+/// A coinbase spends a pseudo-output for the height that it names (BIP 34), so two for one height conflict.
+pub(super) fn list_input_ids(body: &Transaction) -> Vec<OutputId> {
+    if body.is_coinbase() {
+        let height =
+            body.input[0].script_sig.instructions().next().and_then(|it| it.ok()?.script_num());
+        return Vec::from_iter(height.map(|height| hash_value("pawl/block-height", &height)));
+    }
+    let compute_id = |OutPoint { txid, vout }| compute_output_id(convert_hash(txid), vout);
+    body.input.iter().map(|input| compute_id(input.previous_output)).collect()
+}
+
+pub(super) struct DecodedTransaction {
+    /// The hash by which a node knows it.
+    pub hash: Hash,
+    /// The fields outside MWEB.
+    pub body: Transaction,
+    pub mweb_inputs: Vec<OutputId>,
+    pub mweb_outputs: Vec<OutputId>,
+}
+
+impl DecodedTransaction {
+    pub fn decode(transaction: &RawTransaction) -> Option<Self> {
+        let (body, mweb_part) = transaction.decode_parts()?;
+        let hash = match mweb_part.filter(|_| body.input.is_empty() && body.output.is_empty()) {
+            Some(mweb_part) => mweb::find_first_kernel_hash(mweb_part)?,
+            None => convert_hash(body.compute_txid()),
+        };
+        let mweb_inputs = mweb_part.and_then(mweb::list_spent_outputs).unwrap_or_default();
+        let mweb_outputs = mweb_part.and_then(mweb::list_created_outputs).unwrap_or_default();
+        Some(Self { hash, body, mweb_inputs, mweb_outputs })
+    }
+
+    pub fn iter_inputs(&self) -> impl Iterator<Item = OutputId> {
+        list_input_ids(&self.body).into_iter().chain(self.mweb_inputs.iter().copied())
+    }
+
+    pub fn iter_outputs(&self) -> impl Iterator<Item = OutputId> {
+        let indexes = 0..self.body.output.len() as u32;
+        indexes.map(|it| compute_output_id(self.hash, it)).chain(self.mweb_outputs.iter().copied())
+    }
+
+    /// Yields the keys by which its children refer to it.
+    pub fn iter_keys(&self) -> impl Iterator<Item = Hash> {
+        self.mweb_outputs.iter().copied().chain([self.hash])
+    }
+
+    /// Yields one of [`Self::iter_keys`] of each parent.
+    pub fn iter_parent_keys(&self) -> impl Iterator<Item = Hash> {
+        let hashes = self.body.input.iter().map(|it| convert_hash(it.previous_output.txid));
+        hashes.chain(self.mweb_inputs.iter().copied())
+    }
+
+    /// Returns the least height of a tip at which a mempool can accept it.
+    pub fn get_min_tip_height(&self) -> u64 {
+        match self.body.lock_time {
+            _ if self.body.is_coinbase() => u64::MAX,
+            LockTime::Blocks(height) if self.body.is_lock_time_enabled() => {
+                height.to_consensus_u32().into()
+            }
+            _ => 0,
+        }
+    }
+}

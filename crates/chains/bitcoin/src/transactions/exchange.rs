@@ -1,0 +1,388 @@
+//! Selects and handles the requests of [`Lane::Transactions`], and the peers' messages about transactions
+//! (rules B16, O5 and O6).
+
+use std::{
+    collections::{HashSet, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use pawl_certificate::Hash;
+use pawl_peers::{ConnectionId, Quota};
+use pawl_store::StoreResult;
+use tracing::warn;
+
+use super::{
+    NodeView, Transactions,
+    mempool::{MAX_MEMPOOL_HASHES, compute_listing_interval},
+    outbox::{CopyKind, Origin, compute_expiry_time_ms},
+    queue::{Queued, TransactionQueue},
+    relay::{BORDER, ReadPurpose, send_reply},
+    repair::take_missing_hashes,
+};
+use crate::{
+    BitcoinMessage, Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source,
+    links::{MAX_LISTED_HASHES, MAX_REQUESTED_TRANSACTIONS},
+    mirror::Mirror,
+    nodes::Sessions,
+};
+
+const LANE: Lane = Lane::Transactions;
+/// Bounds the reads for one listing, as while the node loads a saved mempool. Links fetch the others.
+const MAX_READS_PER_LISTING: usize = 1 << 14;
+/// Bounds the delay of an invalidation, which waits until the mempool's new transactions are cached.
+const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The estimated time in which the node returns one transaction.
+const READ_COST: Duration = Duration::from_micros(50);
+
+/// The exchange with the enforcing node in one session.
+#[derive(Default)]
+pub(super) struct EnforcingExchange {
+    /// That of the outstanding read. A listing counts as [`ReadPurpose::Cache`].
+    read_purpose: Option<ReadPurpose>,
+    /// Whether the next request prefers a read to a batch.
+    is_read_next: bool,
+    /// While an invalidation waits: the end of that wait.
+    invalidation_deadline: Option<Duration>,
+    is_listing_urgent: bool,
+}
+
+/// The exchange with the border or the final-only node in one session.
+#[derive(Default)]
+pub(super) struct OtherExchange {
+    /// What the node has announced or listed, and has yet to be read from it.
+    hashes: VecDeque<Hash>,
+    list_at: Duration,
+    /// The height of the final-only node before the outstanding request.
+    request_height: u64,
+}
+
+impl OtherExchange {
+    fn add_hashes(&mut self, hashes: impl Iterator<Item = Hash>) {
+        self.hashes.extend(hashes.take(MAX_MEMPOOL_HASHES - self.hashes.len()));
+    }
+}
+
+impl Transactions {
+    /// Returns whether any of `hashes` is new. A node also announces what it was sent.
+    pub fn handle_announcement(&mut self, role: NodeRole, mut hashes: Vec<Hash>) -> bool {
+        hashes.retain(|hash| match role {
+            NodeRole::Enforcing => self.mempool.add_hash(*hash),
+            NodeRole::Border => !self.mempool.hashes.contains(hash),
+            NodeRole::FinalOnly => !self.outbox.is_acknowledged(hash),
+        });
+        let has_new_hash = !hashes.is_empty();
+        match role {
+            NodeRole::Enforcing => self.relay.queue_reads(ReadPurpose::Relay, hashes),
+            NodeRole::Border => self.border.add_hashes(hashes.into_iter()),
+            NodeRole::FinalOnly => self.final_only.add_hashes(hashes.into_iter()),
+        }
+        has_new_hash
+    }
+
+    /// Handles the messages about transactions, and ignores all others.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        message: BitcoinMessage,
+    ) {
+        let (source, now) = (Source::Peer(connection), context.now);
+        let mut charge_request =
+            |cost| context.peers.charge_quota(now, connection, Quota::Requests, cost);
+        match message {
+            BitcoinMessage::Transactions(list) => self.relay.add_transactions(source, list),
+            BitcoinMessage::RequestedTransactions(list) => {
+                self.repair.handle_reply(connection, None);
+                self.relay.add_transactions(source, list);
+            }
+            BitcoinMessage::Mempool(hashes) => self.repair.handle_reply(connection, Some(hashes)),
+            BitcoinMessage::GetTemplate if charge_request(Duration::ZERO) => {
+                let mut queue = TransactionQueue::default();
+                queue.extend(self.template.get_transactions().iter().cloned().map(Queued::new));
+                queue
+                    .into_messages()
+                    .into_iter()
+                    .for_each(|it| send_reply(context, connection, it));
+            }
+            BitcoinMessage::GetMempool { offset } if charge_request(Duration::ZERO) => {
+                let hashes = self.mempool.hashes.get_range(offset as usize..).unwrap_or_default();
+                let page = hashes.iter().take(MAX_LISTED_HASHES).copied().collect();
+                send_reply(context, connection, BitcoinMessage::Mempool(page));
+            }
+            BitcoinMessage::GetTransactions(hashes)
+                if !self.relay.has_reads(ReadPurpose::Repair(source))
+                    && charge_request(READ_COST * hashes.len() as u32) =>
+            {
+                self.relay.queue_reads(ReadPurpose::Repair(source), hashes);
+            }
+            _ => {}
+        }
+    }
+
+    /// Records the transactions that the enforcing node has returned from its mempool, and passes them on.
+    pub(super) fn accept_transactions(
+        &mut self,
+        context: &mut Context,
+        transactions: impl IntoIterator<Item = (Option<Hash>, Option<RawTransaction>)>,
+        is_relayed: bool,
+    ) -> StoreResult<()> {
+        let mut accepted = Vec::new();
+        for (hash, transaction) in transactions.into_iter().filter_map(|(hash, it)| hash.zip(it)) {
+            self.outbox.record_acceptance(context.now, &hash, &transaction)?;
+            self.mempool.add_copy(hash, transaction.clone());
+            accepted.extend(is_relayed.then_some(transaction));
+        }
+        self.relay.relay_transactions(context, accepted, false);
+        Ok(())
+    }
+
+    /// Returns whether another step can follow without a response.
+    pub(super) fn run_exchanges(
+        &mut self,
+        context: &mut Context,
+        sessions: &mut Sessions,
+        mirror: &Mirror,
+        nodes: NodeView,
+    ) -> StoreResult<bool> {
+        self.relay.advance_clock(context.now);
+        self.run_final_only_exchange(context, sessions, mirror, nodes)?;
+        if let Some((_, response)) = sessions.take_response(NodeRole::Border, LANE) {
+            self.handle_border_response(context.now, response);
+        }
+        self.run_enforcing_exchange(context, sessions, mirror, nodes.is_synchronized)?;
+        // Until then, every transaction of another mempool would count as missing.
+        let is_listed = self.mempool.is_listed();
+        let mut can_continue = false;
+        if !sessions.is_connected(NodeRole::Border) {
+            self.relay.remove_source(BORDER);
+        } else if sessions.is_idle(NodeRole::Border, LANE) {
+            match self.select_border_request(context.now, mirror, is_listed)? {
+                Some(request) => sessions.send_request(NodeRole::Border, LANE, request),
+                None => {
+                    can_continue = !self.border.hashes.is_empty() && self.relay.has_room(BORDER)
+                }
+            }
+        }
+        if is_listed {
+            let has_room =
+                self.repair.get_link().is_none_or(|it| self.relay.has_room(Source::Peer(it)));
+            can_continue |= self.repair.run_step(context, (&self.mempool, mirror), has_room)?;
+        }
+        Ok(can_continue)
+    }
+
+    /// Rule O1. Only the operator's own wallet reaches that node's mempool.
+    fn run_final_only_exchange(
+        &mut self,
+        context: &Context,
+        sessions: &mut Sessions,
+        mirror: &Mirror,
+        nodes: NodeView,
+    ) -> StoreResult<()> {
+        const ROLE: NodeRole = NodeRole::FinalOnly;
+        match sessions.take_response(ROLE, LANE).map(|(_, response)| response) {
+            Some(NodeResponse::Hashes(hashes)) => {
+                self.final_only.list_at = context.now + compute_listing_interval(hashes.len());
+                if self.handle_announcement(ROLE, hashes)
+                    && !self.outbox.has_capacity(Origin::Acknowledged)
+                {
+                    warn!("the outbox is full, so the final-only node's transactions wait");
+                    self.final_only.hashes.clear();
+                }
+            }
+            Some(NodeResponse::Transactions(found)) => {
+                self.scan.queue_rescan(mirror, self.final_only.request_height)?;
+                for transaction in found.into_iter().flatten() {
+                    let terms = (Origin::Acknowledged, u64::MAX);
+                    self.outbox.add_transaction(terms, CopyKind::Verified, transaction)?;
+                }
+                self.outbox.request_selection();
+            }
+            _ => {}
+        }
+        let exchange = &mut self.final_only;
+        if let Some(tip) = nodes.final_only_tip.filter(|_| sessions.is_idle(ROLE, LANE)) {
+            exchange.request_height = tip.height;
+            if !exchange.hashes.is_empty() && self.outbox.has_capacity(Origin::Acknowledged) {
+                let count = exchange.hashes.len().min(MAX_REQUESTED_TRANSACTIONS);
+                let hashes = exchange.hashes.drain(..count).collect();
+                sessions.send_request(ROLE, LANE, NodeRequest::GetTransactions(hashes));
+            } else if context.now >= exchange.list_at {
+                sessions.send_request(ROLE, LANE, NodeRequest::ListMempool);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_border_response(&mut self, now: Duration, response: NodeResponse) {
+        match response {
+            NodeResponse::Hashes(hashes) => {
+                let listed = HashSet::<&Hash>::from_iter(&hashes);
+                let unlisted = self.mempool.hashes.iter().filter(|hash| !listed.contains(hash));
+                let unlisted = Vec::from_iter(unlisted.copied());
+                self.border.list_at = now + compute_listing_interval(hashes.len() + unlisted.len());
+                self.relay.queue_reads(ReadPurpose::Repair(BORDER), unlisted);
+                self.handle_announcement(NodeRole::Border, hashes);
+            }
+            NodeResponse::Transactions(found) => {
+                self.relay.add_transactions(BORDER, found.into_iter().flatten().collect());
+            }
+            _ => {}
+        }
+    }
+
+    fn select_border_request(
+        &mut self,
+        now: Duration,
+        mirror: &Mirror,
+        is_listed: bool,
+    ) -> StoreResult<Option<NodeRequest>> {
+        let is_repairing =
+            !self.border.hashes.is_empty() || self.relay.has_reads(ReadPurpose::Repair(BORDER));
+        if is_listed && !is_repairing && now >= self.border.list_at {
+            return Ok(Some(NodeRequest::ListMempool));
+        }
+        if !self.relay.for_border.is_empty() {
+            let batch = self.relay.for_border.take_batch().into_iter().map(|it| it.transaction);
+            return Ok(Some(NodeRequest::SendTransactions(batch.collect())));
+        }
+        if !self.relay.has_room(BORDER) {
+            return Ok(None);
+        }
+        let hashes = take_missing_hashes(&mut self.border.hashes, &self.mempool, mirror)?;
+        Ok((!hashes.is_empty()).then_some(NodeRequest::GetTransactions(hashes)))
+    }
+
+    fn run_enforcing_exchange(
+        &mut self,
+        context: &mut Context,
+        sessions: &mut Sessions,
+        mirror: &Mirror,
+        is_synchronized: bool,
+    ) -> StoreResult<()> {
+        const ROLE: NodeRole = NodeRole::Enforcing;
+        let now = context.now;
+        if let Some((request, response)) = sessions.take_response(ROLE, LANE) {
+            self.handle_enforcing_response(context, mirror, request, response)?;
+        }
+        if sessions.has_queued_invalidation() && self.enforcing.invalidation_deadline.is_none() {
+            self.enforcing.invalidation_deadline = Some(now + INVALIDATION_TIMEOUT);
+            self.enforcing.is_listing_urgent = self.mempool.is_listing_due(now, true);
+        }
+        if sessions.is_idle(ROLE, LANE)
+            && let Some(request) = self.select_enforcing_request(context, is_synchronized)?
+        {
+            sessions.send_request(ROLE, LANE, request);
+        }
+        let exchange = &mut self.enforcing;
+        let is_reading = exchange.is_listing_urgent
+            || [ReadPurpose::Relay, ReadPurpose::Cache]
+                .into_iter()
+                .any(|it| self.relay.has_reads(it) || exchange.read_purpose == Some(it));
+        if exchange.invalidation_deadline.take_if(|time| !is_reading || now >= *time).is_some() {
+            self.mempool.record_possible_loss();
+        }
+        sessions.is_invalidation_held = exchange.invalidation_deadline.is_some();
+        Ok(())
+    }
+
+    fn handle_enforcing_response(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        request: NodeRequest,
+        response: NodeResponse,
+    ) -> StoreResult<()> {
+        match (request, response, self.enforcing.read_purpose.take()) {
+            (_, NodeResponse::Hashes(hashes), _) => self.handle_listing(context, mirror, hashes)?,
+            (_, NodeResponse::Transactions(found), Some(ReadPurpose::Repair(source))) => {
+                let mut queue = TransactionQueue::default();
+                let target = if source == BORDER { &mut self.relay.for_border } else { &mut queue };
+                found.into_iter().flatten().for_each(|it| target.push(Queued::new(it)));
+                if let Source::Peer(connection) = source {
+                    let reply = BitcoinMessage::RequestedTransactions(queue.into_transactions());
+                    send_reply(context, connection, reply);
+                }
+            }
+            (NodeRequest::GetTransactions(hashes), NodeResponse::Transactions(found), purpose) => {
+                let found = hashes.into_iter().map(Some).zip(found);
+                self.accept_transactions(context, found, purpose == Some(ReadPurpose::Relay))?;
+            }
+            (NodeRequest::SendTransactions(sent), NodeResponse::Sent(hashes), _) => {
+                let sent = hashes.into_iter().zip(sent.into_iter().map(Some));
+                self.accept_transactions(context, sent, true)?;
+            }
+            (_, NodeResponse::Template(template), _) => {
+                let is_defending = context.checkpoints.get_election().get_context().is_defending();
+                let stale = self.template.set_template(mirror, template, is_defending)?;
+                self.relay.relay_transactions(context, stale, true);
+                // A member without a relay slot for this node sends it no transaction.
+                let member = self.members.select_link(context, |it| it.is_trusted && !it.is_relay);
+                member
+                    .into_iter()
+                    .for_each(|it| context.peers.send(it, BitcoinMessage::GetTemplate));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_listing(
+        &mut self,
+        context: &Context,
+        mirror: &Mirror,
+        hashes: Vec<Hash>,
+    ) -> StoreResult<()> {
+        let purpose =
+            if self.mempool.is_listed() { ReadPurpose::Relay } else { ReadPurpose::Cache };
+        let (mut new_hashes, lost) = self.mempool.set_listing(context.now, mirror, hashes)?;
+        new_hashes.truncate(MAX_READS_PER_LISTING);
+        self.relay.queue_reads(purpose, new_hashes);
+        let height = mem::replace(&mut self.listed_height, mirror.tree.get_checkpoint().height);
+        if !lost.is_empty() && self.outbox.has_capacity(Origin::Evicted) {
+            self.scan.queue_rescan(mirror, height)?;
+            let terms = (Origin::Evicted, compute_expiry_time_ms(context));
+            for transaction in lost {
+                self.outbox.add_transaction(terms, CopyKind::Verified, transaction)?;
+            }
+        }
+        self.outbox.record_listing(context.now, |hash| self.mempool.hashes.contains(hash));
+        Ok(())
+    }
+
+    /// The template is read only if `is_synchronized`: the node's tip is that of the mirror.
+    fn select_enforcing_request(
+        &mut self,
+        context: &mut Context,
+        is_synchronized: bool,
+    ) -> StoreResult<Option<NodeRequest>> {
+        if is_synchronized && self.template.start_poll(context) {
+            return Ok(Some(NodeRequest::GetTemplate));
+        }
+        let exchange = &mut self.enforcing;
+        if mem::take(&mut exchange.is_listing_urgent)
+            || is_synchronized && self.mempool.is_listing_due(context.now, false)
+        {
+            self.mempool.start_listing();
+            exchange.read_purpose = Some(ReadPurpose::Cache);
+            return Ok(Some(NodeRequest::ListMempool));
+        }
+        exchange.is_read_next = !exchange.is_read_next || exchange.invalidation_deadline.is_some();
+        for is_read in [exchange.is_read_next, !exchange.is_read_next] {
+            let is_needed = |purpose, hash: &Hash| {
+                matches!(purpose, ReadPurpose::Repair(_)) || self.mempool.get_copy(hash).is_none()
+            };
+            if !is_read {
+                let batch = self.relay.take_batch(context, &self.outbox)?;
+                if !batch.is_empty() {
+                    return Ok(Some(NodeRequest::SendTransactions(batch)));
+                }
+            } else if let Some((purpose, hashes)) = self.relay.take_reads(is_needed) {
+                exchange.read_purpose = Some(purpose);
+                return Ok(Some(NodeRequest::GetTransactions(hashes)));
+            }
+        }
+        Ok(None)
+    }
+}

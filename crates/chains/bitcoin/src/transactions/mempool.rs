@@ -1,0 +1,133 @@
+//! A cache of the enforcing node's mempool: its hashes, and copies of its newest transactions (rule O5).
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use indexmap::{IndexMap, IndexSet};
+use pawl_certificate::Hash;
+use pawl_store::StoreResult;
+
+use super::{decoded::DecodedTransaction, outbox::is_mined};
+use crate::{RawTransaction, mirror::Mirror};
+
+/// A mempool of the default 300 MB holds about half as many of the smallest transactions.
+pub(super) const MAX_MEMPOOL_HASHES: usize = 1 << 19;
+/// Each copy counts with its size and [`COPY_BYTES`].
+const MAX_CACHED_BYTES: usize = 32 << 20;
+const COPY_BYTES: usize = 96;
+const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(8);
+/// A listing locks the mempool, and so delays blocks. The next one waits this long per hash.
+const LISTING_INTERVAL_PER_HASH: Duration = Duration::from_micros(500);
+/// The same for one that precedes an invalidation or follows a possible loss.
+const URGENT_INTERVAL_PER_HASH: Duration = Duration::from_micros(100);
+/// A mempool up to this size has no such wait.
+const SMALL_MEMPOOL_HASHES: usize = 1 << 12;
+
+/// Returns the time from a listing of `hash_count` hashes to the next.
+pub(super) fn compute_listing_interval(hash_count: usize) -> Duration {
+    MIN_LISTING_INTERVAL.max(LISTING_INTERVAL_PER_HASH * hash_count as u32)
+}
+
+/// Removes each of `transactions` that conflicts with a later one, which the node has accepted in its place.
+fn remove_replaced(transactions: Vec<RawTransaction>) -> Vec<RawTransaction> {
+    let (mut inputs, mut kept) = (BTreeSet::new(), Vec::new());
+    for transaction in transactions.into_iter().rev() {
+        let decoded = DecodedTransaction::decode(&transaction);
+        let is_newest =
+            decoded.is_some_and(|it| it.iter_inputs().all(|input| inputs.insert(input)));
+        kept.extend(is_newest.then_some(transaction));
+    }
+    kept.into_iter().rev().collect()
+}
+
+#[derive(Default)]
+pub(super) struct MempoolCache {
+    /// Those of the newest listing and those that have been accepted since, parents first.
+    pub hashes: IndexSet<Hash>,
+    /// Oldest first. One with an MWEB part stays until it is final, because a block has no copy of it.
+    copies: IndexMap<Hash, RawTransaction>,
+    byte_count: usize,
+    /// The time of the newest listing of this session.
+    listed_at: Option<Duration>,
+    /// Whether the node may have lost transactions since the newest listing was requested, and before that.
+    may_have_lost: bool,
+    may_have_lost_earlier: bool,
+}
+
+impl MempoolCache {
+    pub fn reset_session(&mut self) {
+        (self.hashes, self.listed_at, self.may_have_lost) = (IndexSet::new(), None, true);
+    }
+
+    /// A reorg, or the lower tip of an invalidation, evicts the transactions whose lock time it precedes.
+    pub fn record_possible_loss(&mut self) {
+        self.may_have_lost = true;
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.listed_at.is_some()
+    }
+
+    pub fn get_copy(&self, hash: &Hash) -> Option<&RawTransaction> {
+        self.copies.get(hash)
+    }
+
+    /// Returns whether `hash` is new.
+    pub fn add_hash(&mut self, hash: Hash) -> bool {
+        self.hashes.len() < MAX_MEMPOOL_HASHES && self.hashes.insert(hash)
+    }
+
+    pub fn add_copy(&mut self, hash: Hash, transaction: RawTransaction) {
+        let count_bytes = |transaction: &RawTransaction| COPY_BYTES + transaction.0.len();
+        self.add_hash(hash);
+        self.byte_count += count_bytes(&transaction);
+        self.byte_count -= self.copies.insert(hash, transaction).as_ref().map_or(0, count_bytes);
+        if self.byte_count > MAX_CACHED_BYTES {
+            let oldest = self.copies.drain(..self.copies.len().div_ceil(4));
+            self.byte_count -= oldest.map(|(_, it)| count_bytes(&it)).sum::<usize>();
+        }
+    }
+
+    pub fn is_listing_due(&self, now: Duration, is_urgent: bool) -> bool {
+        let count = self.hashes.len();
+        let interval = match is_urgent || self.may_have_lost {
+            true => URGENT_INTERVAL_PER_HASH * count.saturating_sub(SMALL_MEMPOOL_HASHES) as u32,
+            false => compute_listing_interval(count),
+        };
+        self.listed_at.is_none_or(|time| now >= time + interval)
+    }
+
+    pub fn start_listing(&mut self) {
+        self.may_have_lost_earlier |= mem::take(&mut self.may_have_lost);
+    }
+
+    /// Takes a listing. Returns its new hashes, and the unmined copies that a possible loss has removed.
+    pub fn set_listing(
+        &mut self,
+        now: Duration,
+        mirror: &Mirror,
+        hashes: Vec<Hash>,
+    ) -> StoreResult<(Vec<Hash>, Vec<RawTransaction>)> {
+        let hashes = hashes.into_iter().take(MAX_MEMPOOL_HASHES).collect();
+        let old_hashes = mem::replace(&mut self.hashes, hashes);
+        let is_new = |it: &&Hash| !old_hashes.contains(*it) && !self.copies.contains_key(*it);
+        let new_hashes = self.hashes.iter().filter(is_new).copied().collect();
+        let may_have_lost = mem::take(&mut self.may_have_lost_earlier) || self.may_have_lost;
+        let mut lost = Vec::new();
+        (self.listed_at, self.byte_count) = (Some(now), 0);
+        for (hash, copy) in mem::take(&mut self.copies) {
+            let is_listed = self.hashes.contains(&hash);
+            // Its block may be unread, so an MWEB transaction outlasts one listing.
+            let is_mweb_kept = !is_listed
+                && copy.has_mweb_part()
+                && (mirror.find_mining_block(&hash)?.is_some()
+                    || !may_have_lost && old_hashes.contains(&hash));
+            if is_listed || is_mweb_kept {
+                self.byte_count += COPY_BYTES + copy.0.len();
+                self.copies.insert(hash, copy);
+            } else if may_have_lost && !is_mined(mirror, &hash)? {
+                lost.push(copy);
+            }
+        }
+        Ok((new_hashes, remove_replaced(lost)))
+    }
+}

@@ -1,0 +1,456 @@
+//! The transactions that this node delivers until they are final or have failed (rules O1, O3 and O4).
+//!
+//! No answer of a node removes a row. It only decides when the row is submitted next.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use indexmap::IndexMap;
+use pawl_certificate::Hash;
+use pawl_finality::receipt_tables::load_position;
+use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
+use tracing::warn;
+
+use super::{
+    decoded::{DecodedTransaction, OutputId},
+    queue::{Queued, TransactionQueue},
+};
+use crate::{Context, RawTransaction, mirror::Mirror};
+
+/// The default of a node's `-mempoolexpiry`.
+pub(super) const EXPIRY_TIME: Duration = Duration::from_secs(14 * 24 * 3600);
+/// For each [`Origin`]. A row counts with its size and [`ROW_BYTES`], and takes about 200 bytes of memory.
+const CAPACITY_BYTES: usize = 256 << 20;
+const ROW_BYTES: usize = 1 << 10;
+/// Bounds the store reads of one slice.
+const MAX_READS_PER_STEP: usize = 256;
+const SELECTION_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SELECTED_COUNT: usize = 1 << 14;
+/// The interval between attempts is at most the age of a row's state divided by this.
+const BACKOFF_DIVISOR: u64 = 4;
+const MAX_ACKNOWLEDGED_INTERVAL_S: u64 = 8;
+const MAX_INTERVAL_S: u64 = 512;
+
+/// In descending order of priority. Each origin has its own capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) enum Origin {
+    /// From a client or the final-only node, or an ancestor of such a transaction. It never expires.
+    Acknowledged,
+    /// From a block of the enforcing node that is not on the pivot chain.
+    Displaced,
+    /// From such a block of the border node.
+    BorderFork,
+    /// The enforcing node's mempool has lost it in an invalidation, a reorg or a restart.
+    Evicted,
+}
+
+/// Where the bytes of a row come from. The hash covers neither a witness nor an MWEB part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum CopyKind {
+    /// The mempool of the enforcing or the final-only node has returned them, so they are valid.
+    Verified,
+    /// Any later copy replaces them.
+    Unverified,
+    /// As [`Self::Unverified`], for the transaction that integrates an extension block. No mempool takes it.
+    Integration,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Row {
+    origin: Origin,
+    /// The order of entry into `origin`, in which a parent usually precedes its children.
+    sequence: u64,
+    /// A certified time, so that a wrong local clock expires nothing.
+    expiry_time_ms: u64,
+    min_tip_height: u64,
+    kind: CopyKind,
+    transaction: RawTransaction,
+}
+
+/// What is known of a row at the enforcing node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// The next listing of the mempool decides.
+    Unlisted,
+    Missing,
+    Accepted,
+    Refused,
+    /// The reading of its block makes it [`Self::Missing`] if that leaves the pivot chain.
+    Mined,
+}
+
+struct Entry {
+    /// The origin and the sequence number. The least is submitted first.
+    rank: (Origin, u64),
+    byte_count: usize,
+    expiry_time_ms: u64,
+    min_tip_height: u64,
+    is_verified: bool,
+    state: State,
+    /// In seconds, like `retry_time_s`.
+    change_time_s: u64,
+    retry_time_s: u64,
+}
+
+impl Entry {
+    fn set_state(&mut self, now: Duration, state: State) {
+        if self.state != state {
+            (self.state, self.change_time_s) = (state, now.as_secs());
+            self.retry_time_s = now.as_secs() + u64::from(state == State::Refused);
+        }
+    }
+
+    /// Attempts are at multiples of a power of two, so a child's coincide with those of its parent.
+    fn record_attempt(&mut self, now: Duration) {
+        let max_interval_s = match self.rank.0 {
+            Origin::Acknowledged => MAX_ACKNOWLEDGED_INTERVAL_S,
+            _ => MAX_INTERVAL_S,
+        };
+        let interval_s = (now.as_secs() - self.change_time_s) / BACKOFF_DIVISOR;
+        let interval_s = 1 << interval_s.clamp(1, max_interval_s).ilog2();
+        self.retry_time_s = (now.as_secs() + 1).next_multiple_of(interval_s);
+    }
+}
+
+pub(super) struct Outbox {
+    store: Arc<dyn Store>,
+    entries: BTreeMap<Hash, Entry>,
+    /// By [`Origin`].
+    used_bytes: [usize; 4],
+    next_sequence: u64,
+    /// The rows that were due at the last selection, the next one last.
+    due_hashes: Vec<Hash>,
+    select_at: Duration,
+}
+
+/// Returns whether the transaction `hash` is final or in a pivot block.
+pub(super) fn is_mined(mirror: &Mirror, hash: &Hash) -> StoreResult<bool> {
+    Ok(mirror.find_mining_block(hash)?.is_some() || load_position(&*mirror.store, hash)?.is_some())
+}
+
+/// Returns the expiry time of a row that enters now.
+pub(super) fn compute_expiry_time_ms(context: &Context) -> u64 {
+    let time_ms = context.checkpoints.get_executed().time_ms;
+    time_ms.max(context.get_unix_time().as_millis() as u64) + EXPIRY_TIME.as_millis() as u64
+}
+
+impl Outbox {
+    pub fn open(store: Arc<dyn Store>) -> StoreResult<Self> {
+        let mut outbox = Self {
+            store,
+            entries: BTreeMap::new(),
+            used_bytes: [0; 4],
+            next_sequence: 0,
+            due_hashes: Vec::new(),
+            select_at: Duration::ZERO,
+        };
+        let mut start = Vec::new();
+        while let rows @ [.., (last_key, _)] =
+            &outbox.store.scan(Table::Outbox, &start, MAX_READS_PER_STEP)?[..]
+        {
+            for (key, value) in rows {
+                let row = decode_value(Table::Outbox, key, value)?;
+                outbox.insert_entry(decode_value(Table::Outbox, key, key)?, &row);
+            }
+            start = [last_key, &[0][..]].concat();
+        }
+        Ok(outbox)
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn contains(&self, hash: &Hash) -> bool {
+        self.entries.contains_key(hash)
+    }
+
+    pub fn is_acknowledged(&self, hash: &Hash) -> bool {
+        self.entries.get(hash).is_some_and(|entry| entry.rank.0 == Origin::Acknowledged)
+    }
+
+    /// The caller checks this before it adds rows. Nothing is ever evicted.
+    pub fn has_capacity(&self, origin: Origin) -> bool {
+        self.used_bytes[origin as usize] < CAPACITY_BYTES
+    }
+
+    /// Returns the final transaction because of which the transaction `hash` has failed.
+    pub fn load_conflict(&self, hash: &Hash) -> StoreResult<Option<Hash>> {
+        self.store.load(Table::FailedTransactions, &hash.0)
+    }
+
+    fn load_spenders(&self, output: &OutputId) -> StoreResult<Vec<Hash>> {
+        Ok(self.store.load(Table::OutboxSpenders, &output.0)?.unwrap_or_default())
+    }
+
+    fn load_row(&self, hash: &Hash) -> StoreResult<(Row, DecodedTransaction)> {
+        let row: Option<Row> = self.store.load(Table::Outbox, &hash.0)?;
+        row.and_then(|row| DecodedTransaction::decode(&row.transaction).map(|it| (row, it)))
+            .ok_or_else(|| StoreError::corrupt_row(Table::Outbox, &hash.0, "it has no transaction"))
+    }
+
+    fn insert_entry(&mut self, hash: Hash, row: &Row) {
+        let &Row { origin, sequence, expiry_time_ms, min_tip_height, kind, .. } = row;
+        let entry = Entry {
+            rank: (origin, sequence),
+            byte_count: ROW_BYTES + row.transaction.0.len(),
+            expiry_time_ms,
+            min_tip_height,
+            is_verified: kind == CopyKind::Verified,
+            state: State::Unlisted,
+            change_time_s: 0,
+            retry_time_s: 0,
+        };
+        self.used_bytes[origin as usize] += entry.byte_count;
+        self.next_sequence = self.next_sequence.max(sequence + 1);
+        self.remove_entry(&hash);
+        self.entries.insert(hash, entry);
+    }
+
+    fn remove_entry(&mut self, hash: &Hash) {
+        if let Some(entry) = self.entries.remove(hash) {
+            self.used_bytes[entry.rank.0 as usize] -= entry.byte_count;
+        }
+    }
+
+    /// Adds to `batch` the changes that make `transaction` a spender of its inputs, or no spender of them.
+    fn index_inputs(
+        &self,
+        transaction: &DecodedTransaction,
+        is_spender: bool,
+        batch: &mut Batch,
+    ) -> StoreResult<()> {
+        let hash = transaction.hash;
+        for input in transaction.iter_inputs() {
+            let mut spenders = self.load_spenders(&input)?;
+            spenders.retain(|other| *other != hash);
+            spenders.extend(is_spender.then_some(hash));
+            match spenders.is_empty() {
+                true => batch.delete(Table::OutboxSpenders, &input.0),
+                false => batch.put(Table::OutboxSpenders, &input.0, &spenders),
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores `transaction` and makes it due, unless it is final or has failed. An existing row keeps the
+    /// origin with the higher priority, and a verified copy.
+    pub fn add_transaction(
+        &mut self,
+        (origin, expiry_time_ms): (Origin, u64),
+        kind: CopyKind,
+        transaction: RawTransaction,
+    ) -> StoreResult<()> {
+        let Some(mut decoded) = DecodedTransaction::decode(&transaction) else { return Ok(()) };
+        let hash = decoded.hash;
+        if load_position(&*self.store, &hash)?.is_some() {
+            return Ok(());
+        }
+        for key in decoded.iter_parent_keys().chain([hash]) {
+            if let Some(conflict) = self.load_conflict(&key)? {
+                return self.fail_transaction(&decoded, conflict);
+            }
+        }
+        let min_tip_height =
+            if kind == CopyKind::Integration { u64::MAX } else { decoded.get_min_tip_height() };
+        let (sequence, mut batch) = (self.next_sequence, Batch::default());
+        let mut row = Row { origin, sequence, expiry_time_ms, min_tip_height, kind, transaction };
+        if self.contains(&hash) {
+            let (old_row, old_decoded) = self.load_row(&hash)?;
+            self.index_inputs(&old_decoded, false, &mut batch)?;
+            if old_row.origin <= origin {
+                (row.origin, row.sequence) = (old_row.origin, old_row.sequence);
+            }
+            if old_row.kind == CopyKind::Verified {
+                row = Row { origin: row.origin, sequence: row.sequence, expiry_time_ms, ..old_row };
+                decoded = old_decoded;
+            }
+        }
+        if row.origin == Origin::Acknowledged {
+            row.expiry_time_ms = u64::MAX;
+        }
+        // The last write of a key wins.
+        self.index_inputs(&decoded, true, &mut batch)?;
+        batch.put(Table::Outbox, &hash.0, &row);
+        self.insert_entry(hash, &row);
+        self.make_due(hash);
+        self.store.write(batch)
+    }
+
+    /// Deletes the row of `hash`, if there is one, together with the writes of `batch`.
+    pub fn remove_row(&mut self, hash: &Hash, mut batch: Batch) -> StoreResult<()> {
+        if self.contains(hash) {
+            self.index_inputs(&self.load_row(hash)?.1, false, &mut batch)?;
+            batch.delete(Table::Outbox, &hash.0);
+            self.remove_entry(hash);
+        }
+        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
+    }
+
+    /// Fails the rows that spend `output`, which the final transaction `conflict` has spent. The row of
+    /// `conflict` has been removed.
+    pub fn fail_spenders(&mut self, output: &OutputId, conflict: Hash) -> StoreResult<()> {
+        while let Some(hash) = self.load_spenders(output)?.pop() {
+            self.fail_transaction(&self.load_row(&hash)?.1, conflict)?;
+        }
+        Ok(())
+    }
+
+    fn list_children(&self, parent: &DecodedTransaction) -> StoreResult<Vec<Hash>> {
+        let spenders = parent.iter_outputs().map(|output| self.load_spenders(&output));
+        Ok(spenders.collect::<StoreResult<Vec<_>>>()?.concat())
+    }
+
+    /// Replaces the rows of `root` and its descendants by tombstones.
+    fn fail_transaction(&mut self, root: &DecodedTransaction, conflict: Hash) -> StoreResult<()> {
+        let mut keys = IndexMap::from([(root.hash, Vec::from_iter(root.iter_keys()))]);
+        let mut hashes = self.list_children(root)?;
+        while let Some(hash) = hashes.pop() {
+            if !keys.contains_key(&hash) {
+                let (_, decoded) = self.load_row(&hash)?;
+                keys.insert(hash, decoded.iter_keys().collect());
+                hashes.extend(self.list_children(&decoded)?);
+            }
+        }
+        // In reverse, so that after a crash the remaining descendants are still reachable from `root`.
+        for (hash, keys) in keys.into_iter().rev() {
+            let mut batch = Batch::default();
+            keys.iter().for_each(|key| batch.put(Table::FailedTransactions, &key.0, &conflict));
+            self.remove_row(&hash, batch)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `transaction` waits for an acknowledged conflict that has priority (rule O4).
+    pub fn is_withheld(&self, transaction: &RawTransaction) -> StoreResult<bool> {
+        let has_acknowledged_rows = self.used_bytes[Origin::Acknowledged as usize] > 0;
+        let decoded = has_acknowledged_rows.then(|| DecodedTransaction::decode(transaction));
+        let Some(decoded) = decoded.flatten() else { return Ok(false) };
+        let own_rank = self.entries.get(&decoded.hash).map(|entry| entry.rank);
+        let has_priority = |other: &Entry| match (other.rank, own_rank) {
+            ((Origin::Acknowledged, sequence), Some((origin, own_sequence))) => {
+                other.state != State::Refused
+                    && (origin != Origin::Acknowledged || own_sequence < sequence)
+            }
+            // Once the mempool has that conflict, the node decides whether a relayed one replaces it.
+            ((Origin::Acknowledged, _), None) => {
+                matches!(other.state, State::Unlisted | State::Missing)
+            }
+            _ => false,
+        };
+        for input in decoded.iter_inputs() {
+            let spenders = self.load_spenders(&input)?;
+            if spenders.iter().filter_map(|it| self.entries.get(it)).any(has_priority) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Records that the enforcing node's mempool has returned `transaction` for `hash`.
+    pub fn record_acceptance(
+        &mut self,
+        now: Duration,
+        hash: &Hash,
+        transaction: &RawTransaction,
+    ) -> StoreResult<()> {
+        if let Some(entry) = self.entries.get(hash).filter(|entry| !entry.is_verified) {
+            let terms = (entry.rank.0, entry.expiry_time_ms);
+            self.add_transaction(terms, CopyKind::Verified, transaction.clone())?;
+        }
+        self.entries.entry(*hash).and_modify(|entry| entry.set_state(now, State::Accepted));
+        Ok(())
+    }
+
+    /// Has the row of `hash` submitted without a wait for its backoff, unless it is mined.
+    pub fn make_due(&mut self, hash: Hash) {
+        self.entries.entry(hash).and_modify(|it| (it.state, it.retry_time_s) = (State::Missing, 0));
+    }
+
+    pub fn record_refusal(&mut self, now: Duration, hash: Hash) {
+        self.entries.entry(hash).and_modify(|entry| entry.set_state(now, State::Refused));
+    }
+
+    /// The mempool may have lost any row, or a conflict that has kept an acknowledged one out.
+    pub fn record_mempool_loss(&mut self) {
+        for entry in self.entries.values_mut() {
+            if let (State::Accepted, _) | (State::Refused, Origin::Acknowledged) =
+                (entry.state, entry.rank.0)
+            {
+                entry.state = State::Unlisted;
+            }
+        }
+    }
+
+    pub fn record_listing(&mut self, now: Duration, is_listed: impl Fn(&Hash) -> bool) {
+        for (hash, entry) in &mut self.entries {
+            match (entry.state, is_listed(hash)) {
+                (_, true) => entry.set_state(now, State::Accepted),
+                (State::Unlisted | State::Accepted, _) => entry.set_state(now, State::Missing),
+                _ => {}
+            }
+        }
+        self.request_selection();
+    }
+
+    /// Has the rows that have become due submitted without a wait for [`SELECTION_INTERVAL`].
+    pub fn request_selection(&mut self) {
+        self.select_at = Duration::ZERO;
+    }
+
+    pub fn has_due_rows(&self) -> bool {
+        !self.due_hashes.is_empty()
+    }
+
+    fn select_due_rows(&mut self, now: Duration, time_ms: u64, tip_height: u64) {
+        let due = self.entries.iter().filter(|(_, entry)| {
+            matches!(entry.state, State::Missing | State::Refused)
+                && now.as_secs() >= entry.retry_time_s
+                && (tip_height >= entry.min_tip_height || time_ms >= entry.expiry_time_ms)
+        });
+        let mut due = Vec::from_iter(due.map(|(hash, entry)| (entry.rank, *hash)));
+        if due.len() > MAX_SELECTED_COUNT {
+            due.select_nth_unstable(MAX_SELECTED_COUNT);
+            due.truncate(MAX_SELECTED_COUNT);
+        }
+        due.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
+        self.due_hashes = due.into_iter().map(|(_, hash)| hash).collect();
+        self.select_at = now + SELECTION_INTERVAL;
+    }
+
+    /// Returns the next rows to submit, and removes those that have expired at the certified `time_ms`.
+    pub fn take_due_rows(
+        &mut self,
+        (now, time_ms): (Duration, u64),
+        tip_height: u64,
+        is_mined: impl Fn(&Hash) -> StoreResult<bool>,
+    ) -> StoreResult<(Vec<Hash>, Vec<RawTransaction>)> {
+        if now >= self.select_at {
+            self.select_due_rows(now, time_ms, tip_height);
+        }
+        let (mut hashes, mut batch) = (Vec::new(), TransactionQueue::default());
+        for _ in 0..MAX_READS_PER_STEP {
+            let Some(hash) = self.due_hashes.pop_if(|_| !batch.has_full_batch()) else { break };
+            let entry = self.entries.get_mut(&hash).filter(|it| it.state != State::Accepted);
+            let Some(entry) = entry else { continue };
+            entry.record_attempt(now);
+            if is_mined(&hash)? {
+                entry.set_state(now, State::Mined);
+                continue;
+            }
+            let (row, decoded) = self.load_row(&hash)?;
+            // Children expire first, so no ancestor of an acknowledged row does.
+            if time_ms >= row.expiry_time_ms && self.list_children(&decoded)?.is_empty() {
+                warn!(%hash, origin = ?row.origin, "an unmined transaction of the outbox has expired");
+                self.remove_row(&hash, Batch::default())?;
+            } else if !self.is_withheld(&row.transaction)? {
+                hashes.push(hash);
+                batch.extend([Queued::new(row.transaction)]);
+            }
+        }
+        Ok((hashes, batch.into_transactions()))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,106 @@
+use bitcoin::{
+    OutPoint, Transaction, TxIn, TxOut, Witness, absolute::LockTime, transaction::Version,
+};
+use pawl_store::{MemoryStore, StoreReader};
+
+use super::*;
+use crate::convert_hash;
+
+const EXPIRY_TIME_MS: u64 = 1000;
+
+/// Returns `count` transactions, each a child of the previous one. `index` selects the first input.
+fn create_chain(index: u32, count: usize) -> Vec<Transaction> {
+    let create_transaction = |previous_output| Transaction {
+        version: Version::TWO,
+        lock_time: LockTime::ZERO,
+        input: vec![TxIn { previous_output, ..TxIn::default() }],
+        output: vec![TxOut::NULL],
+    };
+    let first = create_transaction(OutPoint { vout: index, ..OutPoint::null() });
+    let create_child =
+        |it: &Transaction| Some(create_transaction(OutPoint::new(it.compute_txid(), 0)));
+    std::iter::successors(Some(first), create_child).take(count).collect()
+}
+
+fn compute_hash(transaction: &Transaction) -> Hash {
+    convert_hash(transaction.compute_txid())
+}
+
+fn add_row(outbox: &mut Outbox, origin: Origin, kind: CopyKind, transaction: &Transaction) {
+    outbox
+        .add_transaction((origin, EXPIRY_TIME_MS), kind, RawTransaction::encode(transaction))
+        .unwrap();
+}
+
+/// Returns what is submitted at `now_s`, which the node refuses.
+fn refuse_due_rows(outbox: &mut Outbox, now_s: u64, time_ms: u64) -> Vec<RawTransaction> {
+    let now = Duration::from_secs(now_s);
+    let (hashes, transactions) = outbox.take_due_rows((now, time_ms), 0, |_| Ok(false)).unwrap();
+    hashes.into_iter().for_each(|hash| outbox.record_refusal(now, hash));
+    transactions
+}
+
+#[test]
+fn displaced_row_expires_unless_it_has_an_acknowledged_descendant() {
+    let store = Arc::new(MemoryStore::default());
+    let mut outbox = Outbox::open(store.clone()).unwrap();
+    let (needed, unneeded) = (create_chain(0, 200), create_chain(1, 3));
+    for transaction in needed.iter().chain(&unneeded) {
+        add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, transaction);
+    }
+    add_row(&mut outbox, Origin::Acknowledged, CopyKind::Verified, &needed[199]);
+    refuse_due_rows(&mut outbox, 0, EXPIRY_TIME_MS - 1);
+    assert_eq!(outbox.count_rows(), 203);
+    (1..10).for_each(|now_s| _ = refuse_due_rows(&mut outbox, now_s, EXPIRY_TIME_MS));
+    let outbox = Outbox::open(store.clone()).unwrap();
+    assert!(needed.iter().all(|it| outbox.contains(&compute_hash(it))));
+    assert_eq!(outbox.count_rows(), 200);
+    assert_eq!(store.scan(Table::OutboxSpenders, &[], 1000).unwrap().len(), 200);
+    assert_eq!(outbox.load_conflict(&compute_hash(&unneeded[0])).unwrap(), None);
+}
+
+#[test]
+fn verified_copy_replaces_any_other_and_is_never_replaced() {
+    let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+    let copies = [0, 1, 2, 3].map(|byte| {
+        let mut copy = create_chain(0, 1).remove(0);
+        copy.input[0].witness = Witness::from_slice(&[[byte]]);
+        copy
+    });
+    let kinds =
+        [CopyKind::Unverified, CopyKind::Unverified, CopyKind::Verified, CopyKind::Integration];
+    for (index, expected_index) in [0, 1, 2, 2].into_iter().enumerate() {
+        add_row(&mut outbox, Origin::Displaced, kinds[index], &copies[index]);
+        let expected = RawTransaction::encode(&copies[expected_index]);
+        assert_eq!(refuse_due_rows(&mut outbox, index as u64, 0), [expected]);
+    }
+}
+
+#[test]
+fn refused_displaced_row_backs_off_further_than_an_acknowledged_one() {
+    let count_attempts = |origin| {
+        let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+        add_row(&mut outbox, origin, CopyKind::Verified, &create_chain(0, 1)[0]);
+        let attempts =
+            (0..8192).filter(|now_s| !refuse_due_rows(&mut outbox, *now_s, 0).is_empty());
+        attempts.filter(|now_s| *now_s >= 4096).count() as u64
+    };
+    assert_eq!(count_attempts(Origin::Acknowledged), 4096 / MAX_ACKNOWLEDGED_INTERVAL_S);
+    assert_eq!(count_attempts(Origin::Displaced), 4096 / MAX_INTERVAL_S);
+}
+
+#[test]
+fn child_of_a_failed_transaction_fails_at_its_entry_with_its_descendants() {
+    let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+    let (chain, conflict) = (create_chain(0, 3), Hash([7; 32]));
+    add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, &chain[0]);
+    add_row(&mut outbox, Origin::Acknowledged, CopyKind::Verified, &chain[2]);
+    outbox
+        .fail_spenders(&crate::transactions::decoded::list_input_ids(&chain[0])[0], conflict)
+        .unwrap();
+    add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, &chain[1]);
+    assert_eq!(outbox.count_rows(), 0);
+    assert!(
+        chain.iter().all(|it| outbox.load_conflict(&compute_hash(it)).unwrap() == Some(conflict))
+    );
+}

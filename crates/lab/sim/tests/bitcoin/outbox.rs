@@ -1,0 +1,511 @@
+//! The delivery of transactions (rules O1 to O6). Only a test mines blocks here.
+
+use std::time::Duration;
+
+use bitcoin::{ScriptBuf, Transaction};
+use pawl_bitcoin::{
+    BitcoinMessage, NodeRequest, NodeRole, RawTransaction, SubmissionResult, TransactionState,
+    convert_hash,
+};
+use pawl_bitcoin_model::MempoolPolicy;
+use pawl_certificate::{BlockId, Hash};
+use pawl_sim::{
+    Medium,
+    bitcoin::{Answer, BitcoinAction, BitcoinSimulation, NodeDisk, create_child, create_conflict},
+};
+
+use crate::{create_config, get_status, seconds};
+
+/// Machines 0 to 3 sign. This one has a border and a final-only node.
+const PAYER: usize = 4;
+const MINER: usize = 0;
+const FEE: u64 = 1000;
+const PENDING: Answer = Answer::Unfinalized(TransactionState::Pending);
+const FULL_MEMPOOL: MempoolPolicy = MempoolPolicy { min_fee_rate: 1000, has_replacement: false };
+
+fn compute_hash(transaction: &Transaction) -> Hash {
+    convert_hash(transaction.compute_txid())
+}
+
+fn create_failure(conflict: &Transaction) -> Answer {
+    Answer::Unfinalized(TransactionState::Failed(compute_hash(conflict)))
+}
+
+struct Network {
+    simulation: BitcoinSimulation,
+}
+
+impl Network {
+    fn new() -> Self {
+        let mut config = create_config(seconds(10), 1);
+        config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+        config.base.traffic.deposits_per_second = 0.0;
+        config.base.hardware.sync_latency = Duration::from_millis(50);
+        config.machines[PAYER].has_border_node = true;
+        config.machines[PAYER].has_final_only_node = true;
+        let mut network = Self { simulation: BitcoinSimulation::new(config) };
+        network.run_for(10);
+        network
+    }
+
+    fn run_for(&mut self, duration_s: u64) {
+        self.simulation.run_for(seconds(duration_s));
+        get_status(&self.simulation, MINER);
+    }
+
+    fn get_tip(&self, machine: usize) -> BlockId {
+        self.simulation.get_node(machine, NodeRole::Enforcing).get_tip()
+    }
+
+    /// Returns a payment with a wallet's lock time: the height of the payer's tip.
+    fn create_payment(&mut self) -> Transaction {
+        self.simulation.create_payment(FEE, self.get_tip(PAYER).height)
+    }
+
+    fn submit_transaction(&mut self, transaction: &Transaction) -> SubmissionResult {
+        let id = self.simulation.submit_transaction(PAYER, transaction);
+        let deadline = self.simulation.get_time() + seconds(10);
+        while self.simulation.get_submission_result(id).is_none() {
+            assert!(self.simulation.get_time() < deadline, "pawl_sendTransaction has no answer");
+            self.simulation.run_for(Duration::from_millis(1));
+        }
+        self.simulation.get_submission_result(id).unwrap().clone()
+    }
+
+    #[track_caller]
+    fn acknowledge(&mut self, transaction: &Transaction) {
+        let expected = SubmissionResult::Acknowledged(compute_hash(transaction));
+        assert_eq!(self.submit_transaction(transaction), expected);
+    }
+
+    fn send_to_node(&mut self, machine: usize, role: NodeRole, transaction: &Transaction) {
+        let raw = RawTransaction::encode(transaction);
+        self.simulation.call_node(machine, role, |node| node.send_transaction(&raw)).unwrap();
+    }
+
+    fn is_in_mempool(&self, machine: usize, transaction: &Transaction) -> bool {
+        let node = self.simulation.get_node(machine, NodeRole::Enforcing);
+        node.has_transaction(&compute_hash(transaction))
+    }
+
+    fn get_answer(&self, transaction: &Transaction) -> Answer {
+        self.simulation.get_answer(PAYER, &compute_hash(transaction)).unwrap()
+    }
+
+    /// Gives a node one child of `parent` for each of `bodies`, and returns the last.
+    fn mine_branch(
+        &mut self,
+        (machine, role): (usize, NodeRole),
+        mut parent: BlockId,
+        bodies: impl IntoIterator<Item = Vec<Transaction>>,
+    ) -> BlockId {
+        for transactions in bodies {
+            let block;
+            (parent, block) = self.simulation.create_block(parent, transactions);
+            self.simulation.call_node(machine, role, |node| node.submit_block(&block));
+        }
+        parent
+    }
+
+    fn mine_block(&mut self, transactions: Vec<Transaction>) -> BlockId {
+        self.mine_branch((MINER, NodeRole::Enforcing), self.get_tip(MINER), [transactions])
+    }
+
+    /// Mines the miner's mempool in `block_count` blocks, 3 s apart, and waits until they are final.
+    fn finalize_mempool(&mut self, block_count: usize) {
+        for _ in 0..block_count {
+            self.run_for(3);
+            let node = self.simulation.get_node(MINER, NodeRole::Enforcing);
+            self.mine_block(node.list_transactions(usize::MAX));
+        }
+        self.run_for(20);
+    }
+
+    fn set_policy(&mut self, policy: MempoolPolicy) {
+        for machine in 0..=PAYER {
+            self.simulation.apply_action(BitcoinAction::SetMempoolPolicy { machine, policy });
+        }
+        self.simulation.call_node(PAYER, NodeRole::Border, |node| node.set_policy(policy));
+    }
+
+    fn stop_pawl(&mut self, machine: usize) {
+        self.simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: true });
+    }
+
+    fn start_pawl(&mut self, machine: usize) {
+        self.simulation.apply_action(BitcoinAction::Start { machine, disk: Medium::Intact });
+    }
+
+    /// Restarts pawl and the enforcing node, which loses its mempool.
+    fn cut_power(&mut self, machine: usize) {
+        let role = NodeRole::Enforcing;
+        self.stop_pawl(machine);
+        self.simulation.apply_action(BitcoinAction::KillNode { machine, role });
+        self.simulation.apply_action(BitcoinAction::StartNode {
+            machine,
+            role,
+            disk: NodeDisk::Flushed,
+        });
+        self.start_pawl(machine);
+    }
+
+    /// Stops the payer's pawl, finalizes a block with `transactions`, and gives the payer's node with
+    /// `role` a heavier fork with `bodies`.
+    fn mine_unread_fork(
+        &mut self,
+        role: NodeRole,
+        transactions: Vec<Transaction>,
+        bodies: Vec<Vec<Transaction>>,
+    ) {
+        let parent = self.get_tip(PAYER);
+        self.stop_pawl(PAYER);
+        self.mine_block(transactions);
+        self.run_for(20);
+        self.mine_branch((PAYER, role), parent, bodies);
+    }
+}
+
+#[test]
+fn acknowledged_payment_and_its_parent_survive_a_power_loss_at_the_answer() {
+    let mut network = Network::new();
+    (0..PAYER).for_each(|machine| {
+        network
+            .simulation
+            .apply_action(BitcoinAction::SetMempoolPolicy { machine, policy: FULL_MEMPOOL })
+    });
+    network.simulation.call_node(PAYER, NodeRole::Border, |node| node.set_policy(FULL_MEMPOOL));
+    let parent = network.create_payment();
+    let child = create_child(&parent, FEE, 0);
+    network.send_to_node(PAYER, NodeRole::Enforcing, &parent);
+    network.acknowledge(&child);
+    network.cut_power(PAYER);
+    assert_eq!([&parent, &child].map(|it| network.get_answer(it)), [PENDING; 2]);
+    network.set_policy(MempoolPolicy::default());
+    network.finalize_mempool(5);
+    assert_eq!(network.get_answer(&child), Answer::Final);
+    assert_eq!(network.simulation.get_gadget(PAYER).unwrap().get_backend().count_outbox_rows(), 0);
+}
+
+#[test]
+fn payment_is_pending_until_a_conflict_is_final_and_then_stays_failed() {
+    let mut network = Network::new();
+    let payment = network.create_payment();
+    let (child, conflict) = (create_child(&payment, FEE, 0), create_conflict(&payment, FEE));
+    network.acknowledge(&payment);
+    network.acknowledge(&child);
+    let expected = SubmissionResult::Refused("txn-mempool-conflict".into());
+    assert_eq!(network.submit_transaction(&conflict), expected);
+    network.mine_block(vec![conflict.clone()]);
+    network.run_for(9);
+    assert_eq!([&payment, &child].map(|it| network.get_answer(it)), [PENDING; 2]);
+    network.run_for(10);
+    network.cut_power(PAYER);
+    network.run_for(5);
+    assert_eq!([&payment, &child].map(|it| network.get_answer(it)), [create_failure(&conflict); 2]);
+    assert_eq!(
+        network.submit_transaction(&child),
+        SubmissionResult::Failed(compute_hash(&conflict))
+    );
+}
+
+#[test]
+fn payment_is_paid_if_the_block_of_its_conflict_is_displaced() {
+    let mut network = Network::new();
+    let (payment, parent) = (network.create_payment(), network.get_tip(MINER));
+    // Its fee is too low for a mempool.
+    let mut conflict = payment.clone();
+    conflict.output[0].value += bitcoin::Amount::from_sat(FEE);
+    network.acknowledge(&payment);
+    network.mine_block(vec![conflict.clone()]);
+    network.run_for(5);
+    network.mine_branch((MINER, NodeRole::Enforcing), parent, [vec![], vec![]]);
+    network.finalize_mempool(3);
+    assert_eq!(network.get_answer(&payment), Answer::Final);
+    assert_eq!(network.get_answer(&conflict), create_failure(&payment));
+}
+
+#[test]
+fn full_outbox_refuses_a_payment_and_evicts_none() {
+    let mut network = Network::new();
+    let mut payments = Vec::new();
+    loop {
+        let mut payment = network.simulation.create_payment(4 << 20, 0);
+        payment.output[0].script_pubkey = ScriptBuf::from_bytes(vec![0; 3 << 20]);
+        if network.submit_transaction(&payment) == SubmissionResult::Overloaded {
+            assert!(!network.is_in_mempool(PAYER, &payment));
+            break;
+        }
+        payments.push(compute_hash(&payment));
+        assert!(payments.len() < 100, "the outbox has no limit");
+    }
+    network.set_policy(FULL_MEMPOOL);
+    network.run_for(10);
+    let payment = network.create_payment();
+    assert_eq!(network.submit_transaction(&payment), SubmissionResult::Overloaded);
+    assert_eq!(payments.len(), 86);
+    assert!(payments.iter().all(|it| network.simulation.get_answer(PAYER, it) == Some(PENDING)));
+}
+
+#[test]
+fn answer_is_unknown_only_if_the_node_may_have_the_payment() {
+    let mut network = Network::new();
+    let (payment, role) = (network.create_payment(), NodeRole::Enforcing);
+    network.simulation.apply_action(BitcoinAction::PauseNode {
+        machine: PAYER,
+        role,
+        duration: seconds(5),
+    });
+    let time = network.simulation.get_time() + seconds(1);
+    network.simulation.schedule_action(time, BitcoinAction::KillNode { machine: PAYER, role });
+    assert!(matches!(network.submit_transaction(&payment), SubmissionResult::Unknown(_)));
+    assert_eq!(network.submit_transaction(&payment), SubmissionResult::NodeUnavailable);
+    network.simulation.apply_action(BitcoinAction::StartNode {
+        machine: PAYER,
+        role,
+        disk: NodeDisk::Flushed,
+    });
+    network.run_for(2);
+    network.acknowledge(&payment);
+    network.simulation.apply_action(BitcoinAction::KillNode { machine: PAYER, role });
+    network.acknowledge(&payment);
+}
+
+/// Returns 30 blocks with one payment each, a child of the previous one. Each has a wallet's lock time.
+fn create_chained_blocks(network: &mut Network) -> Vec<Vec<Transaction>> {
+    let height = network.get_tip(PAYER).height;
+    let mut payments = vec![network.create_payment()];
+    (1..30).for_each(|index| {
+        payments.push(create_child(&payments[index - 1], FEE, height + index as u64))
+    });
+    payments.into_iter().map(|it| vec![it]).collect()
+}
+
+#[test]
+fn payments_of_a_fork_that_pawl_never_read_become_final() {
+    for role in [NodeRole::Enforcing, NodeRole::Border] {
+        let mut network = Network::new();
+        let bodies = create_chained_blocks(&mut network);
+        network.mine_unread_fork(role, Vec::new(), bodies.clone());
+        network.start_pawl(PAYER);
+        network.finalize_mempool(35);
+        assert!(bodies.iter().all(|it| network.get_answer(&it[0]) == Answer::Final), "{role:?}");
+    }
+}
+
+#[test]
+fn invalidated_branch_is_read_after_a_power_loss_at_the_invalidation() {
+    let mut network = Network::new();
+    let bodies = create_chained_blocks(&mut network);
+    network.mine_unread_fork(NodeRole::Enforcing, Vec::new(), bodies.clone());
+    network.start_pawl(PAYER);
+    while network.get_tip(PAYER).height > network.get_tip(MINER).height {
+        network.simulation.run_for(Duration::from_micros(100));
+    }
+    network.stop_pawl(PAYER);
+    network.start_pawl(PAYER);
+    assert_eq!(
+        network.get_answer(&bodies[29][0]),
+        Answer::Unfinalized(TransactionState::Undecided)
+    );
+    network.finalize_mempool(35);
+    assert!(bodies.iter().all(|it| network.get_answer(&it[0]) == Answer::Final));
+}
+
+#[test]
+fn payment_of_a_border_fork_fails_by_a_conflict_that_was_final_before_it_was_read() {
+    let mut network = Network::new();
+    let (payment, parent) = (network.create_payment(), network.get_tip(PAYER));
+    let (child, conflict) = (create_child(&payment, FEE, 0), create_conflict(&payment, FEE));
+    network.mine_block(vec![conflict.clone()]);
+    network.finalize_mempool(3);
+    // The flush at the start deletes the mirror's bodies, so the scan reads them from the node.
+    network.stop_pawl(PAYER);
+    network.start_pawl(PAYER);
+    network.run_for(20);
+    let descendants = std::iter::successors(Some(child), |it| Some(create_child(it, FEE, 0)));
+    let descendants = Vec::from_iter(descendants.take(140));
+    let child = descendants[139].clone();
+    let bodies = [vec![], vec![], vec![], vec![payment.clone()], descendants];
+    network.mine_branch((PAYER, NodeRole::Border), parent, bodies);
+    network.run_for(5);
+    assert_eq!([&payment, &child].map(|it| network.get_answer(it)), [create_failure(&conflict); 2]);
+}
+
+#[test]
+fn double_spend_of_a_border_fork_does_not_precede_an_acknowledged_payment() {
+    let mut network = Network::new();
+    let payment = network.create_payment();
+    let conflict = create_conflict(&payment, FEE);
+    network.acknowledge(&payment);
+    network.mine_unread_fork(NodeRole::Border, Vec::new(), vec![vec![conflict.clone()], vec![]]);
+    network.start_pawl(PAYER);
+    network.run_for(10);
+    network.set_policy(FULL_MEMPOOL);
+    network.set_policy(MempoolPolicy::default());
+    network.cut_power(PAYER);
+    network.finalize_mempool(5);
+    assert_eq!(network.get_answer(&conflict), create_failure(&payment));
+}
+
+#[test]
+fn spend_of_a_displaced_coinbase_fails_by_the_final_one() {
+    let mut network = Network::new();
+    let parent = network.get_tip(PAYER);
+    let final_block = network.mine_block(Vec::new());
+    network.run_for(20);
+    let payment = network.simulation.create_payment(FEE, 0);
+    let root = network.mine_branch((PAYER, NodeRole::Border), parent, [vec![payment]]);
+    let [final_coinbase, coinbase] =
+        [final_block, root].map(|it| network.simulation.list_transactions(&it.hash).remove(0).body);
+    let spend = create_child(&coinbase, FEE, 0);
+    network.mine_branch((PAYER, NodeRole::Border), root, [vec![spend.clone()]]);
+    network.run_for(5);
+    assert_eq!(network.get_answer(&spend), create_failure(&final_coinbase));
+}
+
+#[test]
+fn original_is_withheld_while_its_acknowledged_replacement_is_non_final() {
+    let mut network = Network::new();
+    let (original, parent) = (network.create_payment(), network.get_tip(PAYER));
+    network.acknowledge(&original);
+    network.run_for(1);
+    network.stop_pawl(PAYER);
+    network.mine_block(Vec::new());
+    network.run_for(20);
+    // The payer's node is on a longer branch, and cannot hear of the final one.
+    let sides = Vec::from_iter((0..=PAYER).map(|it| (it == PAYER).into()));
+    let partition = pawl_sim::Partition { sides, is_one_way: false, holds_frames: false };
+    network.simulation.apply_action(BitcoinAction::SetPartition(Some(partition)));
+    let tip = network.mine_branch((PAYER, NodeRole::Enforcing), parent, vec![Vec::new(); 5]);
+    let policy = MempoolPolicy { has_replacement: true, ..MempoolPolicy::default() };
+    network.simulation.call_node(PAYER, NodeRole::Enforcing, |node| node.set_policy(policy));
+    network.start_pawl(PAYER);
+    network.run_for(10);
+    let mut replacement = create_conflict(&original, FEE);
+    replacement.lock_time = bitcoin::absolute::LockTime::from_consensus(tip.height as u32);
+    network.acknowledge(&replacement);
+
+    network.simulation.apply_action(BitcoinAction::SetPartition(None));
+    network.run_for(60);
+    let message = BitcoinMessage::Transactions(vec![RawTransaction::encode(&original)]);
+    network.simulation.apply_action(BitcoinAction::SendMessage { machine: PAYER, message });
+    network.run_for(5);
+    assert_eq!(network.get_tip(PAYER), network.get_tip(MINER));
+    assert_eq!([&original, &replacement].map(|it| network.is_in_mempool(PAYER, it)), [false; 2]);
+    assert_eq!([&original, &replacement].map(|it| network.get_answer(it)), [PENDING; 2]);
+    // The miner has had the original all along.
+    network.finalize_mempool(1);
+    assert_eq!(network.get_answer(&replacement), create_failure(&original));
+}
+
+#[test]
+fn newest_acknowledged_conflict_is_restored_and_a_refused_one_blocks_no_other() {
+    let mut network = Network::new();
+    network.set_policy(MempoolPolicy { has_replacement: true, ..MempoolPolicy::default() });
+    let original = network.create_payment();
+    let replacement = create_conflict(&original, FEE);
+    network.acknowledge(&original);
+    network.acknowledge(&replacement);
+    // A repetition does not make it newer.
+    network.acknowledge(&original);
+    network.cut_power(PAYER);
+    network.run_for(10);
+    assert!(network.is_in_mempool(PAYER, &replacement));
+
+    let expensive = network.simulation.create_payment(1000 * FEE, 0);
+    let mut cheap = expensive.clone();
+    cheap.output[0].value += bitcoin::Amount::from_sat(999 * FEE);
+    network.acknowledge(&expensive);
+    network.set_policy(MempoolPolicy { min_fee_rate: u32::MAX.into(), has_replacement: false });
+    network.set_policy(MempoolPolicy::default());
+    network.acknowledge(&cheap);
+    network.set_policy(FULL_MEMPOOL);
+    network.run_for(20);
+    assert!(network.is_in_mempool(PAYER, &expensive));
+}
+
+#[test]
+fn payment_that_is_acknowledged_when_mined_is_paid_after_its_block_is_displaced() {
+    let mut network = Network::new();
+    let (parent, fork) = (network.create_payment(), network.get_tip(PAYER));
+    let child = create_child(&parent, FEE, 0);
+    network.mine_block(vec![parent.clone(), child.clone()]);
+    network.run_for(1);
+    network.acknowledge(&child);
+    network.cut_power(PAYER);
+    network.set_policy(FULL_MEMPOOL);
+    network.mine_branch((MINER, NodeRole::Enforcing), fork, [vec![], vec![]]);
+    network.run_for(30);
+    assert_eq!([&parent, &child].map(|it| network.get_answer(it)), [PENDING; 2]);
+    network.set_policy(MempoolPolicy::default());
+    network.finalize_mempool(5);
+    assert_eq!(network.get_answer(&child), Answer::Final);
+}
+
+#[test]
+fn payment_of_a_final_only_wallet_survives_an_invalidation_and_a_power_loss() {
+    let mut network = Network::new();
+    let payment = network.create_payment();
+    network.mine_unread_fork(NodeRole::Enforcing, Vec::new(), vec![Vec::new(); 5]);
+    network.send_to_node(PAYER, NodeRole::FinalOnly, &payment);
+    network.set_policy(FULL_MEMPOOL);
+    network.start_pawl(PAYER);
+    network.run_for(10);
+    network
+        .simulation
+        .apply_action(BitcoinAction::KillNode { machine: PAYER, role: NodeRole::FinalOnly });
+    network.cut_power(PAYER);
+    assert_eq!(network.get_answer(&payment), PENDING);
+    network.set_policy(MempoolPolicy::default());
+    network.finalize_mempool(5);
+    assert_eq!(network.get_answer(&payment), Answer::Final);
+}
+
+#[test]
+fn unannounced_payments_that_an_invalidation_evicts_become_final() {
+    let mut network = Network::new();
+    network.mine_unread_fork(NodeRole::Enforcing, Vec::new(), vec![Vec::new(); 5]);
+    let payments = Vec::from_iter((0..10_000).map(|_| network.create_payment()));
+    payments.iter().for_each(|it| network.send_to_node(PAYER, NodeRole::Enforcing, it));
+    network.start_pawl(PAYER);
+    network.run_for(10);
+    assert!(!network.is_in_mempool(PAYER, &payments[0]));
+    network.finalize_mempool(15);
+    assert!(payments.iter().all(|it| network.get_answer(it) == Answer::Final));
+}
+
+#[test]
+fn burst_reaches_every_mempool_without_a_block() {
+    for role in [NodeRole::Enforcing, NodeRole::Border] {
+        let mut network = Network::new();
+        let payments = Vec::from_iter((0..20_000).map(|_| network.create_payment()));
+        let request =
+            NodeRequest::SendTransactions(payments.iter().map(RawTransaction::encode).collect());
+        network.simulation.call_node(PAYER, role, |node| node.execute_request(request));
+        network.run_for(90);
+        let nodes =
+            (0..=PAYER).map(|it| (it, NodeRole::Enforcing)).chain([(PAYER, NodeRole::Border)]);
+        for (machine, target_role) in nodes {
+            let node = network.simulation.get_node(machine, target_role);
+            let count =
+                payments.iter().filter(|it| node.has_transaction(&compute_hash(it))).count();
+            assert_eq!(
+                count,
+                payments.len(),
+                "from the {role:?} node to the {target_role:?} node of {machine}"
+            );
+        }
+    }
+}
+
+#[test]
+fn relayed_payment_returns_from_a_link_after_a_power_loss() {
+    let mut network = Network::new();
+    let payment = network.create_payment();
+    network.send_to_node(PAYER, NodeRole::Enforcing, &payment);
+    network.run_for(2);
+    network.cut_power(MINER);
+    assert!(!network.is_in_mempool(MINER, &payment));
+    network.run_for(10);
+    assert!(network.is_in_mempool(MINER, &payment));
+}
