@@ -107,6 +107,13 @@ groups:
         annotations:
           summary: "The {{ $labels.role }} node of {{ $labels.instance }} is down or fails a check. pawl status gives the reason."
 
+      - alert: PawlOutboxFilling
+        expr: pawl_outbox_used_ratio > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The outbox of {{ $labels.instance }} is nearly full of unmined payments, and will refuse new ones. List them with pawl_getOutbox."
+
       # The last sample keeps this alert and the next one firing while pawl restarts.
       - alert: PawlBorderDiverged
         expr: last_over_time(pawl_border_state{state="diverged"}[1h]) == 1

@@ -2,7 +2,7 @@
 //! the chain's own node shows.
 
 use pawl_certificate::{Amount, BitcoinHeader, Hash, PublicKey, RawHeader, Seats};
-use pawl_status::{BorderState, RefusedFork};
+use pawl_status::{BorderState, OutboxEntry, RefusedFork};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,17 @@ define_methods! {
         /// The chain's own serialization, in hexadecimal.
         pub transaction: String,
     } -> crate::SentTransaction | InapplicableTransaction | MempoolFull | DeclinedTransaction | UnknownOutcome;
+
+    /// Returns the transactions that this node submits until they are final or have failed, by ascending hash.
+    "pawl_getOutbox" GetOutbox {
+        /// The last hash of the previous page.
+        pub after: Option<Hash>,
+        pub limit: Option<usize>,
+    } -> Vec<OutboxEntry>;
+
+    /// Removes a transaction and its descendants from the outbox. They can still be mined. Needs
+    /// `work_chain.allow_forget_transaction`.
+    "pawl_forgetTransaction" ForgetTransaction { pub transaction_hash: Hash } -> ();
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -24,6 +24,19 @@ pub struct WorkChainStatus {
     pub is_activated: bool,
     /// Until then, the share of the last 2,016 blocks that signal, rounded down.
     pub signal_percent: Option<u8>,
+    pub outbox_transaction_count: usize,
+    /// The share of the capacity for acknowledged transactions that is used. From 100 on, new ones are refused.
+    pub outbox_used_percent: u64,
+}
+
+/// A transaction that a node submits until it is final or has failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct OutboxEntry {
+    pub transaction_hash: Hash,
+    /// Whether it is from a client or the final-only node, or an ancestor of such a one. Any other expires.
+    pub is_acknowledged: bool,
+    /// Whether the enforcing node has refused its newest submission.
+    pub is_refused: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

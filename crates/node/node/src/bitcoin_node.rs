@@ -12,7 +12,7 @@ use pawl_certificate::Bls;
 use pawl_disk::DiskStore;
 use pawl_gadget::{EngineError, Gadget, Input, Output};
 use pawl_mining_gateway::{GatewayRequest, MiningGateway};
-use pawl_rpc::{RpcServer, TransactionRequest};
+use pawl_rpc::{OutboxChange, RpcServer, TransactionMethods, TransactionRequest};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -80,9 +80,11 @@ pub(crate) async fn start_bitcoin_node(
     let node = OpenedNode::open(config_path, config, signals, chain_id, open_store).await?;
     let client = work_chain.enforcing_node.create_client()?;
     let (transaction_sender, transaction_requests) = mpsc::channel(MAX_QUEUED_TRANSACTIONS);
+    let methods =
+        TransactionMethods::new(client, transaction_sender, work_chain.allow_forget_transaction);
     let rpc = node
         .start_rpc_server(async |config, store| {
-            RpcServer::start_beside_node(config, store, &genesis, client, transaction_sender).await
+            RpcServer::start_beside_node(config, store, &genesis, methods).await
         })
         .await?;
     let endpoints = work_chain.create_endpoints()?;
@@ -195,11 +197,12 @@ impl HostedChain for BitcoinNode {
                 let gateway = self.gateway.as_mut().expect("only a gateway has requests");
                 gateway.handle_request(&mut self.gadget, now, request)?;
             }
-            BitcoinEvent::Transaction((transaction, reply)) => {
+            BitcoinEvent::Transaction((change, reply)) => {
                 let id = self.transaction_replies.last_key_value().map_or(0, |(id, _)| id + 1);
                 self.transaction_replies.insert(id, reply);
-                self.gadget.call_backend(now, |it, context| {
-                    it.submit_transaction(context, id, transaction)
+                self.gadget.call_backend(now, |backend, context| match change {
+                    OutboxChange::Submit(it) => backend.submit_transaction(context, id, it),
+                    OutboxChange::Forget(hash) => backend.forget_transaction(context, id, &hash),
                 })?;
             }
         }

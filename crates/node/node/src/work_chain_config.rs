@@ -13,6 +13,9 @@ pub struct WorkChainConfig {
     /// Keeps pawl from switching the enforcing node to a lighter branch in order to validate it.
     #[serde(default)]
     pub serves_miners: bool,
+    /// Lets every RPC client remove transactions from the outbox.
+    #[serde(default)]
+    pub allow_forget_transaction: bool,
     pub enforcing_node: WorkNodeConfig,
     pub border_node: Option<WorkNodeConfig>,
     pub final_only_node: Option<WorkNodeConfig>,

@@ -51,6 +51,16 @@ pub(crate) fn add_work_chain_status(registry: &mut Registry, status: &WorkChainS
             parse_work(&status.border_branch_work),
         ),
         (
+            "outbox_transactions",
+            "Transactions in the outbox",
+            Some(status.outbox_transaction_count as f64),
+        ),
+        (
+            "outbox_used_ratio",
+            "Used share of the outbox's capacity for acknowledged transactions",
+            Some(status.outbox_used_percent as f64 / 100.0),
+        ),
+        (
             "certified_block_rejected",
             "1 while the enforcing node rejects a certified block",
             Some(status.is_certified_block_rejected.into()),

@@ -7,17 +7,15 @@ use pawl_bitcoin::{
     BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, StakeOutput, create_receipts,
     read_body,
 };
-use pawl_bitcoin_driver::RpcClient;
 use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, RawHeader};
 use pawl_gadget::{CheckpointChain, EngineError, Gadget};
 use pawl_store::Store;
-use tokio::sync::mpsc;
 
 use crate::{
     RpcConfig, RpcServer, ServedEngine,
     address_format::AddressFormat,
     bitcoin_transactions::{
-        TransactionMethods, TransactionRequest, get_deposit_proof, get_transaction,
+        TransactionMethods, forget_transaction, get_deposit_proof, get_transaction,
         send_transaction,
     },
     blocks::DEFAULT_DAG_HEIGHTS,
@@ -56,17 +54,16 @@ impl ServedEngine for BitcoinGadget {
 }
 
 impl RpcServer<BitcoinGadget> {
-    /// Binds the port. `store` is that of the gadget, and `client` reaches its enforcing node.
+    /// Binds the port. `store` is that of the gadget.
     pub async fn start_beside_node(
         config: &RpcConfig,
         store: Arc<dyn Store>,
         genesis: &BitcoinGenesis,
-        client: RpcClient,
-        requests: mpsc::Sender<TransactionRequest>,
+        transaction_methods: TransactionMethods,
     ) -> io::Result<Self> {
         let (network, anchor) = (genesis.work_chain, genesis.anchor);
         let format = AddressFormat(Some(network));
-        let node = Arc::new(TransactionMethods::new(client, requests));
+        let node = Arc::new(transaction_methods);
         let register_methods = move |builder: &mut RegistryBuilder| {
             add_lookup(builder, LookupKind::Point, move |gadget, status, _: GetWorkChain| {
                 describe_work_chain(gadget, status, network.to_string(), anchor)
@@ -85,6 +82,10 @@ impl RpcServer<BitcoinGadget> {
             });
             add_node_method(builder, &node, get_deposit_proof);
             add_node_method(builder, &node, send_transaction);
+            add_node_method(builder, &node, forget_transaction);
+            add_lookup(builder, LookupKind::Scan, |gadget, _, GetOutbox { after, limit }| {
+                Ok(gadget.get_backend().list_outbox(after, resolve_limit(limit, MAX_PAGE_SIZE)?))
+            });
         };
         Self::start_with_methods(config, store, format, register_methods).await
     }

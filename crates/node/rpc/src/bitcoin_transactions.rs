@@ -2,7 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pawl_api::{methods::GetDepositProof, work_chain::SendRawTransaction, *};
+use pawl_api::{
+    methods::GetDepositProof,
+    work_chain::{ForgetTransaction, SendRawTransaction},
+    *,
+};
 use pawl_bitcoin::{BitcoinBackend, RawTransaction, SubmissionResult, TransactionState};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_tip};
 use pawl_certificate::{BlockId, DepositProof, Hash};
@@ -28,20 +32,35 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_NODE_CALLS: usize = 2;
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// Asks the event loop to call [`BitcoinBackend::submit_transaction`], and to reply with its result.
-pub type TransactionRequest = (RawTransaction, oneshot::Sender<SubmissionResult>);
+/// JSON-RPC's "method not found".
+const DISABLED_METHOD_CODE: i32 = -32601;
 
-pub(crate) struct TransactionMethods {
+pub enum OutboxChange {
+    /// For [`BitcoinBackend::submit_transaction`].
+    Submit(RawTransaction),
+    /// For [`BitcoinBackend::forget_transaction`].
+    Forget(Hash),
+}
+
+/// Asks the event loop to change the outbox, and to reply with the backend's result.
+pub type TransactionRequest = (OutboxChange, oneshot::Sender<SubmissionResult>);
+
+pub struct TransactionMethods {
     /// Reaches the enforcing node, which holds the mempool.
     client: RpcClient,
     permits: Semaphore,
     requests: mpsc::Sender<TransactionRequest>,
+    allows_forget: bool,
 }
 
 impl TransactionMethods {
-    pub fn new(client: RpcClient, requests: mpsc::Sender<TransactionRequest>) -> Self {
+    pub fn new(
+        client: RpcClient,
+        requests: mpsc::Sender<TransactionRequest>,
+        allows_forget: bool,
+    ) -> Self {
         let permits = Semaphore::new(MAX_NODE_CALLS);
-        Self { client: client.with_timeout(NODE_TIMEOUT), permits, requests }
+        Self { client: client.with_timeout(NODE_TIMEOUT), permits, requests, allows_forget }
     }
 
     /// Returns whether the mempool has the transaction, and a tip that is not older than that answer.
@@ -168,7 +187,9 @@ pub(crate) async fn send_transaction(
     let bytes = const_hex::decode(transaction).map_err(|error| {
         RpcError::for_parameter("transaction", format!("not a transaction: {error}"))
     })?;
-    let request = send_request(&methods.requests, |reply| (RawTransaction(bytes.into()), reply));
+    let request = send_request(&methods.requests, |reply| {
+        (OutboxChange::Submit(RawTransaction(bytes.into())), reply)
+    });
     let result = timeout(NODE_TIMEOUT, request).await;
     Err(
         match result
@@ -177,6 +198,7 @@ pub(crate) async fn send_transaction(
             SubmissionResult::Acknowledged(transaction_hash) => {
                 return Ok(SentTransaction { transaction_hash });
             }
+            SubmissionResult::Forgotten => unreachable!("the request is a submission"),
             SubmissionResult::Undecodable => RpcError::for_parameter(
                 "transaction",
                 "not a transaction in the chain's serialization",
@@ -211,4 +233,19 @@ pub(crate) async fn send_transaction(
             ),
         },
     )
+}
+
+pub(crate) async fn forget_transaction(
+    methods: Arc<TransactionMethods>,
+    _: EngineHandle,
+    ForgetTransaction { transaction_hash }: ForgetTransaction,
+) -> Result<(), RpcError> {
+    if !methods.allows_forget {
+        let message =
+            "pawl_forgetTransaction needs work_chain.allow_forget_transaction = true".into();
+        return Err(RpcError { code: DISABLED_METHOD_CODE, message, data: None });
+    }
+    send_request(&methods.requests, |reply| (OutboxChange::Forget(transaction_hash), reply))
+        .await
+        .map(drop)
 }

@@ -44,7 +44,7 @@ mod transport;
 mod view;
 mod view_source;
 
-pub use bitcoin_transactions::TransactionRequest;
+pub use bitcoin_transactions::{OutboxChange, TransactionMethods, TransactionRequest};
 pub use chain_id_preimage::{ensure_chain_id_preimage, has_chain_id_preimage};
 pub use recovered_history::{
     has_first_chain, load_recovery_info, store_first_chain_id, store_recovered_entries,

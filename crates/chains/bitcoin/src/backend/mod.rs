@@ -14,7 +14,7 @@ use pawl_gadget::{
     StakeStatus, SyncTicket,
 };
 use pawl_peers::{ConnectionId, Quota};
-use pawl_status::RefusedFork;
+use pawl_status::{OutboxEntry, RefusedFork};
 use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{
@@ -205,8 +205,21 @@ impl BitcoinBackend {
         self.transactions.submissions.poll_completion(ticket)
     }
 
-    pub fn count_outbox_rows(&self) -> usize {
-        self.transactions.count_outbox_rows()
+    /// Removes a transaction and its descendants from the outbox. The result for `id` follows the sync.
+    pub fn forget_transaction(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        hash: &Hash,
+    ) -> StoreResult<()> {
+        self.transactions.outbox.forget_transaction(hash)?;
+        self.transactions.submissions.complete_submission(context, id, SubmissionResult::Forgotten);
+        Ok(())
+    }
+
+    /// Returns up to `limit` rows of the outbox, in ascending order of their hashes.
+    pub fn list_outbox(&self, after: Option<Hash>, limit: usize) -> Vec<OutboxEntry> {
+        self.transactions.outbox.iter_entries(after).take(limit).collect()
     }
 
     /// Returns whether the final-only node is connected and has caught up, and its tip is final.

@@ -58,6 +58,8 @@ impl BitcoinBackend {
             rejected_block,
             is_activated: self.activation.is_activated(),
             signal_percent: self.activation.get_signal_percent(),
+            outbox_transaction_count: self.transactions.outbox.count_rows(),
+            outbox_used_percent: self.transactions.outbox.get_used_percent(),
             ..divergence.create_status(*now)
         }
     }

@@ -37,6 +37,8 @@ pub enum SubmissionResult {
     Overloaded,
     /// The enforcing node is disconnected or catching up, and has not received it.
     NodeUnavailable,
+    /// The answer to a request to forget a transaction, once the outbox durably lacks it.
+    Forgotten,
     /// It is not acknowledged, but the node may have it.
     Unknown(&'static str),
 }
@@ -109,11 +111,16 @@ impl Submissions {
         Some((id, result))
     }
 
-    fn complete_submission(&mut self, context: &mut Context, id: u64, result: SubmissionResult) {
+    pub fn complete_submission(
+        &mut self,
+        context: &mut Context,
+        id: u64,
+        result: SubmissionResult,
+    ) {
         let ticket = match result {
-            SubmissionResult::Acknowledged(_) | SubmissionResult::Failed(_) => {
-                context.persistence.request_sync()
-            }
+            SubmissionResult::Acknowledged(_)
+            | SubmissionResult::Failed(_)
+            | SubmissionResult::Forgotten => context.persistence.request_sync(),
             _ => SyncTicket::default(),
         };
         self.completions.push_back((ticket, id, result));

@@ -70,7 +70,7 @@ pub(crate) struct NodeView {
 }
 
 pub(crate) struct Transactions {
-    outbox: Outbox,
+    pub outbox: Outbox,
     pub scan: FinalScan,
     pub submissions: Submissions,
     /// For the enforcing and the border node.
@@ -126,10 +126,6 @@ impl Transactions {
     pub fn get_deadline(&self) -> Option<Duration> {
         let retry_time = self.submissions.get_retry_time(self.last_step_at);
         self.relay.get_deadline().into_iter().chain(retry_time).min()
-    }
-
-    pub fn count_outbox_rows(&self) -> usize {
-        self.outbox.count_rows()
     }
 
     /// Returns the state of a transaction that is neither final nor mined.

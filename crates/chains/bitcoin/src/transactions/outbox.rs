@@ -2,12 +2,13 @@
 //!
 //! No answer of a node removes a row. It only decides when the row is submitted next.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use indexmap::IndexMap;
 use pawl_certificate::Hash;
 use pawl_finality::receipt_tables::load_position;
+use pawl_status::OutboxEntry;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 use tracing::warn;
 
@@ -112,7 +113,7 @@ impl Entry {
     }
 }
 
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     store: Arc<dyn Store>,
     entries: BTreeMap<Hash, Entry>,
     /// By [`Origin`].
@@ -161,6 +162,20 @@ impl Outbox {
         self.entries.len()
     }
 
+    pub fn get_used_percent(&self) -> u64 {
+        (100 * self.used_bytes[Origin::Acknowledged as usize] / CAPACITY_BYTES) as u64
+    }
+
+    /// Yields the rows in ascending order of their hashes.
+    pub fn iter_entries(&self, after: Option<Hash>) -> impl Iterator<Item = OutboxEntry> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.entries.range((start, Bound::Unbounded)).map(|(hash, entry)| OutboxEntry {
+            transaction_hash: *hash,
+            is_acknowledged: entry.rank.0 == Origin::Acknowledged,
+            is_refused: entry.state == State::Refused,
+        })
+    }
+
     pub fn contains(&self, hash: &Hash) -> bool {
         self.entries.contains_key(hash)
     }
@@ -170,7 +185,7 @@ impl Outbox {
     }
 
     /// The caller checks this before it adds rows. Nothing is ever evicted.
-    pub fn has_capacity(&self, origin: Origin) -> bool {
+    pub(super) fn has_capacity(&self, origin: Origin) -> bool {
         self.used_bytes[origin as usize] < CAPACITY_BYTES
     }
 
@@ -235,7 +250,7 @@ impl Outbox {
 
     /// Stores `transaction` and makes it due, unless it is final or has failed. An existing row keeps the
     /// origin with the higher priority, and a verified copy.
-    pub fn add_transaction(
+    pub(super) fn add_transaction(
         &mut self,
         (origin, expiry_time_ms): (Origin, u64),
         kind: CopyKind,
@@ -248,7 +263,7 @@ impl Outbox {
         }
         for key in decoded.iter_parent_keys().chain([hash]) {
             if let Some(conflict) = self.load_conflict(&key)? {
-                return self.fail_transaction(&decoded, conflict);
+                return self.remove_descendants(&decoded, Some(conflict));
             }
         }
         let min_tip_height =
@@ -289,9 +304,9 @@ impl Outbox {
 
     /// Fails the rows that spend `output`, which the final transaction `conflict` has spent. The row of
     /// `conflict` has been removed.
-    pub fn fail_spenders(&mut self, output: &OutputId, conflict: Hash) -> StoreResult<()> {
+    pub(super) fn fail_spenders(&mut self, output: &OutputId, conflict: Hash) -> StoreResult<()> {
         while let Some(hash) = self.load_spenders(output)?.pop() {
-            self.fail_transaction(&self.load_row(&hash)?.1, conflict)?;
+            self.remove_descendants(&self.load_row(&hash)?.1, Some(conflict))?;
         }
         Ok(())
     }
@@ -301,8 +316,20 @@ impl Outbox {
         Ok(spenders.collect::<StoreResult<Vec<_>>>()?.concat())
     }
 
-    /// Replaces the rows of `root` and its descendants by tombstones.
-    fn fail_transaction(&mut self, root: &DecodedTransaction, conflict: Hash) -> StoreResult<()> {
+    /// Removes the row of `hash`, if there is one, and those of its descendants. They have not failed.
+    pub fn forget_transaction(&mut self, hash: &Hash) -> StoreResult<()> {
+        if self.contains(hash) {
+            self.remove_descendants(&self.load_row(hash)?.1, None)?;
+        }
+        Ok(())
+    }
+
+    /// Removes the rows of `root` and its descendants. With a `conflict`, tombstones replace them.
+    fn remove_descendants(
+        &mut self,
+        root: &DecodedTransaction,
+        conflict: Option<Hash>,
+    ) -> StoreResult<()> {
         let mut keys = IndexMap::from([(root.hash, Vec::from_iter(root.iter_keys()))]);
         let mut hashes = self.list_children(root)?;
         while let Some(hash) = hashes.pop() {
@@ -315,7 +342,9 @@ impl Outbox {
         // In reverse, so that after a crash the remaining descendants are still reachable from `root`.
         for (hash, keys) in keys.into_iter().rev() {
             let mut batch = Batch::default();
-            keys.iter().for_each(|key| batch.put(Table::FailedTransactions, &key.0, &conflict));
+            if let Some(conflict) = conflict {
+                keys.iter().for_each(|key| batch.put(Table::FailedTransactions, &key.0, &conflict));
+            }
             self.remove_row(&hash, batch)?;
         }
         Ok(())

@@ -27,6 +27,7 @@ const NODE_CASES: &[Case] = &[
     ("PawlSignerFailed", 0, &["pawl_signer_state:failed 1"]),
     ("PawlSignerUnused", 60, &["pawl_signer_state:standby 1x2"]),
     ("PawlNoSpareSigner", 300, &["pawl_signer_tolerated_failures 0x10"]),
+    ("PawlOutboxFilling", 300, &["pawl_outbox_used_ratio 0.9x10"]),
     ("PawlStakeEnding", 0, &["pawl_signer_stake_end_time_seconds 86400"]),
     ("", 0, &["pawl_signer_stake_end_time_seconds 0"]),
     ("PawlSignerNotSigning", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 100+30x10", "pawl_signer_last_signed_height 0x10", "pawl_signer_state:standby 0x10"]),

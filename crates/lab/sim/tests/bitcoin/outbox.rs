@@ -183,7 +183,10 @@ fn acknowledged_payment_and_its_parent_survive_a_power_loss_at_the_answer() {
     network.set_policy(MempoolPolicy::default());
     network.finalize_mempool(5);
     assert_eq!(network.get_answer(&child), Answer::Final);
-    assert_eq!(network.simulation.get_gadget(PAYER).unwrap().get_backend().count_outbox_rows(), 0);
+    assert_eq!(
+        network.simulation.get_gadget(PAYER).unwrap().get_backend().list_outbox(None, 1),
+        []
+    );
 }
 
 #[test]
@@ -243,6 +246,7 @@ fn full_outbox_refuses_a_payment_and_evicts_none() {
     let payment = network.create_payment();
     assert_eq!(network.submit_transaction(&payment), SubmissionResult::Overloaded);
     assert_eq!(payments.len(), 86);
+    assert_eq!(get_status(&network.simulation, PAYER).work_chain.unwrap().outbox_used_percent, 100);
     assert!(payments.iter().all(|it| network.simulation.get_answer(PAYER, it) == Some(PENDING)));
 }
 

@@ -239,6 +239,7 @@ impl Layout {
         WorkChainConfig {
             // Its miner uses the gateway.
             serves_miners: false,
+            allow_forget_transaction: false,
             enforcing_node: self.create_enforcing_node(node_index).create_config(network_directory),
             border_node,
             final_only_node,

@@ -15,6 +15,7 @@ mod mweb;
 mod node_checks;
 mod node_faults;
 mod operator;
+mod outbox;
 mod outbox_migration;
 mod recovery;
 mod relayed_parents;

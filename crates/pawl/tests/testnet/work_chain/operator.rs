@@ -78,6 +78,7 @@ pub fn start_pawl(
     let enforcing_node = node.create_config(Path::new("."));
     config.work_chain = Some(WorkChainConfig {
         serves_miners: false,
+        allow_forget_transaction: false,
         enforcing_node,
         border_node: None,
         final_only_node: None,

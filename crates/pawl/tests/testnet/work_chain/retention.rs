@@ -303,7 +303,7 @@ pub fn is_in_mempool(node: &WorkNode, hash: &Value) -> bool {
 /// Has pawl acknowledge a payment, which then expires from the enforcing node's mempool but stays in
 /// the border node's. It has [`FEE_PENALTY`].
 /// Returns its hash, and an unsent payment that spends the same coin.
-fn create_evicted_payment(cluster: &Cluster) -> (Value, Value) {
+pub fn create_evicted_payment(cluster: &Cluster) -> (Value, Value) {
     let node = cluster.get_enforcing_node(0);
     create_funded_wallet(node);
     let [payment, replacement] = [(); 2].map(|()| create_payment(node));

@@ -1,0 +1,142 @@
+//! The procedures of `docs/bitcoin-payments.md`.
+
+use std::fs;
+
+use pawl_api::{
+    ErrorCode, TransactionStatus,
+    work_chain::{ForgetTransaction, GetOutbox, SendRawTransaction},
+};
+use pawl_testnet::{process::stop_processes, work_chain::ensure_wallet};
+use serde_json::{Value, json};
+
+use super::{cluster::*, fixture::*, retention::*};
+use crate::support::*;
+
+/// Acknowledges a replaceable payment on a node with `arguments`. Returns its hash, and the answer to a
+/// conflict with 20 times its fee.
+fn attempt_replacement(
+    arguments: &[&str],
+    check: impl FnOnce(&Cluster, Value, Result<Value, String>),
+) {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    stop_processes(vec![cluster.start_node(node)]);
+    let _processes = (start_work_node(&cluster.launcher, node, arguments), cluster.start_pawl(0));
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let [payment, conflict] = [2, 40].map(|fee_rate| {
+        let outputs = json!({ create_address(node, "bech32").as_str().unwrap(): 0.0001 });
+        let unfunded = call_node(node, "createrawtransaction", json!([[], outputs]));
+        let options = json!({ "fee_rate": fee_rate, "replaceable": true });
+        let funded = call_node(node, "fundrawtransaction", json!([unfunded, options]));
+        let signed = call_node(node, "signrawtransactionwithwallet", json!([funded["hex"]]));
+        signed["hex"].as_str().unwrap().to_owned()
+    });
+    let hash = send_through_pawl(&cluster, &payment);
+    let result = call_pawl(cluster.get_rpc_url(0), SendRawTransaction { transaction: conflict });
+    let convert_hash =
+        |it: pawl_api::SentTransaction| json!(pawl_bitcoin_driver::NodeHash(it.transaction_hash));
+    check(&cluster, hash, result.map(convert_hash).map_err(|error| error.to_string()));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn conflict_is_refused_by_default_and_the_payment_is_paid() {
+    if !is_litecoin() {
+        return;
+    }
+    attempt_replacement(&[], |cluster, hash, result| {
+        let error = result.unwrap_err();
+        assert!(error.contains("txn-mempool-conflict (code 1013)"), "{error}");
+        mine_until_final(cluster, &[hash]);
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn replaced_payment_is_pending_until_its_replacement_is_final() {
+    attempt_replacement(&["-mempoolreplacement=1"], |cluster, hash, result| {
+        let conflict_hash = result.unwrap();
+        assert_eq!(get_transaction(cluster, 0, &hash).unwrap().status, TransactionStatus::Pending);
+        mine_blocks(cluster.get_enforcing_node(0), 1);
+        assert_eq!(wait_for_failure(cluster, 0, &hash), conflict_hash);
+    });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn withdrawals_of_a_final_only_wallet_survive_an_invalidation_and_a_kill_of_its_node() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, payer] =
+        [cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node];
+    let ([_process, payer_process], signer) =
+        (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    RUNTIME.block_on(async { ensure_wallet(&payer.create_client(), None).await }).unwrap();
+    call_node(node, "generatetoaddress", json!([1, create_address(payer, "bech32")]));
+    let final_hash = mine_blocks(node, 100);
+    wait_until("the payer has the coin", || get_tip_hash(payer) == final_hash);
+    stop_processes(vec![signer]);
+    call_node(node, "invalidateblock", json!([final_hash]));
+    call_node(node, "generatetodescriptor", json!([200, "raw(51)"]));
+    call_node(node, "reconsiderblock", json!([final_hash]));
+
+    let _signer = cluster.start_pawl(0);
+    let hashes = Vec::from_iter((0..20).map(|index| {
+        let address = create_address(payer, "bech32");
+        let parameters = json!({ "address": address, "amount": 0.0001, "fee_rate": 10, "comment": index.to_string() });
+        call_node(payer, "sendtoaddress", parameters)
+    }));
+    wait_until("the outbox has each payment", || {
+        let entries = call_pawl(cluster.get_rpc_url(0), GetOutbox { after: None, limit: None });
+        entries
+            .is_ok_and(|it| it.iter().filter(|entry| entry.is_acknowledged).count() == hashes.len())
+    });
+    drop(payer_process);
+    wait_until("the fork is displaced", || get_tip_hash(node) == final_hash);
+    mine_until_final(&cluster, &hashes);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn operator_can_forget_a_refused_payment_only_if_that_is_allowed() {
+    let cluster = Cluster::create_files();
+    let nodes = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let (_processes, signer) = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    let (hash, _) = create_evicted_payment(&cluster);
+    let (url, transaction_hash) = (cluster.get_rpc_url(0), hash.as_str().unwrap().parse().unwrap());
+    let list_outbox = |after| call_pawl(url, GetOutbox { after, limit: None }).ok();
+    let wait_for_refusal = || {
+        wait_until("the outbox has the refused payment", || {
+            list_outbox(None)
+                .iter()
+                .flatten()
+                .any(|it| it.transaction_hash == transaction_hash && it.is_refused)
+        })
+    };
+    wait_for_refusal();
+    assert!(
+        list_outbox(Some(transaction_hash))
+            .unwrap()
+            .iter()
+            .all(|it| it.transaction_hash > transaction_hash)
+    );
+    let error = call_pawl(url, ForgetTransaction { transaction_hash }).unwrap_err();
+    assert!(error.to_string().contains("work_chain.allow_forget_transaction"), "{error}");
+    drop(signer);
+
+    let path = cluster.launcher.network_directory.join("nodes/node-0/config.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(
+        path,
+        config.replace("allow_forget_transaction = false", "allow_forget_transaction = true"),
+    )
+    .unwrap();
+    let signer = cluster.start_pawl(0);
+    wait_for_refusal();
+    call_pawl(url, ForgetTransaction { transaction_hash }).unwrap();
+    drop(signer);
+    let _signer = cluster.start_pawl(0);
+    wait_until("pawl has no record of the payment", || {
+        get_transaction(&cluster, 0, &hash).is_err_and(|it| it.has_code(ErrorCode::NotFound))
+    });
+}
