@@ -113,8 +113,11 @@ impl BitcoinSimulation {
             }
             let machine = self.rng.random_range(0..self.machines.len());
             let (node, raw) = (get_node(machine), RawTransaction::encode(&deposit.transaction));
+            let is_stake_lock = deposit.transaction.output[0].script_pubkey.is_p2wsh();
             if node.is_responsive(self.now)
                 && self.config.machines[machine].kind == MachineKind::Honest
+                // `pawl stake lock` first asks the pawl node.
+                && (!is_stake_lock || self.machines[machine].process.is_some())
             {
                 let entry = (machine, node.start_count);
                 let result = self
