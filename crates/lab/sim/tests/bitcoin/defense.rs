@@ -230,7 +230,11 @@ fn probe_stops_the_pivot_time_of_the_displaced_blocks_only() {
 /// A proposal names a new deep stale block every 3 s, and a node then stalls for 300 ms, as in a real probe.
 #[test]
 fn proposals_that_name_stale_blocks_stop_no_pivot_time() {
-    let mut simulation = BitcoinSimulation::new(create_config(seconds(180), 0));
+    let mut config = create_config(seconds(180), 0);
+    // With several miners, the age would include the time until a tie is decided.
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    config.base.nodes[0].block_rate = 2.0;
+    let mut simulation = BitcoinSimulation::new(config);
     simulation.run_for(seconds(190));
     for _ in 0..350 {
         let (node, height) = (
@@ -249,7 +253,7 @@ fn proposals_that_name_stale_blocks_stop_no_pivot_time() {
     let (age, is_defending) =
         (simulation.get_max_final_age(), get_status(&simulation, 0).is_defending);
     assert!(
-        age < seconds(185) && !is_defending,
+        age < seconds(183) && !is_defending,
         "a block became final after {age:?}; defense: {is_defending}"
     );
 }
