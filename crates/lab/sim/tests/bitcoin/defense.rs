@@ -61,11 +61,20 @@ fn create_slow_config(censor_share: f64) -> BitcoinConfig {
 
 #[test]
 fn chain_with_150_second_blocks_finalizes_each_block_at_the_delay() {
-    // By default a block also waits for its child, which this seed once mines over 600 s later.
+    // By default a block also waits for its child, and no block is mined for 700 s.
     for (min_confirmation_count, expected_ages) in [(1, 600..602), (0, 602..3000)] {
         let mut config = create_slow_config(0.0);
         config.base.parameters.min_confirmation_count = min_confirmation_count;
+        let block_rate = config.base.nodes[0].block_rate;
         let mut simulation = BitcoinSimulation::new(config);
+        for (machine, (time_s, block_rate)) in
+            (0..4).flat_map(|it| [(it, (1800, 0.0)), (it, (2500, block_rate))])
+        {
+            simulation.schedule_action(
+                seconds(time_s),
+                BitcoinAction::SetBlockRate { machine, block_rate },
+            );
+        }
         simulation.run_for(seconds(3 * 3600));
         let age = simulation.get_max_final_age();
         assert!(expected_ages.contains(&age.as_secs()), "a block became final after {age:?}");
