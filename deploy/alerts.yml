@@ -146,12 +146,23 @@ groups:
             pawl_deposits_checkpoint_age_seconds > 120
             or (pawl_deposits_checkpoint_age_seconds and up offset 2m unless changes(pawl_deposits_checkpoint_height[2m]) > 0)
           ) unless max_over_time(pawl_deposits_awaiting_block[80s]) == 1
+          unless max_over_time(pawl_deposits_limit_reached[80s]) == 1
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has credited no checkpoint for two minutes. Its log names the database or the nodes."
 
+      # A limit that only waits for confirmations is no fault, unless those stop coming.
+      - alert: PawlCreditingHeld
+        expr: >
+          pawl_deposits_limit_reached == 1
+          and (pawl_deposits_stock_node_problem == 1 or pawl_deposits_checkpoint_age_seconds > 14400)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has reached its credit limit, and its stock node does not confirm the certified chain."
+
       - alert: PawlDepositsBehind
-        expr: pawl_deposits_lag_checkpoints > 30
+        expr: pawl_deposits_lag_checkpoints > 30 unless pawl_deposits_limit_reached == 1
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -154,7 +154,8 @@ impl Task {
                 transfers.push(deposits);
             }
             let next_height = first_height + transfers.len() as u64;
-            self.deliver_batch(Batch { chain_id, first_height, transfers }).await;
+            self.deliver_batch(Batch { chain_id, first_height, transfers, pivots: Vec::new() })
+                .await;
             first_height = next_height;
         }
         Ok(first_height > range.start.height)

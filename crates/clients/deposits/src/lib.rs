@@ -12,6 +12,7 @@
 mod address_file;
 mod backfill;
 mod comparison;
+mod credit_limit;
 mod database;
 mod enforcing_node_check;
 mod failure;
@@ -38,11 +39,13 @@ mod spreadsheet;
 mod sqlite;
 mod startup;
 mod state;
+mod stock_node;
 mod store;
 mod watchdog;
 mod worker;
 
 pub use comparison::{Difference, DifferenceKind, parse_transfer_key, read_transfer_keys};
+pub use credit_limit::MaxUnconfirmedAmount;
 pub use database::{DatabaseConfig, TransferKey};
 pub use failure::is_temporary_failure;
 pub use operator::{Operator, RegistrationStart};
@@ -53,4 +56,5 @@ pub use registry::Role;
 pub use scan::Credit;
 pub use service::{RescanRequest, ServiceConfig, run_service};
 pub use spreadsheet::{ListedAddress, parse_address, read_address_list, read_balance_list};
+pub use stock_node::{StockNode, StockNodeCall};
 pub use store::TransferRow;

@@ -74,6 +74,7 @@ pub(crate) fn create_batch(checkpoints: Vec<VerifiedCheckpoint>) -> Batch {
     Batch {
         chain_id,
         first_height,
+        pivots: checkpoints.iter().map(|it| it.certificate.checkpoint.get_pivot()).collect(),
         transfers: checkpoints.into_iter().map(list_transfers).collect(),
     }
 }

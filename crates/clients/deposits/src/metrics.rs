@@ -33,6 +33,16 @@ struct Values {
     /// The unscanned checkpoints that neither a node nor a file has.
     unavailable_count: u64,
     invalid_file_count: u64,
+    limit: Option<LimitReport>,
+}
+
+/// The state of a database's credit limit.
+pub(crate) struct LimitReport {
+    pub unconfirmed_amount: u64,
+    /// Present while the limit holds a checkpoint.
+    pub hold_reason: Option<String>,
+    /// Whether the stock node is unreachable, or lacks a certified block that it was asked about.
+    pub has_stock_node_problem: bool,
 }
 
 pub(crate) struct Metrics {
@@ -66,6 +76,20 @@ impl Metrics {
         let mut values = self.lock_values();
         (values.unavailable_count, values.invalid_file_count) =
             (unavailable_count, invalid_file_count);
+    }
+
+    pub fn record_limit(&self, report: Option<LimitReport>) {
+        self.lock_values().limit = report;
+    }
+
+    /// Returns why the limit holds a checkpoint, unless more blocks alone will release it.
+    pub fn find_abnormal_hold(&self) -> Option<String> {
+        self.lock_values()
+            .limit
+            .as_ref()
+            .filter(|it| it.has_stock_node_problem)?
+            .hold_reason
+            .clone()
     }
 
     pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {
@@ -107,6 +131,11 @@ impl Metrics {
 
     /// Returns why new deposits are not being credited promptly.
     pub fn check_readiness(&self) -> Result<(), String> {
+        if let Some(reason) =
+            self.lock_values().limit.as_ref().and_then(|it| it.hold_reason.clone())
+        {
+            return Err(reason);
+        }
         if self.is_awaiting_block() {
             return Ok(());
         }
@@ -127,6 +156,7 @@ impl Metrics {
         let (state, checkpoint) = (values.state.as_ref(), values.last_checkpoint);
         let commit_age = checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
         let certified_time_ms = checkpoint.map(|(_, time_ms)| time_ms).filter(|it| *it > 0);
+        let limit = values.limit.as_ref();
         let mut registry = Registry::with_prefix("pawl_deposits");
         for (name, help, value) in [
             ("ready", "1 while the service passes /ready", Some(is_ready.into())),
@@ -187,6 +217,21 @@ impl Metrics {
                 "watched_addresses",
                 "Addresses with the role deposit or own",
                 state.map(|it| it.address_count),
+            ),
+            (
+                "unconfirmed_amount",
+                "Credits that the stock node has yet to confirm",
+                limit.map(|it| it.unconfirmed_amount),
+            ),
+            (
+                "limit_reached",
+                "1 while the credit limit holds a checkpoint",
+                Some(limit.is_some_and(|it| it.hold_reason.is_some()).into()),
+            ),
+            (
+                "stock_node_problem",
+                "1 while the stock node is unreachable or lacks a certified block",
+                Some(limit.is_some_and(|it| it.has_stock_node_problem).into()),
             ),
         ] {
             if let Some(value) = value {

@@ -13,7 +13,7 @@
 use anyhow::{Result, ensure};
 use pawl_api::Deposit;
 use pawl_bitcoin_types::list_senders;
-use pawl_certificate::Hash;
+use pawl_certificate::{BlockId, Hash};
 
 use crate::{
     CheckpointName, Role,
@@ -43,6 +43,18 @@ pub(crate) struct Batch {
     pub first_height: u64,
     /// One element for each checkpoint, in ledger order.
     pub transfers: Vec<Vec<Deposit>>,
+    /// The pivot block of each checkpoint. Empty for a halted chain, to which no credit limit applies.
+    pub pivots: Vec<BlockId>,
+}
+
+impl Batch {
+    /// Removes and returns the first `count` checkpoints.
+    pub fn take_prefix(&mut self, count: usize) -> Self {
+        let Self { chain_id, first_height, .. } = *self;
+        self.first_height += count as u64;
+        let pivots = self.pivots.drain(..count.min(self.pivots.len())).collect();
+        Self { chain_id, first_height, transfers: self.transfers.drain(..count).collect(), pivots }
+    }
 }
 
 /// Writes the absent rows of those checkpoints of `batch` that are in `State::unscanned`, and removes them
@@ -52,7 +64,7 @@ pub(crate) fn scan_batch(
     state: &mut State,
     batch: Batch,
 ) -> Result<Vec<Credit>> {
-    let Batch { chain_id, first_height: height, transfers } = batch;
+    let Batch { chain_id, first_height: height, transfers, .. } = batch;
     let start = state.find_position(CheckpointName { chain_id: Some(chain_id), height })?;
     let (mut end, mut candidates) = (start, Vec::new());
     for transfers in transfers {

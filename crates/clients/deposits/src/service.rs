@@ -14,8 +14,8 @@ use tokio::{
 };
 
 use crate::{
-    CheckpointName, Credit, DatabaseConfig, RecoveryConfig, metrics::Metrics,
-    metrics_server::serve_metrics, watchdog::Watchdog, worker::run_worker,
+    CheckpointName, Credit, DatabaseConfig, MaxUnconfirmedAmount, RecoveryConfig, StockNode,
+    metrics::Metrics, metrics_server::serve_metrics, watchdog::Watchdog, worker::run_worker,
 };
 
 /// How long a transaction in progress may delay the exit after a signal.
@@ -46,6 +46,12 @@ pub struct ServiceConfig {
     pub pin_hash: Option<Hash>,
     /// Replaces the stored least confirmation delay. The service fails at a term with a shorter one.
     pub min_confirmation_delay: Option<Duration>,
+    /// Replaces the stored limit on credits that `stock_node` has not confirmed. A new database on a public
+    /// Bitcoin-family network needs it.
+    pub max_unconfirmed_amount: Option<MaxUnconfirmedAmount>,
+    /// Replaces the stored number of confirmations that `stock_node` must show.
+    pub min_confirmation_count: Option<u32>,
+    pub stock_node: Option<Arc<dyn StockNode>>,
     pub rescan: Option<RescanRequest>,
     /// The history of the halted chains that the one of `initial_cursor` continues.
     pub recovery: Option<RecoveryConfig>,
@@ -78,6 +84,9 @@ impl ServiceConfig {
             start_height: None,
             pin_hash: None,
             min_confirmation_delay: None,
+            max_unconfirmed_amount: None,
+            min_confirmation_count: None,
+            stock_node: None,
             rescan: None,
             recovery: None,
             previous_chain: None,

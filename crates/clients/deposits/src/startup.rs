@@ -7,6 +7,7 @@ use pawl_client::{RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, ServiceConfig,
+    credit_limit::CreditLimit,
     migration::migrate_state,
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
@@ -87,6 +88,7 @@ pub(crate) fn check_settings(
         state.has_own_addresses || !state.needs_own_addresses || config.own_address_file.is_some(),
         "the database has internal transfers, or its chain is of the Bitcoin family; {OWN_ADDRESSES_ADVICE}"
     );
+    state.credit_limit.check_settings(config)?;
     if !config.should_defer_indexes {
         return Ok(());
     }
@@ -139,7 +141,11 @@ impl Startup<'_> {
         let first_position = start_height.map_or(Position::MIN, |height| Position::new(0, height));
         let cursor = self.get_start_cursor(start_height.unwrap_or(1))?;
         tracing::info!(start_height, "the database has no cursor, and starts anew");
-        let mut state = State { start_height, ..State::new(cursor, first_position) };
+        let mut state = State {
+            start_height,
+            credit_limit: CreditLimit::Undecided,
+            ..State::new(cursor, first_position)
+        };
         [state.credits, state.internal_transfers, state.address_changes] = tables;
         Ok((state, true))
     }
@@ -182,7 +188,9 @@ impl Startup<'_> {
         if let Some(delay) = config.min_confirmation_delay {
             state.cursor = state.cursor.apply_min_confirmation_delay(delay);
         }
+        state.credit_limit.apply_options(config)?;
         if let Some(name) = &self.network_name {
+            state.credit_limit.select_default(std::slice::from_ref(name))?;
             state.needs_own_addresses |= name != BUILT_IN_NETWORK_NAME && !config.has_wildcard;
             state.network_name = Some(name.clone());
         }

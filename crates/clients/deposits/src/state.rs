@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     address_file::FileRecord,
+    credit_limit::CreditLimit,
     position::{CheckpointName, Position},
 };
 
@@ -62,6 +63,8 @@ pub(crate) struct State {
     pub has_previous_network: bool,
     /// The mean time between blocks in the term of the cursor, or 0 if its record has none.
     pub block_interval_ms: u64,
+    #[serde(default)]
+    pub credit_limit: CreditLimit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,6 +124,7 @@ impl State {
             recovery_ids: [0; 2],
             has_previous_network: false,
             block_interval_ms: 0,
+            credit_limit: CreditLimit::Unlimited,
         }
     }
 

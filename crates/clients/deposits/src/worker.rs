@@ -15,10 +15,11 @@ use crate::{
     Credit, Role, ServiceConfig,
     address_file::AddressFile,
     backfill::{Backfill, Delivery},
+    credit_limit::{ConfirmedPrefix, CreditLimit, admit_checkpoints},
     enforcing_node_check::EnforcingNodeCheck,
     failure::is_temporary_failure,
     live_stream::{LiveStream, receive_checkpoints},
-    metrics::Metrics,
+    metrics::{LimitReport, Metrics},
     network_check::UnconfirmedNetwork,
     nodes::Nodes,
     position::Position,
@@ -27,6 +28,7 @@ use crate::{
     scan::{Batch, scan_batch},
     startup::{check_settings, initialize_database},
     state::{State, count_checkpoints},
+    stock_node::{Observation, StockNodeMonitor},
     store::{Store, create_conflict_error},
     watchdog::Watchdog,
 };
@@ -53,6 +55,9 @@ struct Worker {
     backfill: Backfill,
     /// Whether this start has added halted chains, whose credits should precede those of the current chain.
     should_await_history: bool,
+    stock_node: StockNodeMonitor,
+    /// Whether the credit limit has held a checkpoint in the last pass.
+    is_limit_reached: bool,
 }
 
 /// Runs until `until_height` and the end of the backfill, or until the sender of `shutdown` drops.
@@ -114,6 +119,8 @@ impl Worker {
             Backfill::start(config.clone(), nodes.clone(), histories, state.subscribe(), &runtime);
         let enforcing_node_check = nodes.start_enforcing_node_check();
         Ok(Self {
+            stock_node: StockNodeMonitor::start(config.stock_node.clone(), &runtime),
+            is_limit_reached: false,
             config,
             runtime,
             watchdog,
@@ -151,11 +158,14 @@ impl Worker {
             self.metrics.record_health(self.live.stream.get_health());
             // The files are read after the checkpoints arrive, which spares a backfill of those.
             self.register_files()?;
-            let mut groups = Vec::new();
-            if let Some((batch, _commit_signal)) = delivery.take() {
-                groups.extend(self.commit_batch(|_, _, _| Ok(Some(batch)))?);
+            let (mut groups, observation) = (Vec::new(), self.stock_node.get_observation()?);
+            self.is_limit_reached = false;
+            if let Some((batch, _)) = &mut delivery {
+                groups.extend(self.commit_backfill(batch, observation.confirmed)?);
             }
-            groups.extend(self.commit_live_checkpoints()?);
+            delivery.take_if(|(batch, _commit_signal)| batch.transfers.is_empty());
+            groups.extend(self.commit_live_checkpoints(observation.confirmed)?);
+            self.update_limit(delivery.as_ref(), observation);
             // Other instances and commands change the state too. Between blocks, only this read reveals a
             // lost connection, and the next transaction reports it.
             if !groups.is_empty() || self.reload_state().is_ok() {
@@ -184,8 +194,9 @@ impl Worker {
                     result = receive_checkpoints(&mut live.stream, self.config.until_height), if should_receive => {
                         live.pending = result?;
                     }
-                    result = backfill.deliveries.recv() => delivery = Some(result.context("the backfill panicked")??),
+                    result = backfill.deliveries.recv(), if delivery.is_none() => delivery = Some(result.context("the backfill panicked")??),
                     _ = backfill.unavailable.changed() => {}
+                    () = self.stock_node.wait_for_change() => {}
                     () = sleep(if is_busy { BUSY_POLL_INTERVAL } else { POLL_INTERVAL }) => {}
                 }
                 anyhow::Ok(true)
@@ -243,7 +254,12 @@ impl Worker {
     /// if nothing was scanned.
     fn commit_batch(
         &mut self,
-        get_batch: impl FnOnce(&mut LiveStream, &ServiceConfig, &mut State) -> Result<Option<Batch>>,
+        get_batch: impl FnOnce(
+            &mut Store,
+            &mut LiveStream,
+            &ServiceConfig,
+            &mut State,
+        ) -> Result<Option<Batch>>,
     ) -> Result<Option<Vec<Credit>>> {
         let (credits, state) = self.store.update_state(|store, state| {
             store.require_no_conflict()?;
@@ -257,14 +273,37 @@ impl Worker {
             {
                 return Ok(None);
             }
-            let batch = get_batch(&mut self.live, &self.config, state)?;
+            let batch = get_batch(store, &mut self.live, &self.config, state)?;
             batch.map(|batch| scan_batch(store, state, batch)).transpose()
         })?;
         self.publish_state(state)?;
         Ok(credits)
     }
 
-    fn commit_live_checkpoints(&mut self) -> Result<Option<Vec<Credit>>> {
+    /// Removes from `batch` the checkpoints that it has scanned.
+    fn commit_backfill(
+        &mut self,
+        batch: &mut Batch,
+        confirmed: ConfirmedPrefix,
+    ) -> Result<Option<Vec<Credit>>> {
+        let mut held_count = 0;
+        let credits = self.commit_batch(|store, _, _, state| {
+            let receipts =
+                batch.transfers.iter().map(|it| it.iter().map(|deposit| &deposit.receipt));
+            let checkpoints = batch.pivots.iter().copied().zip(receipts);
+            held_count =
+                batch.pivots.len() - admit_checkpoints(store, state, confirmed, checkpoints)?;
+            let count = batch.transfers.len() - held_count;
+            Ok((count > 0).then(|| batch.take_prefix(count)))
+        })?;
+        self.is_limit_reached |= held_count > 0;
+        Ok(credits)
+    }
+
+    fn commit_live_checkpoints(
+        &mut self,
+        confirmed: ConfirmedPrefix,
+    ) -> Result<Option<Vec<Credit>>> {
         let state = self.state.borrow().clone();
         let halted_positions = Position::MIN..Position::new(state.chain_index, 0);
         self.should_await_history &= state.unscanned.overlaps(&halted_positions);
@@ -272,13 +311,58 @@ impl Worker {
         if count == 0 || self.should_await_history {
             return Ok(None);
         }
-        let last_checkpoint = self.live.pending[count - 1].certificate.checkpoint.clone();
-        let credits =
-            self.commit_batch(|live, config, state| live.advance_cursor(count, config, state))?;
-        if credits.is_some() {
-            self.metrics.record_checkpoint(&last_checkpoint);
+        // No node had named its network at the start of this new database.
+        let mut receipts = self.live.pending.iter().flat_map(|it| &it.receipts);
+        let is_choice_due = state.credit_limit == CreditLimit::Undecided
+            && receipts.any(|it| it.output_index.is_some());
+        let Ok(network_names) =
+            is_choice_due.then(|| self.nodes.fetch_network_names(true)).transpose()
+        else {
+            return Ok(None);
+        };
+        let (mut last_checkpoint, mut is_held) = (None, false);
+        let credits = self.commit_batch(|store, live, config, state| {
+            network_names.map(|names| state.credit_limit.select_default(&names)).transpose()?;
+            let checkpoints = live.pending[..count].iter();
+            let checkpoints =
+                checkpoints.map(|it| (it.certificate.checkpoint.get_pivot(), it.receipts.iter()));
+            let admitted =
+                &live.pending[..admit_checkpoints(store, state, confirmed, checkpoints)?];
+            is_held = admitted.len() < count;
+            last_checkpoint = admitted.last().map(|it| it.certificate.checkpoint.clone());
+            match admitted.len() {
+                0 => Ok(None),
+                count => live.advance_cursor(count, config, state),
+            }
+        })?;
+        self.is_limit_reached |= is_held;
+        if let Some(checkpoint) = last_checkpoint.filter(|_| credits.is_some()) {
+            self.metrics.record_checkpoint(&checkpoint);
         }
         Ok(credits)
+    }
+
+    /// Has the stock node asked about each checkpoint that counts against the limit or waits for it.
+    fn update_limit(&self, delivery: Option<&Delivery>, observation: Observation) {
+        let state = self.state.borrow();
+        let exposure = state.credit_limit.get_exposure();
+        if let Some(exposure) = exposure {
+            let pivots = (self.live.pending.iter().map(|it| it.certificate.checkpoint.get_pivot()))
+                .chain(delivery.iter().flat_map(|(batch, _)| batch.pivots.iter().copied()))
+                .chain(exposure.iter_pivots());
+            self.stock_node.watch_blocks(pivots.collect(), exposure.min_confirmation_count);
+        }
+        self.metrics.record_limit(exposure.map(|exposure| LimitReport {
+            unconfirmed_amount: exposure.sum_unconfirmed(observation.confirmed),
+            hold_reason: self.is_limit_reached.then(|| {
+                let cause = observation
+                    .problem
+                    .as_deref()
+                    .unwrap_or("it waits for the stock node's blocks");
+                format!("crediting has reached {exposure}: {cause}")
+            }),
+            has_stock_node_problem: observation.problem.is_some(),
+        }));
     }
 
     fn has_reached_end(&self) -> bool {
@@ -340,6 +424,7 @@ impl Worker {
             let health = self.enforcing_node_check.mark_disconnected_nodes(health);
             problems.push(format!("crediting has stalled: {health}"));
         }
+        problems.extend(self.metrics.find_abnormal_hold());
         problems.iter().for_each(|problem| tracing::warn!("{problem}"));
         !problems.is_empty()
     }

@@ -6,7 +6,8 @@ use anyhow::Context;
 use pawl_certificate::Hash;
 use pawl_client::{SecretUrl, StreamError};
 use pawl_deposits::{
-    CheckpointName, RecoveryConfig, RescanRequest, ServiceConfig, is_temporary_failure, run_service,
+    CheckpointName, MaxUnconfirmedAmount, RecoveryConfig, RescanRequest, ServiceConfig,
+    is_temporary_failure, run_service,
 };
 use pawl_node::recovery::read_first_chain_id;
 
@@ -14,6 +15,7 @@ use super::{
     credit_output::CreditOutput,
     deposits_operator::{Command, DatabaseArguments, run_command},
 };
+use crate::work_chain::stock_node::StockNodeOptions;
 
 /// `EX_TEMPFAIL` of sysexits.h.
 const TEMPORARY_FAILURE_STATUS: u8 = 75;
@@ -37,6 +39,15 @@ pub struct Arguments {
     /// greater of the stored one and the committee record's
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     min_confirmation_delay: Option<Duration>,
+    /// Beside a Bitcoin-family chain, the most that may be credited without the confirmations of a stock
+    /// node, in the smallest unit. The database stores it, and a new one on a public network needs it
+    #[arg(long, value_name = "AMOUNT|unlimited")]
+    max_unconfirmed_amount: Option<MaxUnconfirmedAmount>,
+    /// The confirmations after which a credit no longer counts against that limit. The database stores it
+    #[arg(long, value_name = "COUNT")]
+    min_confirmation_count: Option<u32>,
+    #[command(flatten)]
+    stock_node: StockNodeOptions,
     /// A node's RPC address. Repeat it, or separate addresses with commas, for failover
     #[arg(long = "rpc-url", value_name = "URL", required = true, value_delimiter = ',')]
     rpc_urls: Vec<SecretUrl>,
@@ -119,6 +130,9 @@ fn credit_deposits(arguments: Arguments) -> anyhow::Result<()> {
     let config = ServiceConfig {
         pin_hash: arguments.pin,
         min_confirmation_delay: arguments.min_confirmation_delay,
+        max_unconfirmed_amount: arguments.max_unconfirmed_amount,
+        min_confirmation_count: arguments.min_confirmation_count,
+        stock_node: arguments.stock_node.create_node()?,
         start_height: arguments.start_height,
         metrics_address: arguments.metrics_address,
         address_file: arguments.addresses,

@@ -4,6 +4,7 @@ pub mod genesis;
 mod lock_transactions;
 pub mod recovery;
 pub mod stake;
+pub mod stock_node;
 mod wallet;
 
 use std::path::{Path, PathBuf};

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod comparison;
+mod credit_limit;
 mod credits;
 mod migration;
 mod min_delay;
@@ -18,8 +19,8 @@ use anyhow::Result;
 use pawl_certificate::{Address, Receipt};
 use pawl_client::SecretUrl;
 use pawl_deposits::{
-    CheckpointName, DatabaseConfig, Operator, RegistrationStart, RescanRequest, Role,
-    ServiceConfig, TransferKey, TransferRow, run_service,
+    CheckpointName, DatabaseConfig, MaxUnconfirmedAmount, Operator, RegistrationStart,
+    RescanRequest, Role, ServiceConfig, TransferKey, TransferRow, run_service,
 };
 use pawl_fixtures::*;
 use tempfile::NamedTempFile;
@@ -61,6 +62,7 @@ impl Setup {
             address_file: Some(self.address_file.path().into()),
             own_address_file: Some(self.own_address_file.path().into()),
             until_height: Some(until_height),
+            max_unconfirmed_amount: Some(MaxUnconfirmedAmount::Unlimited),
             ..ServiceConfig::new(urls, create_database_config(database), &self.chain.committees[0])
         }
     }

@@ -1,6 +1,7 @@
 //! pawl beside unmodified nodes. These tests need `litecoind` on `PATH`. With `PAWL_BITCOIND=FILE`
 //! they run against that Bitcoin Core or Bitcoin Knots node instead.
 
+mod activation;
 mod cluster;
 mod contract;
 mod ended_locks;

@@ -10,7 +10,10 @@ use pawl_bitcoin::NodeRole;
 use pawl_bitcoin_driver::{CallError, PeerConnection, RPC_METHODS, RpcClient, iter_rpc_methods};
 use pawl_testnet::{
     process::{Process, stop_processes},
-    work_chain::{WorkNode, ensure_wallet, miner::BlockTemplate},
+    work_chain::{
+        WorkNode, ensure_wallet,
+        miner::{BlockTemplate, MinedBlock},
+    },
 };
 use serde_json::{Value, json};
 
@@ -390,30 +393,30 @@ fn divergence_is_reported_through_a_restart_while_the_node_stays_ready() {
     wait_for_divergence((BorderState::Agreed, None, [None; 2]));
 }
 
-/// The signer's node lacks Taproot, so it accepts a spend without a signature.
-#[test]
-#[ignore = "needs litecoind, from the Debian package of that name"]
-fn block_that_outdated_signers_certify_is_reported_as_rejected_until_the_node_accepts_it() {
-    const OUTDATED_RULES: &str = "-vbparams=taproot:-2:0:0:0";
-    if !is_litecoin() {
-        return;
-    }
-    let cluster = Cluster::create_files();
-    let [outdated, upgraded] = [0, 1].map(|it| cluster.get_enforcing_node(it));
-    let _outdated = start_with_arguments(&cluster, outdated, &[OUTDATED_RULES]);
-    let (upgraded_process, _signer, follower) =
-        (cluster.start_node(upgraded), cluster.start_pawl(0), cluster.start_pawl(1));
+const OUTDATED_RULES: &str = "-vbparams=taproot:-2:0:0:0";
+
+/// Starts a node that lacks Taproot, and so accepts a spend without a signature.
+pub fn start_outdated_node(cluster: &Cluster, node: &WorkNode) -> Process {
+    start_with_arguments(cluster, node, &[OUTDATED_RULES])
+}
+
+/// Returns the hash of a block whose coinbase is a mature Taproot output.
+pub fn mine_taproot_coin(outdated: &WorkNode) -> Value {
     let hashes = call_node(
         outdated,
         "generatetodescriptor",
         json!([101, format!("raw(5120{})", "11".repeat(32))]),
     );
-    cluster.wait_for_final_tip(1, outdated);
-    let get_work_chain = || cluster.get_status(1).and_then(|it| it.work_chain);
-    assert!(!get_work_chain().unwrap().is_certified_block_rejected);
+    hashes[0].clone()
+}
 
-    let input =
-        json!({ "txid": call_node(outdated, "getblock", json!([hashes[0]]))["tx"][0], "vout": 0 });
+/// Mines a block that spends the coin of [`mine_taproot_coin`] without a signature.
+pub fn mine_unsigned_spend(
+    cluster: &Cluster,
+    outdated: &WorkNode,
+    coin_block_hash: &Value,
+) -> MinedBlock {
+    let input = json!({ "txid": call_node(outdated, "getblock", json!([coin_block_hash]))["tx"][0], "vout": 0 });
     let spend =
         call_node(outdated, "createrawtransaction", json!([[input], { "data": "00".repeat(20) }]));
     let transaction_hash =
@@ -431,6 +434,26 @@ fn block_that_outdated_signers_certify_is_reported_as_rejected_until_the_node_ac
         RUNTIME.block_on(async { invalid_block.submit_to(&outdated.create_client()).await }),
         Ok(None)
     );
+    invalid_block
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn block_that_outdated_signers_certify_is_reported_as_rejected_until_the_node_accepts_it() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let [outdated, upgraded] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let _outdated = start_outdated_node(&cluster, outdated);
+    let (upgraded_process, _signer, follower) =
+        (cluster.start_node(upgraded), cluster.start_pawl(0), cluster.start_pawl(1));
+    let coin_block_hash = mine_taproot_coin(outdated);
+    cluster.wait_for_final_tip(1, outdated);
+    let get_work_chain = || cluster.get_status(1).and_then(|it| it.work_chain);
+    assert!(!get_work_chain().unwrap().is_certified_block_rejected);
+
+    let invalid_block = mine_unsigned_spend(&cluster, outdated, &coin_block_hash);
     wait_until("the block is rejected", || get_work_chain().unwrap().is_certified_block_rejected);
     let assert_rejection = || {
         let status = cluster.get_status(1).unwrap();

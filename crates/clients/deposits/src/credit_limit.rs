@@ -1,0 +1,247 @@
+//! Bounds what is credited ahead of a stock node, beside a Bitcoin-family chain.
+//!
+//! A checkpoint is *confirmed* once its pivot block, or that of a later one, has had the required
+//! confirmations on that node. Invariant: no transaction raises the sum of the deposits in unconfirmed
+//! checkpoints above the limit. So credits exceed those of counting confirmations by at most the limit.
+//! Both the live stream and the backfill pass here, under the database's lock.
+
+use std::{fmt, str::FromStr};
+
+use anyhow::{Result, bail, ensure};
+use pawl_bitcoin_types::Network;
+use pawl_certificate::{BlockId, Receipt};
+use serde::{Deserialize, Serialize};
+
+use crate::{Role, ServiceConfig, registry::load_entries, state::State, store::Store};
+
+/// Bounds the stored state in a long split. Beyond it, two checkpoints share the later one's entry.
+const MAX_ENTRY_COUNT: usize = 256;
+
+/// The value of `--max-unconfirmed-amount`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MaxUnconfirmedAmount {
+    Unlimited,
+    Amount(u64),
+}
+
+impl FromStr for MaxUnconfirmedAmount {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "unlimited" => Ok(Self::Unlimited),
+            _ => (text.parse().map(Self::Amount))
+                .map_err(|_| "expected an amount in the chain's smallest unit, or unlimited"),
+        }
+    }
+}
+
+/// The exchange's stored choice, which applies to every instance.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum CreditLimit {
+    /// A new database without the option, until its network is known.
+    Undecided,
+    #[default]
+    Unlimited,
+    Limited(Exposure),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Exposure {
+    pub max_amount: u64,
+    pub min_confirmation_count: u32,
+    /// The scanned checkpoints that have deposits and were unconfirmed at the last transaction, oldest first.
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Entry {
+    pivot: BlockId,
+    amount: u64,
+    /// That of earlier checkpoints, whose entries this one has replaced.
+    merged_amount: u64,
+}
+
+/// What the stock node has shown: the pivot blocks up to `height` have had `confirmation_count`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ConfirmedPrefix {
+    pub height: u64,
+    pub confirmation_count: u32,
+}
+
+impl ConfirmedPrefix {
+    /// Returns the height up to which blocks have had `min_confirmation_count`.
+    pub fn get_height(self, min_confirmation_count: u32) -> u64 {
+        if self.confirmation_count >= min_confirmation_count { self.height } else { 0 }
+    }
+}
+
+impl CreditLimit {
+    /// Stores the options of a start. Without them, the stored choice stays.
+    pub fn apply_options(&mut self, config: &ServiceConfig) -> Result<()> {
+        let stored = self.get_exposure().cloned();
+        let max_amount = match (config.max_unconfirmed_amount, &stored) {
+            (Some(MaxUnconfirmedAmount::Amount(amount)), _) => amount,
+            (None, Some(stored)) => stored.max_amount,
+            (Some(MaxUnconfirmedAmount::Unlimited), _) => {
+                *self = Self::Unlimited;
+                return Ok(());
+            }
+            (None, None) => {
+                ensure!(
+                    config.stock_node.is_none() && config.min_confirmation_count.is_none(),
+                    "--stock-node-url and --min-confirmation-count need --max-unconfirmed-amount"
+                );
+                return Ok(());
+            }
+        };
+        let stored_count = stored.as_ref().map(|it| it.min_confirmation_count);
+        let Some(min_confirmation_count @ 1..) = config.min_confirmation_count.or(stored_count)
+        else {
+            bail!(
+                "--max-unconfirmed-amount {max_amount} needs a --min-confirmation-count of at least 1"
+            );
+        };
+        let entries = stored.map(|it| it.entries).unwrap_or_default();
+        *self = Self::Limited(Exposure { max_amount, min_confirmation_count, entries });
+        Ok(())
+    }
+
+    /// Makes the choice of a new database from the networks that its nodes report.
+    pub fn select_default(&mut self, network_names: &[String]) -> Result<()> {
+        if *self != Self::Undecided {
+            return Ok(());
+        }
+        let mut public_networks = Network::ALL.into_iter().filter(|it| !it.is_regtest());
+        if let Some(network) = public_networks.find(|it| network_names.contains(&it.to_string())) {
+            bail!(
+                "a new database on {network} needs --max-unconfirmed-amount: how much it may credit that a \
+                 stock node has yet to confirm. 0 is as safe as counting confirmations; unlimited trusts \
+                 that most miners enforce certificates"
+            );
+        }
+        *self = Self::Unlimited;
+        Ok(())
+    }
+
+    /// Fails if this instance cannot apply the stored limit.
+    pub fn check_settings(&self, config: &ServiceConfig) -> Result<()> {
+        let Some(exposure) = self.get_exposure() else { return Ok(()) };
+        ensure!(
+            config.stock_node.is_some(),
+            "the database has {exposure}; pass --stock-node-url, or --max-unconfirmed-amount unlimited"
+        );
+        Ok(())
+    }
+
+    pub fn get_exposure(&self) -> Option<&Exposure> {
+        match self {
+            Self::Limited(exposure) => Some(exposure),
+            Self::Undecided | Self::Unlimited => None,
+        }
+    }
+}
+
+impl fmt::Display for Exposure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { max_amount, min_confirmation_count, .. } = self;
+        write!(formatter, "a limit of {max_amount} below {min_confirmation_count} confirmations")
+    }
+}
+
+impl Exposure {
+    pub fn iter_pivots(&self) -> impl Iterator<Item = BlockId> {
+        self.entries.iter().map(|entry| entry.pivot)
+    }
+
+    /// Returns the sum of the deposits that `confirmed` does not cover.
+    pub fn sum_unconfirmed(&self, confirmed: ConfirmedPrefix) -> u64 {
+        let height = confirmed.get_height(self.min_confirmation_count);
+        let entries = self.entries.iter().filter(|entry| entry.pivot.height > height);
+        entries.map(|entry| entry.amount + entry.merged_amount).sum()
+    }
+
+    /// Records that the unconfirmed checkpoint of `pivot` has deposits of `amount` in all, unless that
+    /// would exceed the limit. Returns whether it did.
+    fn add_checkpoint(&mut self, pivot: BlockId, amount: u64) -> bool {
+        let index = self.entries.binary_search_by_key(&pivot, |entry| entry.pivot);
+        let increase = amount.saturating_sub(index.map_or(0, |index| self.entries[index].amount));
+        if increase == 0 {
+            return true;
+        }
+        if increase > self.max_amount.saturating_sub(self.sum_unconfirmed(Default::default())) {
+            return false;
+        }
+        match index {
+            Ok(index) => self.entries[index].amount = amount,
+            Err(index) => self.entries.insert(index, Entry { pivot, amount, merged_amount: 0 }),
+        }
+        if self.entries.len() > MAX_ENTRY_COUNT {
+            let oldest = self.entries.remove(0);
+            self.entries[0].merged_amount += oldest.amount + oldest.merged_amount;
+        }
+        true
+    }
+}
+
+/// Returns how many of `checkpoints`, each a pivot block with its receipts, may be scanned in this
+/// transaction, and counts their deposits against the limit.
+pub(crate) fn admit_checkpoints<'a>(
+    store: &mut Store,
+    state: &mut State,
+    confirmed: ConfirmedPrefix,
+    checkpoints: impl ExactSizeIterator<Item = (BlockId, impl Iterator<Item = &'a Receipt> + Clone)>,
+) -> Result<usize> {
+    let Some(mut exposure) = state.credit_limit.get_exposure().cloned() else {
+        return Ok(checkpoints.len());
+    };
+    let confirmed_height = confirmed.get_height(exposure.min_confirmation_count);
+    exposure.entries.retain(|entry| entry.pivot.height > confirmed_height);
+    let mut count = 0;
+    for (pivot, receipts) in checkpoints {
+        if pivot.height > confirmed_height
+            && !exposure.add_checkpoint(pivot, sum_deposits(store, state, receipts)?)
+        {
+            break;
+        }
+        count += 1;
+    }
+    state.credit_limit = CreditLimit::Limited(exposure);
+    Ok(count)
+}
+
+/// Returns an upper bound on what a scan credits. It includes held transfers, which `resolve` can credit.
+fn sum_deposits<'a>(
+    store: &mut Store,
+    state: &State,
+    receipts: impl Iterator<Item = &'a Receipt> + Clone,
+) -> Result<u64> {
+    let entries = load_entries(store, state, receipts.clone().map(|it| it.recipient))?;
+    let is_deposit = |receipt: &&Receipt| match entries.get(&receipt.recipient) {
+        Some(entry) => entry.role == Role::Deposit,
+        None => !state.wildcard_ranges.is_empty(),
+    };
+    Ok(receipts.filter(is_deposit).fold(0, |sum, receipt| sum.saturating_add(receipt.amount.0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::Hash;
+
+    use super::*;
+
+    #[test]
+    fn merged_entries_still_count_and_hide_no_increase() {
+        let create_pivot = |height| BlockId { height, hash: Hash::ZERO };
+        let mut exposure =
+            Exposure { max_amount: 1001, min_confirmation_count: 1, entries: Vec::new() };
+        assert!((1..=1000).all(|height| exposure.add_checkpoint(create_pivot(height), 1)));
+        assert_eq!(exposure.entries.len(), MAX_ENTRY_COUNT);
+        let oldest = exposure.entries[0].pivot;
+        assert!(!exposure.add_checkpoint(oldest, 3) && exposure.add_checkpoint(oldest, 2));
+        assert_eq!(exposure.sum_unconfirmed(ConfirmedPrefix::default()), 1001);
+        let confirmed = ConfirmedPrefix { height: 990, confirmation_count: 1 };
+        assert_eq!(exposure.sum_unconfirmed(confirmed), 10);
+    }
+}

@@ -1,0 +1,206 @@
+//! Credits exceed those of counting confirmations on a stock node by at most the limit.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::ensure;
+use pawl_certificate::Hash;
+use pawl_deposits::{StockNode, StockNodeCall};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::*;
+
+test_on_each_database!(
+    unconfirmed_credits_never_exceed_the_limit,
+    late_registration_does_not_bypass_the_limit,
+    new_database_on_a_public_network_must_choose,
+    limit_stays_until_an_option_changes_it,
+);
+
+const MIN_CONFIRMATION_COUNT: u32 = 5;
+/// Several polls of the service, for a test that expects no credit.
+const QUIET_PERIOD: Duration = Duration::from_millis(1500);
+
+/// A public chain that has the certified blocks up to `shared_height`.
+#[derive(Debug, Default)]
+struct PublicChain {
+    shared_height: u64,
+    tip_height: u64,
+    is_down: bool,
+}
+
+#[derive(Debug)]
+struct MockStockNode {
+    heights: HashMap<Hash, u64>,
+    chain: Mutex<PublicChain>,
+}
+
+impl MockStockNode {
+    fn new(chain: &TestChain) -> Arc<Self> {
+        let heights = chain.headers.iter().map(|it| (it.compute_hash(), it.height)).collect();
+        Arc::new(Self { heights, chain: Mutex::default() })
+    }
+
+    fn confirm_all_blocks(&self) {
+        *self.chain.lock().unwrap() =
+            PublicChain { shared_height: 1000, tip_height: 1000, is_down: false };
+    }
+}
+
+impl StockNode for MockStockNode {
+    fn count_confirmations(&self, hash: Hash) -> StockNodeCall<'_, u32> {
+        Box::pin(async move {
+            let (height, chain) = (self.heights[&hash], self.chain.lock().unwrap());
+            ensure!(!chain.is_down, "the node is down");
+            Ok(if height <= chain.shared_height {
+                (chain.tip_height + 1 - height) as u32
+            } else {
+                0
+            })
+        })
+    }
+
+    fn is_fed_by_pawl(&self) -> StockNodeCall<'_, bool> {
+        Box::pin(async { Ok(false) })
+    }
+}
+
+fn add_limit(config: ServiceConfig, node: &Arc<MockStockNode>, amount: u64) -> ServiceConfig {
+    ServiceConfig {
+        stock_node: Some(node.clone()),
+        min_confirmation_count: Some(MIN_CONFIRMATION_COUNT),
+        max_unconfirmed_amount: Some(MaxUnconfirmedAmount::Amount(amount)),
+        ..config
+    }
+}
+
+/// Returns the sum of the credits whose checkpoint has its pivot block above `height`.
+fn sum_credits_above(setup: &Setup, database: &TestDatabase, height: u64) -> u64 {
+    let credits = database.read_credits();
+    let entries =
+        setup.chain.entries.iter().filter(|it| it.certificate.checkpoint.pivot_height > height);
+    entries
+        .flat_map(|it| &it.receipts)
+        .filter(|it| credits.contains(it))
+        .map(|it| it.amount.0)
+        .sum()
+}
+
+/// Two instances crash at random, while addresses are added and the stock node forks, stops and returns.
+fn unconfirmed_credits_never_exceed_the_limit(database: TestDatabase) {
+    const LAST_HEIGHT: u64 = 40;
+    let (setup, mut rng) =
+        (Setup::new(TestChain::create_sample(LAST_HEIGHT)), ChaCha8Rng::seed_from_u64(1));
+    let limit =
+        setup.list_receipts(LAST_HEIGHT as usize).iter().map(|it| it.amount.0).sum::<u64>() / 20;
+    let node = MockStockNode::new(&setup.chain);
+    setup.watch_recipients(&[0]);
+    run_with(add_limit(setup.create_config(&database, 0), &node, limit), |_| {}).unwrap();
+    setup.node.set_final_height(0);
+    let instances = [1, 2].map(|seed| {
+        let config = add_limit(setup.create_config(&database, LAST_HEIGHT), &node, limit);
+        thread::spawn(move || {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            loop {
+                let mut commits = 0..rng.random_range(0..6);
+                let crash = move |_: &[_]| commits.next().map(drop).ok_or(anyhow::anyhow!("crash"));
+                match run_service(config.clone(), crash) {
+                    Err(error) => assert_eq!(error.to_string(), "crash"),
+                    Ok(()) => break,
+                }
+            }
+        })
+    });
+    // `confirmed_height` is what an exchange that counts confirmations has credited.
+    let (mut final_height, mut confirmed_height, mut max_excess) = (0, 0, 0);
+    for step in 0..80 {
+        {
+            let mut chain = node.chain.lock().unwrap();
+            match rng.random_range(0..10) {
+                0..4 => final_height = LAST_HEIGHT.min(final_height + rng.random_range(1..3)),
+                4..6 => chain.tip_height += rng.random_range(1..6),
+                6 => {
+                    chain.shared_height = chain.shared_height.saturating_sub(rng.random_range(0..8))
+                }
+                7 => chain.is_down = !chain.is_down,
+                _ => chain.shared_height = chain.tip_height,
+            }
+            let deep_height = (chain.tip_height + 1).saturating_sub(MIN_CONFIRMATION_COUNT.into());
+            confirmed_height = confirmed_height.max(deep_height.min(chain.shared_height));
+        }
+        setup.node.set_final_height(final_height);
+        if step % 20 == 19 && step < 60 {
+            register(&database, 1 + step / 20, Role::Deposit, RegistrationStart::Earliest).unwrap();
+        }
+        thread::sleep(Duration::from_millis(100));
+        let excess = sum_credits_above(&setup, &database, confirmed_height);
+        assert!(excess <= limit, "step {step}: {excess} is unconfirmed, above {limit}");
+        max_excess = excess.max(max_excess);
+    }
+    assert!(max_excess > 0, "nothing was credited ahead of the stock node");
+    setup.node.set_final_height(LAST_HEIGHT);
+    node.confirm_all_blocks();
+    instances.into_iter().for_each(|instance| instance.join().unwrap());
+    let expected = setup.list_receipts(LAST_HEIGHT as usize);
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
+fn late_registration_does_not_bypass_the_limit(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(9));
+    let node = MockStockNode::new(&setup.chain);
+    // Checkpoint 4 has its pivot block at height 8.
+    *node.chain.lock().unwrap() = PublicChain { shared_height: 9, tip_height: 100, is_down: false };
+    setup.watch_recipients(&[9]);
+    let config = add_limit(setup.create_config(&database, 9), &node, 0);
+    assert_eq!(run_with(config.clone(), |_| {}).unwrap(), []);
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    let service = thread::spawn(|| run_with(config, |_| {}));
+    while database.read_credits().len() < setup.list_receipts(4).len() {
+        assert!(!service.is_finished());
+        thread::sleep(Duration::from_millis(20));
+    }
+    thread::sleep(QUIET_PERIOD);
+    assert_eq!(sum_credits_above(&setup, &database, 8), 0);
+    node.confirm_all_blocks();
+    assert_eq!(
+        sort_receipts(service.join().unwrap().unwrap()),
+        sort_receipts(setup.list_receipts(9))
+    );
+}
+
+fn new_database_on_a_public_network_must_choose(database: TestDatabase) {
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(vec![Receipt { output_index: Some(0), ..create_receipt(0) }]);
+    let setup = Setup::new(chain);
+    let config =
+        ServiceConfig { max_unconfirmed_amount: None, ..setup.create_config(&database, 1) };
+    // At this start no node names its network.
+    let rpc_urls = vec![SecretUrl::new("http://127.0.0.1:1")];
+    run_with(ServiceConfig { rpc_urls, until_height: Some(0), ..config.clone() }, |_| {}).unwrap();
+    setup.node.set_network("litecoin");
+    assert_error(run_with(config.clone(), |_| {}), "on litecoin needs --max-unconfirmed-amount");
+    assert_eq!(database.read_credits(), []);
+    setup.node.set_network("litecoin-regtest");
+    assert_eq!(run_with(config, |_| {}).unwrap().len(), 1);
+}
+
+fn limit_stays_until_an_option_changes_it(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(3));
+    let node = MockStockNode::new(&setup.chain);
+    let plain = ServiceConfig { max_unconfirmed_amount: None, ..setup.create_config(&database, 3) };
+    let limited = ServiceConfig { until_height: Some(0), ..add_limit(plain.clone(), &node, 0) };
+    let without_count = ServiceConfig { min_confirmation_count: None, ..limited.clone() };
+    assert_error(run_with(without_count, |_| {}), "needs a --min-confirmation-count");
+    let without_amount = ServiceConfig { max_unconfirmed_amount: None, ..limited.clone() };
+    assert_error(run_with(without_amount, |_| {}), "need --max-unconfirmed-amount");
+    run_with(limited, |_| {}).unwrap();
+    assert_error(run_with(plain.clone(), |_| {}), "a limit of 0 below 5 confirmations");
+    let unlimited = Some(MaxUnconfirmedAmount::Unlimited);
+    let config = ServiceConfig { max_unconfirmed_amount: unlimited, ..plain.clone() };
+    assert_eq!(run_with(config, |_| {}).unwrap(), setup.list_receipts(3));
+    run_with(plain, |_| {}).unwrap();
+}
