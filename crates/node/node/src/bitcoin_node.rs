@@ -107,8 +107,12 @@ pub(crate) async fn start_bitcoin_node(
     let gadget_config = node.engine_config.clone().into_gadget_config(chain_id, &node.resources);
     let gadget =
         BitcoinBackend::open_gadget(gadget_config, &genesis, backend_config, Duration::ZERO)?;
-    let start_gateway =
-        |it: &MiningConfig| it.start_gateway(work_chain.enforcing_node.create_client()?);
+    let start_gateway = |it: &MiningConfig| {
+        it.start_gateway(
+            work_chain.enforcing_node.create_client()?,
+            node.socket_limits.gateway_connection_count,
+        )
+    };
     let gateway = node.config.mining.as_ref().map(start_gateway).transpose()?;
     pawl_rpc::ensure_chain_id_preimage(&*node.resources.store, || {
         genesis.encode_chain_id_preimage()

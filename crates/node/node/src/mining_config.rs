@@ -13,9 +13,6 @@ use tracing::info;
 
 use crate::{config::get_loopback_address, json_file::read_text_file};
 
-/// A pool has a few servers, each with a long poll and a few calls.
-const MAX_CONNECTION_COUNT: usize = 64;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MiningConfig {
@@ -31,7 +28,11 @@ fn get_default_address() -> SocketAddr {
 }
 
 impl MiningConfig {
-    pub(crate) fn start_gateway(&self, node_client: RpcClient) -> Result<MiningGateway> {
+    pub(crate) fn start_gateway(
+        &self,
+        node_client: RpcClient,
+        max_connection_count: usize,
+    ) -> Result<MiningGateway> {
         let Self { listen_address, rpc_user, password_file } = self;
         let describe_file = || format!("mining.password_file {}", password_file.display());
         let text = read_text_file(password_file).with_context(describe_file)?;
@@ -45,7 +46,7 @@ impl MiningConfig {
             user: rpc_user.clone(),
             password: password.into(),
             node_client,
-            max_connection_count: MAX_CONNECTION_COUNT,
+            max_connection_count,
         };
         MiningGateway::start(config).context("cannot start the mining gateway")
     }

@@ -170,7 +170,7 @@ pub(crate) struct OpenedNode {
     clock_origin: Instant,
     suspension_clock: SuspensionClock,
     resolver: BootstrapResolver,
-    socket_limits: SocketLimits,
+    pub socket_limits: SocketLimits,
 }
 
 impl OpenedNode {
@@ -184,7 +184,7 @@ impl OpenedNode {
         if let Some(expected) = config.chain_id {
             require_chain_id(chain_id, expected)?;
         }
-        let socket_limits = SocketLimits::reserve_descriptors()?;
+        let socket_limits = SocketLimits::reserve_descriptors(config.mining.is_some())?;
         let (resolver, bootstrap_addresses) =
             BootstrapResolver::start(&config.network.bootstrap_addresses).await;
         let (mut seed, mut signer, mut remote_guard) = (rand::random(), None, None);

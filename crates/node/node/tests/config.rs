@@ -83,6 +83,12 @@ fn error_names_the_field() {
         ("[miner]", "miner: missing field `hash_rate`"),
         ("[miner]\nhash_rate = nan", "miner.hash_rate"),
         ("[miner]\nhash_rate = -1", "miner.hash_rate"),
+        ("[mining]\nrpc_user = 'pool'", "mining: missing field `password_file`"),
+        (
+            "[mining]\nrpc_user = 'pool'\npassword_file = 'a'",
+            "mining serves the pools of a work_chain",
+        ),
+        (&format!("{signer}guard_directory = 'a'\nmin_signal_percent = 80"), "need a work_chain"),
         ("[log]\nlevel = 'loud'", "log.level"),
         ("[rpc\n", "line 4"),
         (signer, "signer: missing field `guard_directory`"),

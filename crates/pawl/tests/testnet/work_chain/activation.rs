@@ -11,6 +11,7 @@ use std::{
 
 use pawl_api::{FinalityState, work_chain::GetWorkChain};
 use pawl_bitcoin_driver::NodeHash;
+use pawl_node::NodeConfig;
 use pawl_testnet::{
     ports::{PortRange, reserve_ports},
     process::{Process, stop_processes},
@@ -214,6 +215,42 @@ fn nobody_loses_before_the_activation_and_its_first_checkpoints_credit_the_publi
     let info = call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).unwrap();
     assert_eq!((info.is_activated, info.signal_percent), (true, None));
     assert!(!fs::read_to_string(cluster.get_log_path(0)).unwrap().contains("does not signal"));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn pool_is_served_from_30_days_before_the_genesis_time_and_after_its_expiry() {
+    const DAY_MS: i64 = 24 * 3600 * 1000;
+    let cluster = Cluster::create_files();
+    let (node, directory) = (cluster.get_enforcing_node(1), &cluster.launcher.network_directory);
+    let _processes = [node, &cluster.work_chain.border_node].map(|it| cluster.start_node(it));
+    let mut genesis = read_json(&directory.join("genesis.json"));
+    let (time_ms, config_path) =
+        (genesis["time_ms"].as_i64().unwrap(), directory.join("nodes/node-1/config.toml"));
+    let mut config = NodeConfig::load(&config_path).unwrap();
+    config.chain_id = None;
+    let border_node = cluster.work_chain.border_node.create_config(directory);
+    config.work_chain.as_mut().unwrap().border_node = Some(border_node);
+    let mut write_files = |day_count: i64, config: &NodeConfig| {
+        genesis["time_ms"] = json!(time_ms + day_count * DAY_MS);
+        fs::write(directory.join("genesis.json"), genesis.to_string()).unwrap();
+        let data_directory = directory.join(format!("data-{day_count}"));
+        fs::write(&config_path, NodeConfig { data_directory, ..config.clone() }.to_toml().unwrap())
+            .unwrap();
+    };
+    for day_count in [30, -8] {
+        write_files(day_count, &config);
+        let _pool = cluster.start_pawl(1);
+        mine_at_gateway(&cluster, node);
+    }
+    for (day_count, expected) in [(31, "over 30 days in the future"), (-8, "trusted_checkpoint")] {
+        write_files(day_count, &NodeConfig { mining: None, ..config.clone() });
+        let output = run_command(
+            &mut create_command(directory, "node --config nodes/node-1/config.toml"),
+            1,
+        );
+        assert!(output.contains(expected), "{output}");
+    }
 }
 
 #[test]
