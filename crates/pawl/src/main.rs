@@ -34,7 +34,7 @@ enum Command {
     /// Copy the data directory of a running or stopped node
     Backup(commands::backup::Arguments),
     /// Credit verified deposits exactly once, into SQLite or PostgreSQL
-    Deposits(commands::deposits::Arguments),
+    Deposits(Box<commands::deposits::Arguments>),
     /// Check certificates and deposit proofs offline
     Verify(commands::verify::Arguments),
     /// Create accounts, send transfers and track them
@@ -89,7 +89,7 @@ fn main() -> ExitCode {
         Command::Signer(arguments) => commands::signer::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Backup(arguments) => commands::backup::run(arguments),
-        Command::Deposits(arguments) => commands::deposits::run(arguments),
+        Command::Deposits(arguments) => commands::deposits::run(*arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),
         Command::Wallet(arguments) => commands::wallet::run(arguments),
         Command::Key(arguments) => commands::key::run(arguments),
