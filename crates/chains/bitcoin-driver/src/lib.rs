@@ -16,9 +16,6 @@ mod supervision;
 pub use driver::{Driver, NodeEndpoint, SetupError};
 pub use node_check::identify_network;
 pub use peer_connection::{Announcement, PeerConnection};
-pub use requests::{
-    MISSING_INPUTS, NodeHash, execute_request, find_reject_reason, get_template_rules, get_tip,
-    has_active_block,
-};
+pub use requests::{NodeHash, execute_request, get_template_rules, get_tip, has_active_block};
 pub use rpc_client::{CallError, Credentials, RpcClient};
 pub use rpc_methods::{RPC_METHODS, iter_rpc_methods};

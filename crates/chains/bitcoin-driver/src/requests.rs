@@ -24,8 +24,6 @@ const NOT_FOUND_CODE: i32 = -5;
 const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
 /// The start of the message for `MAX_FEE_EXCEEDED`, which shares its code with other errors.
 const MAX_FEE_MESSAGE: &str = "Fee exceeds maximum";
-/// What `testmempoolaccept` reports once a transaction has passed the checks that need no inputs.
-pub const MISSING_INPUTS: &str = "missing-inputs";
 const TIP_METHOD: &str = "getblockchaininfo";
 /// The results of `submitblock`, other than null, after which the node has the block.
 const STORED_RESULTS: [&str; 2] = ["duplicate", "inconclusive"];
@@ -88,20 +86,6 @@ pub async fn has_active_block(client: &RpcClient, block: BlockId) -> Result<bool
         Err(CallError::Refused { .. }) => Ok(false),
         result => Ok(result?.0 == block.hash),
     }
-}
-
-/// Returns why the node would refuse the hexadecimal `transaction`, if it would.
-pub async fn find_reject_reason(
-    client: &RpcClient,
-    transaction: &str,
-) -> Result<Option<String>, CallError> {
-    #[derive(Deserialize)]
-    struct TestResult {
-        #[serde(rename = "reject-reason")]
-        reject_reason: Option<String>,
-    }
-    let [result]: [TestResult; 1] = client.call("testmempoolaccept", [[transaction]]).await?;
-    Ok(result.reject_reason)
 }
 
 /// Returns the answer that [`NodeRequest`] specifies. An error ends the session.

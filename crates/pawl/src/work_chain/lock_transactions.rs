@@ -8,10 +8,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Amount, OutPoint, Transaction, consensus::encode::deserialize_hex};
 use pawl_bitcoin::{GenesisStake, convert_hash};
-use pawl_bitcoin_driver::{CallError, MISSING_INPUTS, NodeHash, RpcClient, find_reject_reason};
+use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient};
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::{StakeFile, find_output, wallet::MempoolInfo};
+
+/// What `testmempoolaccept` reports once a transaction has passed the checks that need no inputs.
+const MISSING_INPUTS: &str = "missing-inputs";
 
 /// The node's default `limitancestorcount`, which includes the transaction itself.
 const MAX_ANCESTOR_COUNT: usize = 25;
@@ -149,4 +152,18 @@ impl<'a> LockTransactions<'a> {
              command with another --output pays the amount again"
         )
     }
+}
+
+/// Returns why the node would refuse the hexadecimal `transaction`, if it would.
+async fn find_reject_reason(
+    client: &RpcClient,
+    transaction: &str,
+) -> Result<Option<String>, CallError> {
+    #[derive(Deserialize)]
+    struct TestResult {
+        #[serde(rename = "reject-reason")]
+        reject_reason: Option<String>,
+    }
+    let [result]: [TestResult; 1] = client.call("testmempoolaccept", [[transaction]]).await?;
+    Ok(result.reject_reason)
 }

@@ -273,7 +273,7 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
     let paths = fs::read_dir(root.join("crates/chains/bitcoin-driver/src"))
         .unwrap()
         .map(|it| it.unwrap().path());
-    let paths = paths.chain([root.join("crates/node/rpc/src/bitcoin.rs")]);
+    let paths = paths.chain([root.join("crates/node/rpc/src/bitcoin_transactions.rs")]);
     let sources = String::from_iter(
         paths
             .filter(|it| !it.ends_with("rpc_methods.rs"))
