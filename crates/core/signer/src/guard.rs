@@ -17,6 +17,12 @@ use crate::{
 /// Heights after the newest certificate at which a recovered signer casts only Sign. Rule G7.
 const SIGN_ONLY_HEIGHT_COUNT: u64 = 2;
 
+/// Returns the message that states: after it had learned `root`, the key had signed no checkpoint above
+/// `height`. Rule R5.
+pub fn compute_lease_hash(chain_id: &Hash, root: &Hash, height: u64) -> Hash {
+    hash_value("pawl/lease", &(chain_id, root, height))
+}
+
 /// Holds one opaque, versioned record, exclusively for one process.
 pub trait GuardStore: Send {
     /// Returns the newest saved record, or `None` if the guard is missing.
@@ -133,6 +139,11 @@ impl Signer {
     /// Signs `compute_resume_hash(chain_id, suspended_term)`.
     pub fn sign_resume(&self, suspended_term: u64) -> Signature {
         self.key.sign_message(&compute_resume_hash(&self.chain_id, suspended_term).0)
+    }
+
+    /// Signs [`compute_lease_hash`]. The node vouches for `height`, as in its unsigned attestations.
+    pub fn sign_lease(&self, root: &Hash, height: u64) -> Signature {
+        self.key.sign_message(&compute_lease_hash(&self.chain_id, root, height).0)
     }
 
     /// Returns the VRF proof for `height`. It has one possible value, so nothing is recorded.

@@ -8,7 +8,7 @@ mod request;
 mod transfer;
 mod vote;
 
-pub use guard::{GuardError, GuardStore, Signer};
+pub use guard::{GuardError, GuardStore, Signer, compute_lease_hash};
 pub use key::{BlsSecretKey, KeyError, SecretKey, create_registration};
 pub use record::{GUARD_VERSION, GuardRecord, GuardStatus, Position, PreparedValue, TermSignature};
 pub use remote::{GuardClient, GuardEvent, GuardServer, TakeoverPriority};

@@ -51,6 +51,10 @@ pub enum SignRequest {
         newest: Option<Arc<Certificate>>,
     },
     ProbeDisk,
+    Lease {
+        root: Hash,
+        height: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -90,7 +94,10 @@ impl GuardState {
 impl SignRequest {
     /// Returns whether the result depends on the guard's record.
     pub fn needs_guard(&self) -> bool {
-        !matches!(self, Self::AddressRecord { .. } | Self::Resume { .. } | Self::ProbeDisk)
+        !matches!(
+            self,
+            Self::AddressRecord { .. } | Self::Resume { .. } | Self::ProbeDisk | Self::Lease { .. }
+        )
     }
 }
 
@@ -130,6 +137,7 @@ impl Signer {
             SignRequest::VrfProof { height } => self.prove_vrf(*height)?,
             SignRequest::AddressRecord { record_bytes } => self.sign_address_record(record_bytes),
             SignRequest::Resume { suspended_term } => self.sign_resume(*suspended_term),
+            SignRequest::Lease { root, height } => self.sign_lease(root, *height),
             SignRequest::ProbeDisk => return self.probe_disk().map(|()| None),
             SignRequest::MarkStale => return self.mark_stale().map(|()| None),
             SignRequest::Recover { newest } => {

@@ -6,13 +6,13 @@ use pawl_agreement::{Voter, VoterCompletion, VoterMessage, VoterTiming};
 use pawl_certificate::{Hash, encode};
 use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
-    ConnectionId, Endpoint, LinkChange, LinkManager, LinkOutput, Peer, Peers, Quota,
-    SignedAddressRecord,
+    ConnectionId, Endpoint, LEASE_DURATION, LinkChange, LinkManager, LinkOutput, Peer, Peers,
+    Quota, SignedAddressRecord,
 };
 use pawl_signer::{GuardState, SignRequest, SignResponse, TakeoverPriority};
 use pawl_status::{ChangeState, Status};
 use pawl_store::StoreResult;
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tracing::warn;
 
@@ -25,6 +25,7 @@ use crate::{
     finalizer::Finalizer,
     guard_queue::SignPurpose,
     history::History,
+    lease_proofs::{LeaseProofs, Route},
     link_view::LinkView,
     readiness::{HeartbeatState, NotReadyReason, check_chain, check_readiness},
     signing::{Signing, VoteVerdict, VoterInput},
@@ -56,6 +57,7 @@ pub struct Gadget<B: ChainBackend> {
     context: Context<B::Message>,
     backend: B,
     links: LinkManager,
+    lease_proofs: LeaseProofs,
     certificate_sync: CertificateSync<B::Message>,
     tip_queue: TipQueue,
     finalizer: Finalizer,
@@ -137,6 +139,7 @@ impl<B: ChainBackend> Gadget<B> {
             },
             backend,
             links,
+            lease_proofs: LeaseProofs::new(scheme.clone(), rng.random()),
             certificate_sync: CertificateSync::new(),
             tip_queue: TipQueue::default(),
             history,
@@ -248,6 +251,7 @@ impl<B: ChainBackend> Gadget<B> {
             is_due.then_some(*now),
             self.certificate_sync.get_deadline(),
             self.history.get_deadline(),
+            self.lease_proofs.get_deadline(),
             self.backend.get_deadline(),
             self.get_voter_deadline(),
         ];
@@ -348,8 +352,10 @@ impl<B: ChainBackend> Gadget<B> {
         self.links.get_approved_changes()
     }
 
-    pub fn has_lease(&self, now: Duration) -> bool {
-        self.context.peers.get_leases().is_valid(self.links.get_lease_time(now))
+    /// Returns whether the node lacks a source of leases. It verifies no proof.
+    pub fn needs_lease(&self, now: Duration) -> bool {
+        let age = self.context.peers.get_leases().get_claimed_age(self.links.get_lease_time(now));
+        age.is_none_or(|age| age > LEASE_DURATION)
     }
 
     /// Returns whether clients may read the final state, because it is durable (rule R2). Otherwise
@@ -368,6 +374,7 @@ impl<B: ChainBackend> Gadget<B> {
             signing: self.signing.as_ref(),
             not_ready_reason: self.find_not_ready_reason(self.context.now),
             lease_time: self.links.get_lease_time(self.context.now),
+            pending_lease_height: self.lease_proofs.get_pending_height(),
             tip: self.backend.get_tip(),
             chain: self.backend.create_summary()?,
             confirmation_delay: parameters.get_confirmation_delay(),
@@ -439,8 +446,10 @@ impl<B: ChainBackend> Gadget<B> {
                 peer.voted_at = Some(now);
             }
             // Rule S9. The handlers charge the other messages, except requested certificates.
-            if matches!(message, Message::Link(_) | Message::Certificate(_))
-                && !context.peers.charge_quota(now, connection, Quota::Control, MESSAGE_COST)
+            if matches!(
+                message,
+                Message::Link(_) | Message::Certificate(_) | Message::LeaseProof(_)
+            ) && !context.peers.charge_quota(now, connection, Quota::Control, MESSAGE_COST)
             {
                 return Ok(());
             }
@@ -486,6 +495,10 @@ impl<B: ChainBackend> Gadget<B> {
                 {
                     self.run_voter(VoterInput::Message(sender, message))?;
                 }
+            }
+            Message::LeaseProof(message) => {
+                let route = Route::Link(connection);
+                self.lease_proofs.handle_message(context, signing.as_mut(), route, message);
             }
             Message::Heartbeat(heartbeat) => {
                 if let (Some(signing), Some(sender)) = (signing, sender)
@@ -542,6 +555,13 @@ impl<B: ChainBackend> Gadget<B> {
             Ok(verdict) => return self.history.handle_verdict(&mut self.context, verdict),
             Err(verdict) => verdict,
         };
+        let verdict = match verdict.downcast() {
+            Ok(verdict) => {
+                self.lease_proofs.handle_verdict(&mut self.context, verdict);
+                return Ok(());
+            }
+            Err(verdict) => verdict,
+        };
         let input = match verdict.downcast() {
             Ok(EvidenceVerdict(None)) => return Ok(()),
             Ok(EvidenceVerdict(Some(evidence))) => {
@@ -562,6 +582,10 @@ impl<B: ChainBackend> Gadget<B> {
         match (purpose, response.result.clone().ok().flatten()) {
             (SignPurpose::Voter(id), _) => {
                 self.run_voter(VoterInput::Completion(id, VoterCompletion::Signed(response)))
+            }
+            (SignPurpose::Lease, signature) => {
+                self.lease_proofs.handle_signature(signature);
+                Ok(())
             }
             // Only a remote guard fails these, and both are repeated.
             (_, None) | (SignPurpose::ProbeDisk, _) => Ok(()),
@@ -637,6 +661,7 @@ impl<B: ChainBackend> Gadget<B> {
             }
             stake_actions.handle_tick(context, backend, voter, guard_queue)?;
         }
+        self.lease_proofs.handle_tick(&mut self.context, self.signing.as_ref());
         self.send_heartbeats()?;
         self.tick_at = self.context.now
             + if self.links.is_connecting() { CONNECTING_TICK_INTERVAL } else { TICK_INTERVAL };
@@ -721,6 +746,7 @@ impl<B: ChainBackend> Gadget<B> {
                     }
                     sync.remove_peer(connection);
                     self.tip_queue.remove_peer(connection);
+                    self.lease_proofs.remove_link(connection);
                     self.history.remove_peer(connection);
                     backend.handle_input(context, ChainInput::LinkClosed(connection))?;
                 }
@@ -734,6 +760,7 @@ impl<B: ChainBackend> Gadget<B> {
         if let Some(signing) = signing {
             signing.advance(context, backend, sync)?;
         }
+        self.lease_proofs.advance(context, signing.as_mut());
         finalizer.observe_checkpoints(context);
         // The voter may have aggregated a certificate.
         self.observe_revisions()

@@ -23,6 +23,7 @@ pub(crate) enum SignPurpose {
     AddressRecord(AddressRecord),
     Resume { suspended_term: u64 },
     ProbeDisk,
+    Lease,
 }
 
 #[derive(Default)]
@@ -56,7 +57,7 @@ impl GuardQueue {
 
     /// Makes an idle guard sync its disk, since only a sync shows that a disk hangs.
     pub fn probe_disk<M>(&mut self, context: &mut Context<M>) {
-        if self.outstanding.is_empty()
+        if self.outstanding.iter().all(|(purpose, _)| matches!(purpose, SignPurpose::Lease))
             && self.synced_at.is_none_or(|time| context.now >= time + PROBE_INTERVAL)
         {
             self.send_request(context, SignPurpose::ProbeDisk, SignRequest::ProbeDisk);

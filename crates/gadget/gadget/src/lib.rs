@@ -16,6 +16,7 @@ mod history;
 mod interface;
 mod job;
 mod lag;
+mod lease_proofs;
 mod link_view;
 mod message;
 mod persistence;
@@ -44,6 +45,7 @@ pub use fetch_table::{
 pub use history::{Ancestor, ArchivedRange, HistoryMessage, HistoryRequest, HistoryResponse};
 pub use interface::{EngineError, Input, MAX_PRIORITY_TIME, Output};
 pub use job::{Completion, Job, JobRunner, Priority, Verdict, Verification};
+pub use lease_proofs::{LeaseAnswer, LeaseProofMessage, PathStep};
 pub use message::{
     CertificatePage, MAX_RESPONSE_CERTIFICATES, MESSAGE_COST, Message, RESPONSE_TARGET_BYTES,
     RequestId, count_bytes, estimate_response_cost,

@@ -7,7 +7,7 @@ use pawl_agreement::VoterMessage;
 use pawl_certificate::{Certificate, CommitteeRecord};
 use pawl_peers::{LinkMessage, decode_list};
 
-use crate::{Heartbeat, HeartbeatState, HistoryMessage, SnapshotMessage};
+use crate::{Heartbeat, HeartbeatState, HistoryMessage, LeaseProofMessage, SnapshotMessage};
 
 /// Upper bound on the certificates of one response.
 pub const MAX_RESPONSE_CERTIFICATES: usize = 256;
@@ -44,6 +44,7 @@ pub enum Message<M> {
     Snapshot(SnapshotMessage),
     History(HistoryMessage),
     Heartbeat(Heartbeat),
+    LeaseProof(LeaseProofMessage),
 }
 
 impl<M> Message<M> {

@@ -26,6 +26,8 @@ pub(crate) struct StatusSource<'a, M> {
     pub not_ready_reason: Option<NotReadyReason>,
     /// The reading of the clock of leases that corresponds to `context.now`.
     pub lease_time: Duration,
+    /// The least height that the node must execute to use a lease proof that it has received.
+    pub pending_lease_height: Option<u64>,
     pub tip: BlockId,
     pub chain: ChainSummary,
     pub confirmation_delay: Duration,
@@ -148,7 +150,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             let reason = "no peer is in contact, so newer checkpoints may exist";
             return (FinalityState::Syncing, reason.into());
         }
-        if let Some(pending_height) = leases.get_pending_height() {
+        if let Some(pending_height) = self.pending_lease_height {
             let reason =
                 format!("at checkpoint {height}; a peer is at checkpoint {pending_height}");
             return (FinalityState::Syncing, reason);

@@ -18,7 +18,7 @@ use crate::{
     eviction::{MAX_SIGNER_INBOUND_LINKS, draw_eviction_rank, select_eviction},
     handshake::{Handshake, Handshakes},
     heartbeat::{Heartbeat, take_due_status},
-    lease::{LeaseAuthority, LeaseContext, get_seats},
+    lease::{LeaseContext, get_seats},
     message::MAX_APPROVED_CHANGES,
     record_gossip::RecordGossip,
     topology::{LinkNeeds, create_subscription, reconcile_links},
@@ -186,10 +186,10 @@ impl LinkManager {
             self.abort_handshake(now, connection, peers, "the handshake timed out");
         }
         self.send_due_hellos(now, peers, chain);
-        peers.leases.handle_tick(lease_time, committee, &mut self.rng);
+        peers.leases.handle_tick(lease_time);
         // A node that is catching up has found its peers, and keeps them.
         self.is_searching = !(has_advanced && chain.is_behind())
-            && peers.leases.get_age(lease_time).is_none_or(|age| age > SEARCH_LEASE_AGE);
+            && peers.leases.get_claimed_age(lease_time).is_none_or(|age| age > SEARCH_LEASE_AGE);
         let Self { discovery, dialer, directory, config, is_searching, required_addresses, .. } =
             self;
         let (own_key, is_searching) = (config.signer, *is_searching);
@@ -220,7 +220,7 @@ impl LinkManager {
     ) {
         let lease_time = self.get_lease_time(now);
         self.is_height_confirmed = self.is_height_confirmed
-            || peers.leases.is_valid(lease_time)
+            || (self.config.signer.is_some() && peers.leases.is_valid(lease_time))
             || (attested_height.is_some() && self.has_height_of_quorum(peers, chain));
         peers.leases.advance(&LeaseContext {
             now: lease_time,
@@ -360,13 +360,7 @@ impl LinkManager {
             }
             LinkMessage::Lease(message) => {
                 let member = peer.signer.filter(|key| chain.is_member(key));
-                let authority = LeaseAuthority { member, is_trusted: peer.is_trusted };
-                peers.leases.handle_message(
-                    self.get_lease_time(now),
-                    connection,
-                    authority,
-                    &message,
-                );
+                peers.leases.handle_message(self.get_lease_time(now), connection, member, &message);
             }
             LinkMessage::Addresses(_) => {}
         }

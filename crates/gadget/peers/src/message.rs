@@ -49,7 +49,7 @@ pub enum LinkMessage {
 pub struct Subscription {
     /// Blocks and transactions, in both directions.
     pub relay: bool,
-    /// Each new certificate and renewals of the lease. On a relay link, also every new block.
+    /// Each new certificate. On a relay link, also every new block.
     pub finality: bool,
 }
 

@@ -71,6 +71,10 @@ impl<M: WireMessage> Peers<M> {
         &self.leases
     }
 
+    pub fn get_leases_mut(&mut self) -> &mut Leases {
+        &mut self.leases
+    }
+
     pub fn get(&self, connection: ConnectionId) -> Option<&Peer> {
         self.links.get(&connection)
     }
@@ -214,8 +218,8 @@ impl<M: WireMessage> Peers<M> {
             peer.expected_height = u64::MAX;
         }
         self.update_relay(connection);
-        self.leases.set_subscriber(connection, value.finality);
         if value.finality && !previous.finality {
+            self.leases.schedule_message(connection);
             self.schedule_status(connection);
         }
     }

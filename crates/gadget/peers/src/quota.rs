@@ -23,7 +23,7 @@ pub enum Quota {
     Requests,
     AddressRecords,
     Transactions,
-    /// Certificates and the messages that maintain a link. They are small, and override false leases.
+    /// Certificates and the messages that maintain a link. They are small, and include leases.
     Control,
     /// All other messages that a peer can repeat at no cost of work or stake.
     Announcements,

@@ -6,7 +6,6 @@ use pawl_certificate::{Committee, CommitteeRecord, Hash, Member, PublicKey};
 use pawl_peers::{ConnectionId, lease::*};
 
 const SEATS: [u32; 3] = [99, 1, 200];
-const TRUSTED: LeaseAuthority = LeaseAuthority { member: None, is_trusted: true };
 
 fn get_key(index: u8) -> PublicKey {
     PublicKey([index; 48])
@@ -44,10 +43,14 @@ impl Node {
 
     fn receive_attestation(&mut self, index: u8, age: Duration, height: u64) {
         let sent_at_ms = (self.now - age).as_millis() as u64;
-        let echo = Some(Echo { sent_at_ms, attested_height: Some(height), lease: None });
-        let authority = LeaseAuthority { member: Some(get_key(index)), is_trusted: true };
+        let echo = Some(Echo { sent_at_ms, attested_height: Some(height) });
         let message = LeaseMessage { echo, ..LeaseMessage::default() };
-        self.leases.handle_message(self.now, ConnectionId(index.into()), authority, &message);
+        self.leases.handle_message(
+            self.now,
+            ConnectionId(index.into()),
+            Some(get_key(index)),
+            &message,
+        );
     }
 
     fn compute_age(&mut self, executed_height: u64) -> Option<Duration> {
@@ -79,29 +82,29 @@ fn attestation_counts_once_its_height_is_executed() {
 }
 
 #[test]
-fn no_delay_or_clock_offset_makes_a_relayed_lease_newer() {
-    let link = ConnectionId(0);
-    // The delay of the receiver's clock reading, the time until the lease is issued, the time for
-    // which the sender holds the lease, and the delay of its frame.
-    for intervals in [[0, 0, 0, 0], [9, 0, 0, 0], [0, 9, 0, 0], [0, 0, 9, 0], [0, 0, 0, 9]] {
+fn no_delay_or_clock_offset_makes_an_attestation_newer() {
+    let (link, attestation) = (ConnectionId(2), Some((get_key(2), 0)));
+    // The delay of the receiver's clock reading, the time until the attestation, and its frame's delay.
+    for intervals in [[0, 0, 0], [9, 0, 0], [0, 9, 0], [0, 0, 9]] {
         for clock_rate in [0.96, 1.0, 1.04] {
-            let [reading_delay, issue_delay, hold_time, frame_delay] =
-                intervals.map(Duration::from_secs);
+            let [reading_delay, hold_time, frame_delay] = intervals.map(Duration::from_secs);
             let mut sender = Node::new(Duration::from_secs(7000));
             let mut receiver = Node::new(Duration::from_secs(60));
             let reading = receiver.leases.create_message(receiver.now, link).unwrap();
-            sender.leases.handle_message(sender.now, link, TRUSTED, &reading);
-            sender.now += issue_delay.mul_f64(clock_rate);
-            sender.receive_attestation(2, Duration::ZERO, 0);
-            sender.compute_age(0);
-            sender.now += hold_time.mul_f64(clock_rate);
-            let renewal = sender.leases.create_message(sender.now, link).unwrap();
-            let true_age = hold_time + frame_delay;
-            receiver.now += reading_delay + issue_delay + true_age;
-            receiver.leases.handle_message(receiver.now, link, TRUSTED, &renewal);
+            sender.leases.handle_message(sender.now, link, None, &reading);
+            let (now, committee) = (sender.now + hold_time.mul_f64(clock_rate), &sender.committee);
+            sender.leases.advance(&LeaseContext {
+                now,
+                executed_height: 0,
+                committee,
+                attestation,
+            });
+            let message = sender.leases.create_message(now, link).unwrap();
+            receiver.now += reading_delay + hold_time + frame_delay;
+            receiver.leases.handle_message(receiver.now, link, Some(get_key(2)), &message);
             let age = receiver.compute_age(0).unwrap();
-            let max_age = true_age + reading_delay + issue_delay / 10;
-            assert!((true_age..=max_age).contains(&age), "{intervals:?}, {clock_rate}: {age:?}");
+            let max_age = frame_delay + reading_delay + hold_time / 10;
+            assert!((frame_delay..=max_age).contains(&age), "{intervals:?}, {clock_rate}: {age:?}");
         }
     }
 }

@@ -6,7 +6,8 @@ use pawl_certificate::{Hash, encode};
 use pawl_client::StreamCursor;
 use pawl_engine::{
     DagMessage, Heartbeat, HeartbeatState, HistoryMessage, HistoryRequest, HistoryResponse,
-    LeafPage, LinkMessage, Message, SnapshotMessage, encode_frame,
+    LeafPage, LeaseAnswer, LeaseProof, LeaseProofMessage, LinkMessage, Message, PathStep,
+    SnapshotMessage, encode_frame,
 };
 use pawl_node::keystore::{KdfCost, Keystore};
 use pawl_signer::{BlsSecretKey, SecretKey, export_guard};
@@ -63,6 +64,17 @@ fn create_session() -> (Session, Vec<Message>) {
     let state = HeartbeatState::Ready { height: 1 };
     let heartbeat = Heartbeat { sent_at_ms: Some(1), state, missing_seats: [1, 0] };
     messages.push(Message::Heartbeat(heartbeat));
+    let (hash, signature) = (Hash::ZERO, get_key(0).prove_possession());
+    let proof = LeaseProof { term: 0, height: 1, signers: Default::default(), signature };
+    let answer = Box::new(LeaseAnswer { hash, path: vec![PathStep::Left(hash)], proof });
+    let lease_messages = [
+        LeaseProofMessage::Request { hash, hop_count: 0 },
+        LeaseProofMessage::Collect { hash },
+        LeaseProofMessage::Sign { root: hash, min_height: 1 },
+        LeaseProofMessage::Share { root: hash, height: 1, signature },
+        LeaseProofMessage::Answer(answer),
+    ];
+    messages.extend(lease_messages.map(Message::LeaseProof));
     (session, messages)
 }
 

@@ -18,16 +18,16 @@ pub use pawl_dag_sync::{
 pub use pawl_finality::{leaves::LeafPage, trusted_history::CheckpointId};
 pub use pawl_gadget::{
     Ancestor, ArchivedRange, CertificatePage, Completion, EngineError, Event, Heartbeat,
-    HeartbeatState, HistoryMessage, HistoryRequest, HistoryResponse, Job, JobRunner,
-    MAX_PRIORITY_TIME, MAX_RESPONSE_CERTIFICATES, Manifest, ManifestPage, PAIRING_COST, Priority,
-    RequestId, SnapshotMessage, SnapshotRequest, SnapshotResponse, Verdict, Verification,
-    compute_state_root, get_due_state_height,
+    HeartbeatState, HistoryMessage, HistoryRequest, HistoryResponse, Job, JobRunner, LeaseAnswer,
+    LeaseProofMessage, MAX_PRIORITY_TIME, MAX_RESPONSE_CERTIFICATES, Manifest, ManifestPage,
+    PAIRING_COST, PathStep, Priority, RequestId, SnapshotMessage, SnapshotRequest,
+    SnapshotResponse, Verdict, Verification, compute_state_root, get_due_state_height,
 };
 pub use pawl_peers::{
     AddressRecord, ConnectionId, Hello, LinkMessage, MAX_ADDRESS_RECORDS, MAX_ADDRESSES,
     MAX_FRAME_BYTES, MAX_FRAME_MESSAGES, NodeId, PeerStatus, SignedAddressRecord, Subscription,
     WIRE_VERSION,
-    lease::{Echo, LEASE_DURATION, LeaseMessage, RelayedLease},
+    lease::{Echo, LEASE_DURATION, LeaseMessage, LeaseProof},
 };
 pub use protocol::Protocol;
 pub use query::Queries;

@@ -222,7 +222,7 @@ impl<C: HostedChain> EventLoop<C> {
         if let Some(rpc) = &mut self.rpc {
             rpc.answer_submissions(self.chain.get_served_engine());
         }
-        if !self.chain.get_gadget().has_lease(now) {
+        if self.chain.get_gadget().needs_lease(now) {
             self.resolver.request_lookup(now);
         }
         self.heap_policy.update_allocator(now);

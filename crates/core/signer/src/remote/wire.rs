@@ -82,6 +82,10 @@ pub(super) enum Request {
         newest: Option<Certificate>,
     },
     ProbeDisk,
+    Lease {
+        root: Hash,
+        height: u64,
+    },
 }
 
 impl From<SignRequest> for Request {
@@ -116,6 +120,7 @@ impl From<SignRequest> for Request {
             SignRequest::AddressRecord { record_bytes } => Self::AddressRecord { record_bytes },
             SignRequest::Resume { suspended_term } => Self::Resume { suspended_term },
             SignRequest::MarkStale => Self::MarkStale,
+            SignRequest::Lease { root, height } => Self::Lease { root, height },
             SignRequest::ProbeDisk => Self::ProbeDisk,
             SignRequest::Recover { newest } => Self::Recover { newest: copy_certificate(newest) },
         }
@@ -162,6 +167,7 @@ impl Request {
             Self::AddressRecord { record_bytes } => SignRequest::AddressRecord { record_bytes },
             Self::Resume { suspended_term } => SignRequest::Resume { suspended_term },
             Self::MarkStale => SignRequest::MarkStale,
+            Self::Lease { root, height } => SignRequest::Lease { root, height },
             Self::ProbeDisk => SignRequest::ProbeDisk,
             Self::Recover { newest } => SignRequest::Recover { newest: newest.map(Arc::new) },
         })

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Dates the sender's evidence on the receiver's clock. At most 45 bytes.
+/// Dates the sender's evidence on the receiver's clock. At most 27 bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LeaseMessage {
     pub sender_clock_ms: u64,
@@ -12,19 +12,10 @@ pub struct LeaseMessage {
     pub echo: Option<Echo>,
 }
 
-/// All times are lower bounds on the receiver's clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Echo {
-    /// The receiver's `sender_clock_ms`, plus the time for which the sender has held it.
+    /// A lower bound on the receiver's clock: its `sender_clock_ms`, plus the time for which the sender has held it.
     pub sent_at_ms: u64,
     /// At `sent_at_ms`, the sender's key had signed no checkpoint above this height.
     pub attested_height: Option<u64>,
-    pub lease: Option<RelayedLease>,
-}
-
-/// At `issued_at_ms`, no certificate above `height` existed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct RelayedLease {
-    pub issued_at_ms: u64,
-    pub height: u64,
 }

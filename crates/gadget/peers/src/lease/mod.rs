@@ -1,47 +1,40 @@
 //! Leases: evidence that a node has every checkpoint that existed at a recent time (rule R5).
 //!
 //! A member *attests* that it has signed nothing above some height. Attestations of more than a third
-//! of the seats show that no certificate above it exists, and nodes relay that conclusion. A statement
-//! counts only once the node has executed its height, so a false claim to be ahead revokes nothing.
+//! of the seats show that no certificate above it exists. A node gets them on its own links to those
+//! members, or as a [`LeaseProof`]; it takes no peer's word for them. A statement counts only once the
+//! node has executed its height, so a false claim to be ahead revokes nothing.
 //!
 //! Every time in this module is a reading of a clock that also runs while the machine is suspended.
 
 mod clock;
 mod evidence;
 mod message;
+mod proof;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     mem,
+    sync::Arc,
     time::Duration,
 };
 
 use clock::PeerClock;
-pub(crate) use evidence::get_seats;
-use evidence::{Evidence, Lease, Statement};
-pub use message::{Echo, LeaseMessage, RelayedLease};
+pub use evidence::get_seats;
+use evidence::{Attestation, Evidence};
+pub use message::{Echo, LeaseMessage};
 use pawl_certificate::{Committee, PublicKey};
-use rand::RngExt;
+pub use proof::{LeaseProof, SignedLease, is_lease_weight};
 
 use crate::ConnectionId;
 
 /// A lease is valid for this long. This is the documented bound on the staleness of an answer.
 pub const LEASE_DURATION: Duration = Duration::from_secs(5);
-/// A peer whose lease is older than this gets a newer one without waiting for another frame.
-const RENEWAL_AGE: Duration = Duration::from_secs(2);
-/// A lease is sent only if it is this much newer than the peer's, which bounds the rate per link.
-const MIN_RENEWAL_STEP: Duration = Duration::from_millis(500);
 /// A frame includes a `LeaseMessage` if none was sent on its link for this long.
 const PIGGYBACK_INTERVAL: Duration = Duration::from_secs(1);
-/// A member may poll once its lease is this old. At a checkpoint a second, votes renew it sooner.
-const POLL_AGE: Duration = Duration::from_millis(1700);
-const POLL_INTERVAL: Duration = Duration::from_millis(900);
-/// Expected polls per `POLL_INTERVAL` in the whole committee: normally, and above `URGENT_POLL_AGE`.
-const POLL_COUNT: u64 = 4;
-const URGENT_POLL_COUNT: u64 = 16;
-const URGENT_POLL_AGE: Duration = Duration::from_secs(3);
-/// At 80 bytes each, a link holds at most 2.5 KiB.
-const MAX_PENDING_STATEMENTS: usize = 32;
+/// At 72 bytes each, a link holds at most 2.3 KiB.
+const MAX_PENDING_ATTESTATIONS: usize = 32;
 
 /// What leases need to know about the node.
 #[derive(Clone, Copy)]
@@ -54,63 +47,65 @@ pub struct LeaseContext<'a> {
     pub attestation: Option<(PublicKey, u64)>,
 }
 
-/// Which statements of a peer count.
-#[derive(Clone, Copy, Debug)]
-pub struct LeaseAuthority {
-    /// The peer's key, if it is in the current or the next committee.
-    pub member: Option<PublicKey>,
-    /// Whether the peer is a member or has a bootstrap address. Only then does its lease count.
-    pub is_trusted: bool,
-}
-
 #[derive(Default)]
 struct LeaseLink {
     has_signer: bool,
     clock: Option<PeerClock>,
-    /// The issue time of the newest lease that was sent to or received from the peer.
-    peer_issued_at: Option<Duration>,
     piggyback_at: Duration,
     is_poll_due: bool,
-    /// Statements above the executed height.
-    pending: Vec<Statement>,
+    /// Attestations above the executed height.
+    pending: Vec<Attestation>,
 }
 
-impl LeaseLink {
-    /// Returns `lease` on the peer's clock, if it is sufficiently newer than the peer's own.
-    fn create_renewal(&self, lease: Option<Lease>) -> Option<RelayedLease> {
-        let Lease { issued_at, height } = lease?;
-        let issued_at_ms = self.clock?.convert_time(issued_at)?.as_millis() as u64;
-        let is_newer = self.peer_issued_at.is_none_or(|time| issued_at >= time + MIN_RENEWAL_STEP);
-        is_newer.then_some(RelayedLease { issued_at_ms, height })
-    }
+/// A proof that may not be verified yet. A node that nobody queries thus spends no pairing on it.
+struct ReceivedProof {
+    /// When this node created the nonce.
+    issued_at: Duration,
+    /// `None` if this node has aggregated it.
+    source: Option<ConnectionId>,
+    lease: Arc<SignedLease>,
 }
 
-/// Obtains this node's lease, and relays it.
+/// Obtains this node's lease.
 #[derive(Default)]
 pub struct Leases {
     evidence: Evidence,
+    /// The newest of each source, newest first.
+    proofs: Vec<ReceivedProof>,
     links: BTreeMap<ConnectionId, LeaseLink>,
-    /// The links that get renewals in frames of their own.
-    subscribers: BTreeSet<ConnectionId>,
     /// The links that need a frame now.
     due_links: BTreeSet<ConnectionId>,
     /// The values at the last call of `advance`.
     executed_height: u64,
     attestation: Option<(PublicKey, u64)>,
-    relayed_lease: Option<Lease>,
     /// The newest `Echo::sent_at_ms` of any peer.
     contact_at: Option<Duration>,
-    poll_at: Duration,
 }
 
 impl Leases {
-    /// Returns the time since this node last provably had every checkpoint, if it ever had.
+    /// Returns the time since this node last provably had every checkpoint, if it ever had. Verifies
+    /// the newest proof if that is new.
     pub fn get_age(&self, now: Duration) -> Option<Duration> {
-        self.evidence.get_lease().map(|lease| now.saturating_sub(lease.issued_at))
+        self.find_age(now, SignedLease::verify_proof)
     }
 
+    /// As [`Self::get_age`], if all unverified proofs are valid. Only for the timing of renewals.
+    pub fn get_claimed_age(&self, now: Duration) -> Option<Duration> {
+        self.find_age(now, |lease| lease.get_validity() != Some(false))
+    }
+
+    /// Verifies a proof only if no verified evidence is recent enough.
     pub fn is_valid(&self, now: Duration) -> bool {
-        self.get_age(now).is_some_and(|age| age <= LEASE_DURATION)
+        let is_recent = |age: Duration| age <= LEASE_DURATION;
+        self.find_age(now, |lease| lease.get_validity() == Some(true)).is_some_and(is_recent)
+            || self.get_age(now).is_some_and(is_recent)
+    }
+
+    fn find_age(&self, now: Duration, accepts: impl Fn(&SignedLease) -> bool) -> Option<Duration> {
+        let issued_at = self.evidence.get_issue_time();
+        let mut newer = self.proofs.iter().take_while(|proof| Some(proof.issued_at) > issued_at);
+        let proven_at = newer.find(|proof| accepts(&proof.lease)).map(|proof| proof.issued_at);
+        proven_at.or(issued_at).map(|time| now.saturating_sub(time))
     }
 
     /// Returns whether a message has arrived that was sent within `LEASE_DURATION`.
@@ -118,10 +113,9 @@ impl Leases {
         self.contact_at.is_some_and(|contact_at| now <= contact_at + LEASE_DURATION)
     }
 
-    /// Returns the least height that this node must execute to use a lease that it has received.
-    pub fn get_pending_height(&self) -> Option<u64> {
-        let statements = self.links.values().flat_map(|link| &link.pending);
-        statements.filter(|it| it.member.is_none()).map(|statement| statement.height).min()
+    /// Returns whether this node's key attests.
+    pub fn is_attesting(&self) -> bool {
+        self.attestation.is_some()
     }
 
     /// Returns a lower bound on the peer's clock at `now`, once a reading of it has arrived.
@@ -137,102 +131,109 @@ impl Leases {
         self.links.insert(connection, LeaseLink::default());
     }
 
-    /// Includes the link in polls.
+    /// Includes the link in the poll that starts this node's attestations.
     pub fn set_signer(&mut self, connection: ConnectionId) {
         self.links.entry(connection).and_modify(|link| link.has_signer = true);
     }
 
-    pub fn set_subscriber(&mut self, connection: ConnectionId, is_subscriber: bool) {
-        if !is_subscriber {
-            self.subscribers.remove(&connection);
-        } else if self.subscribers.insert(connection) {
-            self.schedule_message(connection);
-        }
-    }
-
-    /// Sends the peer a reading of this node's clock, without which it can date no lease.
+    /// Sends the peer a reading of this node's clock, without which it can date nothing.
     pub fn schedule_message(&mut self, connection: ConnectionId) {
         self.due_links.insert(connection);
     }
 
+    /// Asks the peer for an attestation.
+    pub fn schedule_poll(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.is_poll_due = true;
+            self.due_links.insert(connection);
+        }
+    }
+
     pub fn remove_link(&mut self, connection: ConnectionId) {
         self.links.remove(&connection);
-        self.subscribers.remove(&connection);
         self.due_links.remove(&connection);
         if self.links.is_empty() {
             // No renewal can arrive, so clients should fail over now.
             (self.evidence, self.contact_at) = (Evidence::default(), None);
+            self.proofs.clear();
         }
     }
 
-    /// `now` must have been read after `message` arrived.
+    /// Adds a proof of a nonce from `issued_at`. This node must have executed its height, and have
+    /// reached its term.
+    pub fn add_proof(
+        &mut self,
+        issued_at: Duration,
+        source: Option<ConnectionId>,
+        lease: Arc<SignedLease>,
+    ) {
+        self.adopt_verified_proofs();
+        let is_superseded = |held: &ReceivedProof| {
+            held.source == source
+                && (held.issued_at >= issued_at || held.lease.get_validity() == Some(false))
+        };
+        if !self.proofs.iter().any(is_superseded) {
+            self.proofs.retain(|held| held.source != source);
+            self.proofs.push(ReceivedProof { issued_at, source, lease });
+            self.proofs.sort_by_key(|proof| Reverse(proof.issued_at));
+        }
+    }
+
+    fn adopt_verified_proofs(&mut self) {
+        for proof in self.proofs.extract_if(.., |it| it.lease.get_validity() == Some(true)) {
+            self.evidence.add_lease(proof.issued_at);
+        }
+    }
+
+    /// Removes the proofs that have failed verification, and returns whether there was one.
+    pub fn remove_forged_proofs(&mut self) -> bool {
+        self.proofs.extract_if(.., |it| it.lease.get_validity() == Some(false)).count() > 0
+    }
+
+    /// `now` must have been read after `message` arrived. `member` is the peer's key, if that is in the
+    /// current or the next committee.
     pub fn handle_message(
         &mut self,
         now: Duration,
         connection: ConnectionId,
-        authority: LeaseAuthority,
+        member: Option<PublicKey>,
         message: &LeaseMessage,
     ) {
         let Some(link) = self.links.get_mut(&connection) else { return };
-        let is_first_reading = link.clock.is_none() && self.subscribers.contains(&connection);
-        let is_polled = message.is_poll && authority.member.is_some();
-        if is_first_reading || (is_polled && self.attestation.is_some()) {
+        if link.clock.is_none() || (message.is_poll && self.attestation.is_some()) {
             self.due_links.insert(connection);
         }
         let reading = Duration::from_millis(message.sender_clock_ms);
         if link.clock.and_then(|clock| clock.convert_time(now)) <= Some(reading) {
             link.clock = Some(PeerClock { reading, received_at: now });
         }
-        let Some(Echo { sent_at_ms, attested_height, lease }) = message.echo else { return };
-        let sent_at = Duration::from_millis(sent_at_ms);
-        if sent_at > now || lease.is_some_and(|lease| lease.issued_at_ms > sent_at_ms) {
+        let Some(Echo { sent_at_ms, attested_height }) = message.echo else { return };
+        let attested_at = Duration::from_millis(sent_at_ms);
+        if attested_at > now {
             tracing::debug!(connection = connection.0, ?now, ?message, "ignoring a postdated echo");
             return;
         }
-        self.contact_at = self.contact_at.max(Some(sent_at));
-        let lease = lease.map(|RelayedLease { issued_at_ms, height }| Statement {
-            issued_at: Duration::from_millis(issued_at_ms),
-            height,
-            member: None,
-        });
-        link.peer_issued_at = link.peer_issued_at.max(lease.map(|lease| lease.issued_at));
-        let lease = lease.filter(|_| authority.is_trusted);
-        let attestation = attested_height.zip(authority.member).map(|(height, member)| Statement {
-            issued_at: sent_at,
-            height,
-            member: Some(member),
-        });
-        for statement in lease.into_iter().chain(attestation) {
-            if statement.height <= self.executed_height {
-                self.evidence.add_statement(statement);
-            } else if link.pending.len() < MAX_PENDING_STATEMENTS {
-                link.pending.push(statement);
-            }
+        self.contact_at = self.contact_at.max(Some(attested_at));
+        let Some((height, member)) = attested_height.zip(member) else { return };
+        let attestation = Attestation { attested_at, height, member };
+        if height <= self.executed_height {
+            self.evidence.add_attestation(attestation);
+        } else if link.pending.len() < MAX_PENDING_ATTESTATIONS {
+            link.pending.push(attestation);
         }
     }
 
-    /// Expires statements, renews the peers' leases and polls the members. Called once a second.
-    pub fn handle_tick(&mut self, now: Duration, committee: &Committee, rng: &mut impl RngExt) {
-        if let Some(end) = now.checked_sub(LEASE_DURATION) {
-            self.evidence.remove_attestations(end);
-            for link in self.links.values_mut() {
-                link.pending.retain(|statement| statement.issued_at > end);
-            }
+    /// Expires attestations, and the proofs of closed links. Called once a second.
+    pub fn handle_tick(&mut self, now: Duration) {
+        self.adopt_verified_proofs();
+        let Some(end) = now.checked_sub(LEASE_DURATION) else { return };
+        self.evidence.remove_attestations(end);
+        for link in self.links.values_mut() {
+            link.pending.retain(|attestation| attestation.attested_at > end);
         }
-        self.schedule_renewals(now);
-        let age = self.get_age(now).unwrap_or(Duration::MAX);
-        if let Some((key, _)) = self.attestation
-            && age >= POLL_AGE
-            && now >= self.poll_at
-        {
-            self.poll_at = now + POLL_INTERVAL;
-            // In proportion to seats, so that every group that can issue a lease polls often enough.
-            let poll_count = if age >= URGENT_POLL_AGE { URGENT_POLL_COUNT } else { POLL_COUNT };
-            let weight = poll_count * u64::from(get_seats(committee, &key));
-            if rng.random_range(0..u64::from(committee.get_total_seats())) < weight {
-                self.schedule_poll();
-            }
-        }
+        self.proofs.retain(|proof| {
+            proof.issued_at >= end || proof.source.is_some_and(|it| self.links.contains_key(&it))
+        });
     }
 
     /// Applies what has changed in `context`. Must precede [`Self::create_message`] in each turn.
@@ -240,46 +241,24 @@ impl Leases {
         let LeaseContext { now, executed_height, committee, attestation } = *context;
         if mem::replace(&mut self.executed_height, executed_height) != executed_height {
             for link in self.links.values_mut() {
-                for statement in link.pending.extract_if(.., |it| it.height <= executed_height) {
-                    self.evidence.add_statement(statement);
+                for attestation in link.pending.extract_if(.., |it| it.height <= executed_height) {
+                    self.evidence.add_attestation(attestation);
                 }
             }
         }
         let previous_attestation = mem::replace(&mut self.attestation, attestation);
-        if let Some((key, height)) = attestation {
+        if let Some((member, height)) = attestation {
             if previous_attestation.is_none() {
-                self.schedule_poll();
+                for (connection, link) in self.links.iter_mut().filter(|(_, it)| it.has_signer) {
+                    link.is_poll_due = true;
+                    self.due_links.insert(*connection);
+                }
             }
             if height <= executed_height {
-                self.evidence.add_statement(Statement {
-                    issued_at: now,
-                    height,
-                    member: Some(key),
-                });
+                self.evidence.add_attestation(Attestation { attested_at: now, height, member });
             }
         }
-        self.evidence.issue_lease(committee, executed_height);
-        let lease = self.evidence.get_lease();
-        if mem::replace(&mut self.relayed_lease, lease) != lease {
-            self.schedule_renewals(now);
-        }
-    }
-
-    fn schedule_poll(&mut self) {
-        for (connection, link) in self.links.iter_mut().filter(|(_, link)| link.has_signer) {
-            link.is_poll_due = true;
-            self.due_links.insert(*connection);
-        }
-    }
-
-    /// The trigger is the age of the peer's lease, not an interval. All nodes downstream are then due
-    /// as well, so a renewal crosses any number of hops without waiting at each.
-    fn schedule_renewals(&mut self, now: Duration) {
-        self.due_links.extend(self.subscribers.iter().filter(|connection| {
-            let link = &self.links[connection];
-            link.peer_issued_at.is_none_or(|issued_at| now >= issued_at + RENEWAL_AGE)
-                && link.create_renewal(self.evidence.get_lease()).is_some()
-        }));
+        self.evidence.issue_lease(committee);
     }
 
     /// Returns the links whose message must not wait for another frame.
@@ -293,20 +272,12 @@ impl Leases {
         now: Duration,
         connection: ConnectionId,
     ) -> Option<LeaseMessage> {
-        let link = self.links.get_mut(&connection)?;
-        let own_lease = self.evidence.get_lease();
-        let lease = link.create_renewal(own_lease);
-        if !self.due_links.remove(&connection) && lease.is_none() && now < link.piggyback_at {
-            return None;
-        }
+        let is_due = self.due_links.remove(&connection);
+        let link = self.links.get_mut(&connection).filter(|it| is_due || now >= it.piggyback_at)?;
         link.piggyback_at = now + PIGGYBACK_INTERVAL;
-        if lease.is_some() {
-            link.peer_issued_at = own_lease.map(|lease| lease.issued_at);
-        }
         let echo = link.clock.and_then(|clock| clock.convert_time(now)).map(|sent_at| Echo {
             sent_at_ms: sent_at.as_millis() as u64,
             attested_height: self.attestation.map(|(_, height)| height),
-            lease,
         });
         let is_poll = mem::take(&mut link.is_poll_due);
         Some(LeaseMessage { sender_clock_ms: now.as_millis() as u64, is_poll, echo })

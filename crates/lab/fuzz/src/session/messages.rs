@@ -205,12 +205,7 @@ fn damage_list<T: Clone>(items: &mut Vec<T>, choices: &mut Choices<'_>) {
 }
 
 fn create_lease_message(choices: &mut Choices<'_>) -> LeaseMessage {
-    let lease = RelayedLease { issued_at_ms: choices.vary_u64(0), height: choices.vary_u64(0) };
-    let echo = Echo {
-        sent_at_ms: choices.vary_u64(0),
-        attested_height: Some(choices.vary_u64(0)),
-        lease: Some(lease),
-    };
+    let echo = Echo { sent_at_ms: choices.vary_u64(0), attested_height: Some(choices.vary_u64(0)) };
     LeaseMessage {
         sender_clock_ms: choices.vary_u64(0),
         is_poll: choices.is_rare(),

@@ -45,6 +45,7 @@ fn get_message_name(message: &Message<BitcoinMessage>) -> &'static str {
         Message::Link(LinkMessage::Status(_)) => "status",
         Message::Snapshot(_) | Message::History(_) => "snapshot",
         Message::Heartbeat(_) => "heartbeat",
+        Message::LeaseProof(_) => "lease_proof",
         Message::Link(_) => "link_management",
     }
 }

@@ -1,14 +1,18 @@
 //! Checks rule R5 against the time at which each checkpoint first became final.
 //!
-//! While every key attests truly, a current node has all that was final *on any node* 5 s ago. A faulty
-//! key can issue false leases. The node then has all that was final 5 s ago *on an honest peer* to
-//! which it has been subscribed for that long (rule S13), provided that neither had a fault meanwhile.
-//! A node at a remote site counts as lagging, since a certificate alone can take that long to reach it.
+//! While every key attests truly, a current node has all that was final *on any node* 5 s ago. Faulty keys
+//! can attest falsely. The node then has all that was final 5 s ago
+//!
+//! - on honest members that are a quorum, whichever peers it has; or
+//! - on an honest peer to which it has been subscribed for that long (rule S13), provided that neither had
+//!   a fault meanwhile. A node at a remote site counts as lagging, since a certificate alone can take
+//!   that long to reach it.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use pawl_api::Status;
-use pawl_engine::{LinkMessage, Message};
+use pawl_engine::{LeaseMessage, LeaseProofMessage, LinkMessage, Message};
+use pawl_signer::compute_lease_hash;
 
 use super::{Simulation, sybil_peers::create_false_echo};
 
@@ -78,18 +82,28 @@ impl Simulation {
         }
     }
 
-    /// Makes every lease and attestation of a malicious signer claim that no certificate exists.
+    /// Makes the attestations, shares and proofs of a malicious signer deny the newest certificates.
     pub(super) fn falsify_leases(&mut self, sender: usize, messages: &mut [Message]) {
-        if self.nodes[sender].is_honest || self.nodes[sender].key.is_none() {
-            return;
-        }
+        let node = &self.nodes[sender];
+        let Some(key) = node.key.as_ref().filter(|_| !node.is_honest) else { return };
         for message in messages {
-            if let Message::Link(LinkMessage::Lease(message)) = message
-                && let Some(echo) = &mut message.echo
-            {
-                *echo = create_false_echo(echo.sent_at_ms);
-                self.outcome.faults.increment("false_lease");
+            match message {
+                Message::Link(LinkMessage::Lease(LeaseMessage { echo: Some(echo), .. })) => {
+                    *echo = create_false_echo(echo.sent_at_ms);
+                }
+                Message::LeaseProof(LeaseProofMessage::Share { root, height, signature }) => {
+                    // Half of the shares are valid for a false height, and the others are invalid.
+                    let signed_height = height.saturating_sub(1);
+                    *signature = key
+                        .sign_message(&compute_lease_hash(&self.chain_id, root, signed_height).0);
+                    if root.0[0] % 2 == 0 {
+                        *height = signed_height;
+                    }
+                }
+                Message::LeaseProof(LeaseProofMessage::Answer(answer)) => answer.proof.height = 0,
+                _ => continue,
             }
+            self.outcome.faults.increment("false_lease");
         }
     }
 
@@ -99,7 +113,10 @@ impl Simulation {
             || self.outcome.faults.get_count("old_guard") > 0;
         let height = status.checkpoint_height;
         let superseded_at = match has_faulty_key {
-            true => self.find_successor_time_of_peers(node, height),
+            true => {
+                let quorum_time = self.find_successor_time_of_quorum(node, height);
+                quorum_time.into_iter().chain(self.find_successor_time_of_peers(node, height)).min()
+            }
             false => self.freshness.network_times.get_successor_time(height),
         };
         let Some(superseded_at) = superseded_at else { return };
@@ -121,6 +138,33 @@ impl Simulation {
             );
             self.report_error("Freshness", node, description);
         }
+    }
+
+    /// Returns since when honest members that are a quorum have had the checkpoint after `height`.
+    fn find_successor_time_of_quorum(&mut self, node: usize, height: u64) -> Option<Duration> {
+        let committee = self.get_engine(node)?.get_checkpoints().get_committee().clone();
+        // A restored guard makes an honest key attest falsely.
+        if !committee.covers_height(height + 1) || self.outcome.faults.get_count("old_guard") > 0 {
+            return None;
+        }
+        let mut times = BTreeMap::new();
+        for (index, machine) in self.nodes.iter().enumerate() {
+            let Some(key) = self.get_public_key(index) else { continue };
+            let time = self.freshness.node_times[index].get_successor_time(height);
+            let time = time.filter(|_| machine.is_honest).unwrap_or(Duration::MAX);
+            let latest_time = times.entry(key).or_insert(time);
+            *latest_time = time.max(*latest_time);
+        }
+        let members = committee.get_record().members.iter();
+        let mut times =
+            Vec::from_iter(members.filter_map(|it| Some((*times.get(&it.public_key)?, it.seats))));
+        times.sort_unstable();
+        let mut total_seats = 0;
+        let (time, _) = times.into_iter().find(|(_, seats)| {
+            total_seats += seats;
+            total_seats >= committee.get_quorum()
+        })?;
+        (time < Duration::MAX).then_some(time)
     }
 
     /// Returns since when an honest peer has had the checkpoint after `height`, and could send it to `node`.

@@ -49,6 +49,7 @@ impl Simulation {
                         | SignRequest::VrfProof { .. }
                         | SignRequest::AddressRecord { .. }
                         | SignRequest::Resume { .. }
+                        | SignRequest::Lease { .. }
                 );
                 let latency = jitter + hardware.sync_latency * u32::from(is_recorded);
                 let signed_at =

@@ -9,7 +9,7 @@ use std::{
 use pawl_certificate::{BlockId, Hash};
 use pawl_engine::{
     CertificatePage, ConnectionId, DagMessage, Echo, Hello, Input, LeaseMessage, LinkMessage,
-    Message, NodeId, Output, PeerStatus, RelayedLease, Response, WIRE_VERSION,
+    Message, NodeId, Output, PeerStatus, Response, WIRE_VERSION,
 };
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -65,8 +65,7 @@ pub(super) fn is_sybil_connection(connection: ConnectionId) -> bool {
 
 /// Returns an echo which states that no certificate exists at the receiver's time `sent_at_ms`.
 pub(super) fn create_false_echo(sent_at_ms: u64) -> Echo {
-    let lease = Some(RelayedLease { issued_at_ms: sent_at_ms, height: 0 });
-    Echo { sent_at_ms, attested_height: Some(0), lease }
+    Echo { sent_at_ms, attested_height: Some(0) }
 }
 
 impl Simulation {

@@ -91,6 +91,7 @@ fn get_message_name(message: &Message) -> &'static str {
         Message::Voter(_) => "voter",
         Message::Snapshot(_) | Message::History(_) => "snapshot",
         Message::Heartbeat(_) => "heartbeat",
+        Message::LeaseProof(_) => "lease_proof",
         Message::Link(LinkMessage::Lease(_)) => "lease",
         _ => "link_management",
     }

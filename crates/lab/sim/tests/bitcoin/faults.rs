@@ -40,7 +40,6 @@ fn is_ready_to_vote(simulation: &BitcoinSimulation, machine: usize) -> bool {
 #[test]
 fn signer_without_its_enforcing_node_is_not_ready_and_does_not_count_for_can_stop() {
     let mut config = create_config(seconds(3), 0);
-    config.base.genesis_version = 3;
     // A new checkpoint would show the signer to be behind.
     config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
     let mut simulation = BitcoinSimulation::new(config);

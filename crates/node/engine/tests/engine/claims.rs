@@ -44,22 +44,25 @@ fn false_claim_does_not_delay_the_detection_of_a_partition() {
 }
 
 #[test]
-fn unstaked_inbound_peer_grants_no_lease() {
-    let (mut network, member_hello) = create_network();
-    network.partition_index = 4;
-    network.run_for(10.0);
-    network.scripted_address = "127.0.0.9:1".parse().unwrap();
-    for (hello, is_current) in [(network.create_hello(), false), (member_hello, true)] {
-        network.attach_peer(4, hello);
-        network.send_message(4, create_lease_message(network.now, 0));
-        assert_eq!(network.get_status(4).is_current(), is_current);
-        network.detach_peer(4);
+fn only_a_peer_with_a_third_of_the_seats_grants_a_lease_by_its_own_attestation() {
+    // The scripted peer has a bootstrap address. Key 0 has 100 seats, and each other key 50.
+    for (key_index, is_current) in [(None, false), (Some(1), false), (Some(0), true)] {
+        let mut network = Network::new(0);
+        network.stake_keys(5);
+        (network.genesis.stakes[0].amount.0, network.signer_count) = (2_000_000, 0);
+        network.add_node(|config| config.outbound_peer_count = 0);
+        let mut hello = network.create_hello();
+        hello.address_record = key_index.map(|it| {
+            network.create_address_record(it, get_node_id(200), hello.advertised_address)
+        });
+        network.attach_peer(0, hello);
+        network.send_message(0, create_lease_message(network.now, 0));
+        assert_eq!(network.get_status(0).is_current(), is_current, "key_index {key_index:?}");
     }
 }
 
 #[test]
-#[ignore = "leases are unsigned, so a node cannot check the lease of its only peer"]
-fn open_defect_false_lease_of_one_member_does_not_make_an_isolated_node_current() {
+fn false_lease_of_one_member_does_not_make_an_isolated_node_current() {
     let (mut network, member_hello) = create_network();
     network.partition_index = 4;
     network.run_for(10.0);

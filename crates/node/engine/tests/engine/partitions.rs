@@ -111,15 +111,19 @@ fn starting_node_waits_for_a_bootstrap_peer_although_another_empty_node_has_answ
 
 #[test]
 fn delayed_or_postdated_lease_is_not_valid() {
-    let mut network = create_network(1, 1);
-    network.add_node(|config| config.outbound_peer_count = 0);
-    network.attach_peer(1, network.create_hello());
+    let mut network = Network::new(0);
+    network.signer_count = 0;
+    network.add_node(|config| (config.outbound_peer_count, config.hash_rate) = (0, 0.0));
+    let mut hello = network.create_hello();
+    hello.address_record =
+        Some(network.create_address_record(0, get_node_id(200), hello.advertised_address));
+    network.attach_peer(0, hello);
     network.run_for(20.0);
     let (now, step) = (network.now, Duration::from_millis(1));
     let oldest_valid = now - LEASE_DURATION;
     for issued_at in [oldest_valid - step, now + step, oldest_valid] {
-        network.send_message(1, create_lease_message(issued_at, 0));
-        assert_eq!(network.get_status(1).is_current(), issued_at == oldest_valid);
+        network.send_message(0, create_lease_message(issued_at, 0));
+        assert_eq!(network.get_status(0).is_current(), issued_at == oldest_valid);
     }
 }
 

@@ -222,7 +222,6 @@ fn peer_that_started_from_a_snapshot_overrides_a_false_lease() {
 }
 
 #[test]
-#[ignore = "snapshot sync fetches no handoff of a term before trusted_checkpoint"]
-fn open_defect_peer_that_started_from_a_trusted_checkpoint_overrides_a_false_lease() {
+fn peer_that_started_from_a_trusted_checkpoint_overrides_a_false_lease() {
     expect_snapshot_peer_to_override_false_lease(true);
 }

@@ -174,15 +174,17 @@ impl TestNode {
     pub fn connect_peer(&self) {
         let (connection, node_id, address) = (PEER, NodeId([1; 32]), ([127, 0, 0, 1], 1).into());
         self.handle_input(Input::Connected { connection, node_id, address, is_outbound: false });
-        let hello = create_hello(self.chain_id, address);
-        let lease = Some(RelayedLease { issued_at_ms: NOW.as_millis() as u64, height: 0 });
-        let echo = Some(Echo { sent_at_ms: NOW.as_millis() as u64, attested_height: None, lease });
-        let lease_message =
-            Message::Link(LinkMessage::Lease(LeaseMessage { echo, ..LeaseMessage::default() }));
-        self.handle_input(Input::Received {
-            connection,
-            messages: vec![Message::Link(LinkMessage::Hello(Box::new(hello))), lease_message],
-        });
+        let (key, mut hello) = (get_signing_key(), create_hello(self.chain_id, address));
+        let record =
+            AddressRecord { public_key: key.get_public_key(), node_id, address, sequence: 0 };
+        let message = hash_value("pawl/address-record", &(self.chain_id, encode(&record)));
+        hello.address_record =
+            Some(SignedAddressRecord { record, signature: key.sign_message(&message.0) });
+        let echo = Some(Echo { sent_at_ms: NOW.as_millis() as u64, attested_height: Some(0) });
+        let attestation = LinkMessage::Lease(LeaseMessage { echo, ..LeaseMessage::default() });
+        for message in [LinkMessage::Hello(Box::new(hello)), attestation] {
+            self.handle_input(Input::Received { connection, messages: vec![message.into()] });
+        }
     }
 
     /// Advances the clock until the lease has expired. The peer stays in contact.

@@ -1,0 +1,177 @@
+//! A member's part as a collector: has the members sign the root of a batch, and aggregates their shares.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use borsh::BorshSerialize;
+use pawl_certificate::{Committee, Hash, PublicKey, Signature, SignatureScheme, SignerSet};
+use pawl_peers::{
+    LEASE_DURATION,
+    lease::{LeaseProof, SignedLease, get_seats, is_lease_weight},
+};
+use pawl_signer::compute_lease_hash;
+
+use super::{
+    LeaseProofMessage, LeaseVerdict, Outbox, Route,
+    batch::{Batch, RequestQueue},
+};
+use crate::{Context, PAIRING_COST, Priority, Verification};
+
+/// The result of aggregating the shares of `root`: a valid proof, or the keys whose shares are invalid.
+pub(crate) struct Aggregation {
+    root: Hash,
+    result: Result<LeaseProof, Vec<PublicKey>>,
+}
+
+struct Round {
+    batch: Batch,
+    started_at: Duration,
+    /// Each member's first share, with its height.
+    shares: BTreeMap<PublicKey, (u64, Signature)>,
+    is_aggregating: bool,
+    has_new_share: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Collector {
+    pub queue: RequestQueue,
+    rounds: BTreeMap<Hash, Round>,
+    /// The members that have sent an invalid share in this term.
+    excluded_members: BTreeSet<PublicKey>,
+}
+
+impl Collector {
+    pub fn enter_term(&mut self) {
+        self.excluded_members.clear();
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        (!self.queue.is_empty()).then(|| self.queue.get_next_batch_time())
+    }
+
+    pub fn remove_expired_rounds(&mut self, now: Duration) {
+        self.rounds.retain(|_, round| now < round.started_at + LEASE_DURATION);
+    }
+
+    pub fn add_share(&mut self, root: &Hash, member: PublicKey, height: u64, signature: Signature) {
+        if let Some(round) = self.rounds.get_mut(root)
+            && !self.excluded_members.contains(&member)
+        {
+            round.shares.entry(member).or_insert((height, signature));
+            round.has_new_share = true;
+        }
+    }
+
+    /// Starts a round that is due, and aggregates each round that has enough shares.
+    pub fn advance<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &mut Context<M>,
+        scheme: &Arc<dyn SignatureScheme>,
+        has_new_height: bool,
+        outbox: &mut Outbox,
+    ) {
+        let executed_height = context.checkpoints.get_executed().height;
+        if self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
+            let batch = self.queue.take_batch(context.now, None);
+            let root = batch.get_root();
+            let members = context.peers.iter().filter(|(_, peer)| {
+                peer.signer.is_some_and(|key| context.checkpoints.is_member(&key))
+            });
+            for route in members.map(|(link, _)| Route::Link(link)).chain([Route::Local]) {
+                outbox.push_message(
+                    route,
+                    LeaseProofMessage::Sign { root, min_height: executed_height },
+                );
+            }
+            let (started_at, shares) = (context.now, BTreeMap::new());
+            let round =
+                Round { batch, started_at, shares, is_aggregating: false, has_new_share: false };
+            self.rounds.entry(root).or_insert(round);
+        }
+        for (&root, round) in &mut self.rounds {
+            if round.is_aggregating || !(std::mem::take(&mut round.has_new_share) || has_new_height)
+            {
+                continue;
+            }
+            let committee = context.checkpoints.get_committee().clone();
+            let Some(height) = round.find_provable_height(&committee, executed_height) else {
+                continue;
+            };
+            let shares = round.shares.iter().filter(|(_, share)| share.0 == height);
+            let shares = Vec::from_iter(shares.map(|(key, share)| (*key, share.1)));
+            let scheme = scheme.clone();
+            let aggregate = move || {
+                let result = aggregate_shares(scheme, committee, root, height, &shares);
+                LeaseVerdict::Aggregated(Aggregation { root, result })
+            };
+            round.is_aggregating = true;
+            context.start_verification(Verification::new(
+                Priority::Vote,
+                3 * PAIRING_COST,
+                aggregate,
+            ));
+        }
+    }
+
+    pub fn complete_aggregation(
+        &mut self,
+        Aggregation { root, result }: Aggregation,
+        outbox: &mut Outbox,
+    ) {
+        let Some(mut round) = self.rounds.remove(&root) else { return };
+        match result {
+            Ok(proof) => outbox.push_answers(round.batch.iter_answers(&[], &proof)),
+            // The keys add up to the identity, so no further attempt can succeed.
+            Err(invalid_members) if invalid_members.is_empty() => {}
+            Err(invalid_members) => {
+                (round.is_aggregating, round.has_new_share) = (false, true);
+                self.excluded_members.extend(invalid_members);
+                self.rounds.insert(root, round);
+                for round in self.rounds.values_mut() {
+                    round.shares.retain(|member, _| !self.excluded_members.contains(member));
+                }
+            }
+        }
+    }
+}
+
+impl Round {
+    /// Returns a height whose shares have the weight of a lease. It is at most `executed_height`: a
+    /// greater one may never be certified.
+    fn find_provable_height(&self, committee: &Committee, executed_height: u64) -> Option<u64> {
+        let mut seats_by_height = BTreeMap::new();
+        for (member, (height, _)) in self.shares.iter().filter(|it| it.1.0 <= executed_height) {
+            *seats_by_height.entry(*height).or_insert(0) += get_seats(committee, member);
+        }
+        let mut groups = seats_by_height.into_iter();
+        groups.find(|(_, seats)| is_lease_weight(committee, *seats)).map(|(height, _)| height)
+    }
+}
+
+/// Ignores the shares of keys outside `committee`.
+fn aggregate_shares(
+    scheme: Arc<dyn SignatureScheme>,
+    committee: Arc<Committee>,
+    root: Hash,
+    height: u64,
+    shares: &[(PublicKey, Signature)],
+) -> Result<LeaseProof, Vec<PublicKey>> {
+    let (mut signers, record) = (SignerSet::default(), committee.get_record());
+    let (term, message) = (record.term, compute_lease_hash(&record.chain_id, &root, height));
+    let shares = Vec::from_iter(shares.iter().filter_map(|(key, signature)| {
+        signers.insert(committee.find_member(key)?);
+        Some((key, *signature))
+    }));
+    let signatures = Vec::from_iter(shares.iter().map(|(_, signature)| *signature));
+    let lease = scheme.aggregate_signatures(&signatures).map(|signature| {
+        let proof = LeaseProof { term, height, signers, signature };
+        SignedLease::new(proof, root, committee, scheme.clone())
+    });
+    lease.filter(SignedLease::verify_proof).map(|lease| lease.proof).ok_or_else(|| {
+        let indexes = scheme.find_invalid_shares(&shares, &message);
+        indexes.into_iter().map(|index| *shares[index].0).collect()
+    })
+}

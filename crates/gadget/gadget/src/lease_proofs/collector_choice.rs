@@ -1,0 +1,117 @@
+//! Which collector a member asks.
+//!
+//! Each collector costs every member a signature per batch, so all members prefer the same ones: those
+//! of the least rank in a shuffle of the term's seats.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use borsh::BorshSerialize;
+use pawl_certificate::{Committee, PublicKey, hash_value};
+
+use super::Route;
+use crate::{Context, signing::Signing};
+
+/// An overdue batch goes to this many further collectors. With a third of the seats faulty, all of
+/// them are faulty once in 81 times, and the next batch then tries others.
+const HEDGE_COUNT: usize = 4;
+/// A collector whose answer is overdue is not preferred for this long. All may be, as in a partition.
+const OVERDUE_PENALTY: Duration = Duration::from_secs(5);
+/// The same once another collector has completed its batch.
+const FAILURE_PENALTY: Duration = Duration::from_secs(600);
+/// A penalty for more collectors than this ends the oldest, so that the members never spread over
+/// the whole committee.
+const MAX_PENALIZED_COLLECTORS: usize = 12;
+
+/// Holds for one term.
+#[derive(Default)]
+pub(super) struct CollectorChoice {
+    /// The members, by rank. Empty until this node needs a collector.
+    ranking: Vec<PublicKey>,
+    /// When each penalty ends, oldest first.
+    penalties: Vec<(PublicKey, Duration)>,
+}
+
+impl CollectorChoice {
+    pub fn is_in_use(&self) -> bool {
+        !self.ranking.is_empty()
+    }
+
+    /// Returns `None` unless this node is the active one of a member.
+    pub fn select_collector<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+    ) -> Option<(PublicKey, Route)> {
+        self.list_candidates(context, signing).first().copied()
+    }
+
+    /// Penalizes the collector `overdue`, and returns further ones to ask.
+    pub fn replace_overdue<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+        overdue: PublicKey,
+    ) -> Vec<Route> {
+        self.add_penalty(overdue, context.now + OVERDUE_PENALTY);
+        let others = self.list_candidates(context, signing).into_iter();
+        others
+            .filter(|(key, _)| *key != overdue)
+            .take(HEDGE_COUNT)
+            .map(|(_, route)| route)
+            .collect()
+    }
+
+    /// Records that another node has answered a batch before `collector`.
+    pub fn confirm_failure(&mut self, now: Duration, collector: PublicKey) {
+        if self.penalties.iter().any(|(key, _)| *key == collector) {
+            self.add_penalty(collector, now + FAILURE_PENALTY);
+        }
+    }
+
+    fn add_penalty(&mut self, collector: PublicKey, end: Duration) {
+        let previous = self.penalties.extract_if(.., |(key, _)| *key == collector).last();
+        self.penalties.push((collector, previous.map_or(end, |(_, time)| time.max(end))));
+        self.penalties.drain(..self.penalties.len().saturating_sub(MAX_PENALIZED_COLLECTORS));
+    }
+
+    /// Returns this node and the members with a recent heartbeat, by rank, the penalized ones last.
+    fn list_candidates<M: BorshSerialize + Clone>(
+        &mut self,
+        Context { now, lease_time, checkpoints, peers, .. }: &Context<M>,
+        signing: Option<&Signing>,
+    ) -> Vec<(PublicKey, Route)> {
+        let committee = checkpoints.get_committee();
+        let Some(Signing { voter, heartbeats, .. }) =
+            signing.filter(|Signing { voter, .. }| {
+                !voter.is_standby() && committee.find_member(&voter.get_public_key()).is_some()
+            })
+        else {
+            return Vec::new();
+        };
+        if self.ranking.is_empty() {
+            self.ranking = rank_members(committee);
+        }
+        self.penalties.retain(|(_, end)| now < end);
+        let is_penalized = |key: &PublicKey| self.penalties.iter().any(|(other, _)| other == key);
+        let preferred = self.ranking.iter().filter(|key| !is_penalized(key));
+        let keys = preferred.chain(self.penalties.iter().map(|(key, _)| key));
+        let candidates = keys.filter_map(|key| match *key == voter.get_public_key() {
+            true => Some((*key, Route::Local)),
+            false => {
+                Some((*key, Route::Link(heartbeats.find_active_link(peers, *lease_time, key)?)))
+            }
+        });
+        candidates.take(HEDGE_COUNT + 1).collect()
+    }
+}
+
+fn rank_members(committee: &Committee) -> Vec<PublicKey> {
+    let record = committee.get_record();
+    let mut seats = Vec::from_iter(record.seat_holders.iter().zip(0_u32..));
+    seats.sort_by_cached_key(|(_, seat)| {
+        hash_value("pawl/lease-collector", &(committee.get_hash(), seat))
+    });
+    let mut ranked_members = BTreeSet::new();
+    let holders = seats.into_iter().filter(|(holder, _)| ranked_members.insert(**holder));
+    holders.map(|(holder, _)| record.members[usize::from(*holder)].public_key).collect()
+}

@@ -1,0 +1,324 @@
+//! Every node's part: renews its own lease, and passes on the requests of its peers.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use borsh::BorshSerialize;
+use pawl_certificate::{Committee, Hash, PublicKey, SignatureScheme, hash_value};
+use pawl_peers::{
+    ConnectionId, LEASE_DURATION,
+    lease::{SignedLease, get_seats, is_lease_weight},
+};
+
+use super::{
+    LeaseAnswer, LeaseProofMessage, LeaseVerdict, Outbox, PathStep, Route,
+    batch::{Batch, RequestQueue},
+    collector_choice::CollectorChoice,
+    message::MAX_PATH_STEPS,
+};
+use crate::{Context, PAIRING_COST, Priority, Verification, signing::Signing};
+
+/// A node renews its lease at this age. With a tick a second, it does so every 2 s.
+const RENEWAL_AGE: Duration = Duration::from_millis(1700);
+/// From this age on, the cheapest source of leases has failed, and the node uses all.
+const URGENT_AGE: Duration = Duration::from_millis(2700);
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(900);
+/// A node polls its members in place of requesting a proof, if it has at most this many links to them.
+const MAX_POLLED_LINKS: usize = 16;
+/// A request that has been passed on this often waits for another, so that a cycle of peers becomes idle.
+const MAX_HOP_COUNT: u8 = 4;
+/// A collector's answer is overdue after this long. It covers one batch interval and two round trips.
+const COLLECTOR_TIMEOUT: Duration = Duration::from_millis(1100);
+/// A longer path may leave the requesters no room to extend it, so it completes no batch.
+const MAX_COMPLETING_PATH_STEPS: usize = MAX_PATH_STEPS / 4;
+/// For this long after a forged proof, a node verifies each proof on arrival.
+const EAGER_VERIFICATION_DURATION: Duration = Duration::from_secs(600);
+/// A proof is accepted from the committees of this many terms, the current one included.
+const RECENT_TERM_COUNT: usize = 3;
+
+enum AnswerState {
+    Awaited,
+    /// This node has not reached its height or its term.
+    Pending(Box<LeaseAnswer>),
+    Unverified(Vec<PathStep>, Arc<SignedLease>),
+    Verifying(Vec<PathStep>, Arc<SignedLease>),
+    Handled,
+}
+
+struct SentBatch {
+    batch: Batch,
+    /// When its nonce was created, on the clock of leases.
+    created_at: Duration,
+    answers: BTreeMap<Route, AnswerState>,
+    /// The collector that was asked first.
+    collector: Option<(PublicKey, Route)>,
+    /// When to ask other collectors, unless the batch is complete.
+    hedge_at: Option<Duration>,
+    /// Whether the requesters have been sent a valid proof.
+    is_complete: bool,
+}
+
+/// Why the next batch is due.
+struct Demand {
+    hop_count: u8,
+    /// The link from which all of the demand has come.
+    sole_source: Option<ConnectionId>,
+}
+
+pub(super) struct Requester {
+    pub queue: RequestQueue,
+    /// Makes the nonces unpredictable.
+    secret: [u8; 32],
+    demand: Option<Demand>,
+    renew_at: Duration,
+    /// Until this time each proof is verified on arrival, so that no forged one ends the search for peers.
+    eager_until: Duration,
+    batches: BTreeMap<Hash, SentBatch>,
+    has_new_answer: bool,
+    /// Newest first.
+    committees: VecDeque<Arc<Committee>>,
+    collectors: CollectorChoice,
+}
+
+impl Requester {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self {
+            queue: RequestQueue::default(),
+            secret,
+            demand: None,
+            renew_at: Duration::ZERO,
+            eager_until: Duration::ZERO,
+            batches: BTreeMap::new(),
+            has_new_answer: false,
+            committees: VecDeque::new(),
+            collectors: CollectorChoice::default(),
+        }
+    }
+
+    pub fn enter_term(&mut self, committee: Arc<Committee>) {
+        self.committees.truncate(RECENT_TERM_COUNT - 1);
+        self.committees.push_front(committee);
+        self.collectors = CollectorChoice::default();
+    }
+
+    pub fn get_deadline(&self) -> Option<Duration> {
+        let batch_time = self.demand.as_ref().map(|_| self.queue.get_next_batch_time());
+        self.batches.values().filter_map(|sent| sent.hedge_at).chain(batch_time).min()
+    }
+
+    /// Returns the least height that this node must execute to use a proof that it has received.
+    pub fn get_pending_height(&self, executed_height: u64) -> Option<u64> {
+        let answers = self.batches.values().flat_map(|sent| sent.answers.values());
+        let heights = answers.filter_map(|state| match state {
+            AnswerState::Pending(answer) => Some(answer.proof.height),
+            _ => None,
+        });
+        heights.filter(|height| *height > executed_height).min()
+    }
+
+    /// Expires batches, and starts a renewal that is due.
+    pub fn handle_tick<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &mut Context<M>,
+        signing: Option<&Signing>,
+    ) {
+        let Context { now, lease_time, checkpoints, peers, .. } = context;
+        if peers.get_leases_mut().remove_forged_proofs() {
+            if *now >= self.eager_until {
+                tracing::warn!("a member or a bootstrap peer has sent an invalid lease proof");
+            }
+            self.eager_until = *now + EAGER_VERIFICATION_DURATION;
+        }
+        self.batches.retain(|_, sent| *lease_time <= sent.created_at + LEASE_DURATION);
+        let age = peers.get_leases().get_claimed_age(*lease_time).unwrap_or(Duration::MAX);
+        if age < RENEWAL_AGE || *now < self.renew_at || peers.iter().next().is_none() {
+            return;
+        }
+        self.renew_at = *now + MIN_RENEWAL_INTERVAL;
+        let committee = checkpoints.get_committee();
+        let member_links = Vec::from_iter(peers.iter().filter_map(|(connection, peer)| {
+            Some((connection, peer.signer.filter(|key| get_seats(committee, key) > 0)?))
+        }));
+        let own_key = signing.map(|it| it.voter.get_public_key());
+        let keys = member_links.iter().map(|(_, key)| *key);
+        let keys =
+            BTreeSet::from_iter(keys.chain(own_key.filter(|_| peers.get_leases().is_attesting())));
+        let seats = keys.iter().map(|key| get_seats(committee, key)).sum();
+        let can_poll = member_links.len() <= MAX_POLLED_LINKS && is_lease_weight(committee, seats);
+        if can_poll {
+            member_links.iter().for_each(|(link, _)| peers.get_leases_mut().schedule_poll(*link));
+        }
+        if !can_poll || age >= URGENT_AGE {
+            self.demand = Some(Demand { hop_count: 0, sole_source: None });
+        }
+    }
+
+    pub fn receive_request<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        connection: ConnectionId,
+        hash: Hash,
+        hop_count: u8,
+    ) {
+        self.queue.push_request(Route::Link(connection), hash);
+        // A node without a lease sends its own request once a second, and causes no further ones.
+        let age = context.peers.get_leases().get_claimed_age(context.lease_time);
+        if hop_count < MAX_HOP_COUNT && age.is_some_and(|age| age <= LEASE_DURATION) {
+            let (hop_count, sole_source) = (hop_count + 1, Some(connection));
+            let demand = self.demand.get_or_insert(Demand { hop_count, sole_source });
+            demand.hop_count = demand.hop_count.min(hop_count);
+            demand.sole_source = demand.sole_source.filter(|source| *source == connection);
+        }
+    }
+
+    pub fn receive_answer(&mut self, route: Route, answer: Box<LeaseAnswer>) {
+        let state = self.batches.get_mut(&answer.hash).and_then(|it| it.answers.get_mut(&route));
+        if let Some(state @ AnswerState::Awaited) = state {
+            (*state, self.has_new_answer) = (AnswerState::Pending(answer), true);
+        }
+    }
+
+    pub fn advance<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &mut Context<M>,
+        signing: Option<&Signing>,
+        scheme: &Arc<dyn SignatureScheme>,
+        has_new_height: bool,
+        outbox: &mut Outbox,
+    ) {
+        if std::mem::take(&mut self.has_new_answer) || has_new_height {
+            self.accept_answers(context, scheme);
+        }
+        let now = context.now;
+        if let Some(demand) = self.demand.take_if(|_| now >= self.queue.get_next_batch_time()) {
+            self.send_batch(context, signing, demand, outbox);
+        }
+        for (&hash, sent) in &mut self.batches {
+            // A node that is behind can use no collector's answer.
+            if sent.hedge_at.take_if(|time| now >= *time).is_none()
+                || context.checkpoints.is_behind()
+            {
+                continue;
+            }
+            let (overdue, _) = sent.collector.expect("only a batch with a collector is hedged");
+            for route in self.collectors.replace_overdue(context, signing, overdue) {
+                sent.answers.entry(route).or_insert(AnswerState::Awaited);
+                outbox.push_message(route, LeaseProofMessage::Collect { hash });
+            }
+        }
+    }
+
+    fn send_batch<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+        Demand { hop_count, sole_source }: Demand,
+        outbox: &mut Outbox,
+    ) {
+        let Context { now, lease_time, peers, .. } = context;
+        // The clock's reading makes the nonce differ after the restore of a virtual machine, too.
+        let nonce = hash_value("pawl/lease-nonce", &(self.secret, lease_time.as_nanos()));
+        let batch = self.queue.take_batch(*now, Some(nonce));
+        let (hash, mut answers) = (batch.get_root(), BTreeMap::new());
+        let collector = self.collectors.select_collector(context, signing);
+        if let Some((_, route)) = collector {
+            answers.insert(route, AnswerState::Awaited);
+            outbox.push_message(route, LeaseProofMessage::Collect { hash });
+        }
+        let age = peers.get_leases().get_claimed_age(*lease_time);
+        if collector.is_none() || age.is_none_or(|age| age > LEASE_DURATION) {
+            for (connection, peer) in peers.iter() {
+                let route = Route::Link(connection);
+                if peer.is_trusted
+                    && peer.own_subscription.finality
+                    && Some(connection) != sole_source
+                    && answers.insert(route, AnswerState::Awaited).is_none()
+                {
+                    outbox.push_message(route, LeaseProofMessage::Request { hash, hop_count });
+                }
+            }
+        }
+        let (created_at, hedge_at) = (*lease_time, collector.map(|_| *now + COLLECTOR_TIMEOUT));
+        self.batches.insert(
+            hash,
+            SentBatch { batch, created_at, answers, collector, hedge_at, is_complete: false },
+        );
+    }
+
+    /// Hands each usable proof to the leases, and verifies one per batch that others depend on.
+    fn accept_answers<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &mut Context<M>,
+        scheme: &Arc<dyn SignatureScheme>,
+    ) {
+        let executed_height = context.checkpoints.get_executed().height;
+        for (&hash, sent) in &mut self.batches {
+            for (route, state) in &mut sent.answers {
+                let AnswerState::Pending(answer) = state else { continue };
+                let mut committees = self.committees.iter();
+                let committee = committees.find(|it| it.get_record().term == answer.proof.term);
+                let Some(committee) = committee.filter(|_| answer.proof.height <= executed_height)
+                else {
+                    continue;
+                };
+                let (proof, root) = (answer.proof.clone(), answer.compute_root());
+                let lease =
+                    Arc::new(SignedLease::new(proof, root, committee.clone(), scheme.clone()));
+                let leases = context.peers.get_leases_mut();
+                leases.add_proof(sent.created_at, route.get_link(), lease.clone());
+                *state = AnswerState::Unverified(std::mem::take(&mut answer.path), lease);
+            }
+            // A member also verifies its own answers, to detect a faulty collector.
+            let needs_proof = sent.batch.has_requests()
+                || self.collectors.is_in_use()
+                || context.now < self.eager_until;
+            let is_verifying = |state: &AnswerState| matches!(state, AnswerState::Verifying(..));
+            if sent.is_complete || !needs_proof || sent.answers.values().any(is_verifying) {
+                continue;
+            }
+            for (&route, state) in &mut sent.answers {
+                let AnswerState::Unverified(path, lease) = state else { continue };
+                let unverified = lease.clone();
+                *state = AnswerState::Verifying(std::mem::take(path), lease.clone());
+                context.start_verification(Verification::new(
+                    Priority::Vote,
+                    PAIRING_COST,
+                    move || {
+                        unverified.verify_proof();
+                        LeaseVerdict::Verified { hash, route }
+                    },
+                ));
+                break;
+            }
+        }
+    }
+
+    /// Passes the proof of `route` on to the requesters of the batch `hash`, if it is valid.
+    pub fn complete_verification<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &mut Context<M>,
+        hash: &Hash,
+        route: Route,
+        outbox: &mut Outbox,
+    ) {
+        let Some(sent) = self.batches.get_mut(hash) else { return };
+        let Some(AnswerState::Verifying(path, lease)) =
+            sent.answers.insert(route, AnswerState::Handled)
+        else {
+            return;
+        };
+        self.has_new_answer = true;
+        if lease.verify_proof() {
+            outbox.push_answers(sent.batch.iter_answers(&path, &lease.proof));
+            if path.len() <= MAX_COMPLETING_PATH_STEPS {
+                (sent.is_complete, sent.hedge_at) = (true, None);
+                if let Some((key, _)) = sent.collector.filter(|(_, first)| *first != route) {
+                    self.collectors.confirm_failure(context.now, key);
+                }
+            }
+        }
+    }
+}

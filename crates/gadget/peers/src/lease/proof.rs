@@ -1,0 +1,65 @@
+//! A lease that any node can check: members with a third of the seats sign a hash of its nonce.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{Committee, Hash, Seats, Signature, SignatureScheme, SignerSet};
+use pawl_signer::compute_lease_hash;
+
+/// Returns whether members with `seats` intersect every quorum of `committee`.
+pub fn is_lease_weight(committee: &Committee, seats: Seats) -> bool {
+    seats > committee.get_total_seats() - committee.get_quorum()
+}
+
+/// After they had learned a root, `signers` had signed no checkpoint above `height`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LeaseProof {
+    /// The term whose committee `signers` indexes.
+    pub term: u64,
+    pub height: u64,
+    pub signers: SignerSet,
+    pub signature: Signature,
+}
+
+/// A [`LeaseProof`] that is verified at its first use, and at most once.
+pub struct SignedLease {
+    pub proof: LeaseProof,
+    root: Hash,
+    committee: Arc<Committee>,
+    scheme: Arc<dyn SignatureScheme>,
+    is_valid: OnceLock<bool>,
+}
+
+impl SignedLease {
+    /// `committee` is that of `proof.term`.
+    pub fn new(
+        proof: LeaseProof,
+        root: Hash,
+        committee: Arc<Committee>,
+        scheme: Arc<dyn SignatureScheme>,
+    ) -> Self {
+        Self { proof, root, committee, scheme, is_valid: OnceLock::new() }
+    }
+
+    /// Returns the result of [`Self::verify_proof`], if that has been called.
+    pub fn get_validity(&self) -> Option<bool> {
+        self.is_valid.get().copied()
+    }
+
+    /// The first call costs a pairing.
+    pub fn verify_proof(&self) -> bool {
+        *self.is_valid.get_or_init(|| {
+            let Self { proof, root, committee, scheme, .. } = self;
+            let record = committee.get_record();
+            let message = compute_lease_hash(&record.chain_id, root, proof.height);
+            // Another committee signs the checkpoint after `last_height`.
+            proof.height < record.last_height
+                && committee
+                    .count_seats(&proof.signers)
+                    .is_ok_and(|seats| is_lease_weight(committee, seats))
+                && committee
+                    .verify_aggregate(&**scheme, &proof.signers, &message, &proof.signature)
+                    .is_ok()
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! Signed leases in a committee of which no node's two member links hold a third (rule R5).
+
+use std::{
+    collections::BTreeSet,
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use pawl_engine::{LeaseProofMessage, Message};
+use pawl_sim::{Action, Config, NodeConfig, Partition, Simulation};
+
+const SIGNER_COUNT: usize = 30;
+const NODE_COUNT: usize = 40;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+fn start_simulation(block_rate: f64) -> Simulation {
+    let mut config = Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(2));
+    config.nodes.resize(NODE_COUNT, NodeConfig::create_observer());
+    config.nodes.iter_mut().for_each(|node| node.block_rate = block_rate / NODE_COUNT as f64);
+    (config.traffic.deposits_per_second, config.parameters.term_length) = (0.0, 3600);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(20));
+    simulation
+}
+
+#[track_caller]
+fn expect_current_for(simulation: &mut Simulation, nodes: &[usize], duration_s: u32) {
+    for _ in 0..10 * duration_s {
+        simulation.run_for(SAMPLE_INTERVAL);
+        for &node in nodes {
+            let status = simulation.query_status(node).unwrap();
+            let time = simulation.get_time();
+            assert!(status.is_current(), "node {node} at {time:?}: {}", status.reason);
+        }
+    }
+}
+
+/// Returns the nodes that ask for signatures within the next 4 s.
+fn list_collectors(simulation: &mut Simulation) -> Vec<usize> {
+    let collectors = Arc::new(Mutex::new(BTreeSet::new()));
+    let senders = collectors.clone();
+    simulation.set_frame_filter(Some(Box::new(move |_, sender, _, message| {
+        if matches!(message, Message::LeaseProof(LeaseProofMessage::Sign { .. })) {
+            senders.lock().unwrap().insert(sender);
+        }
+        Some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(4));
+    simulation.set_frame_filter(None);
+    Vec::from_iter(collectors.lock().unwrap().iter().copied())
+}
+
+fn list_nodes_except(excluded: &[usize]) -> Vec<usize> {
+    (0..NODE_COUNT).filter(|node| !excluded.contains(node)).collect()
+}
+
+#[test]
+fn no_lease_ends_when_collectors_withhold_their_answers_and_the_members_share_the_next() {
+    for block_rate in [0.0, 2.0] {
+        let (mut simulation, mut faulty_nodes) = (start_simulation(block_rate), Vec::new());
+        for _ in 0..3 {
+            let mut collectors = list_collectors(&mut simulation);
+            collectors.retain(|node| !faulty_nodes.contains(node));
+            // Only some members may have found a collector overdue, so they can differ.
+            assert!((1..=2).contains(&collectors.len()), "block_rate {block_rate}: {collectors:?}");
+            faulty_nodes.extend(collectors);
+            let senders = faulty_nodes.clone();
+            simulation.set_frame_filter(Some(Box::new(move |_, sender, _, message| {
+                let is_answer =
+                    matches!(message, Message::LeaseProof(LeaseProofMessage::Answer(_)));
+                (!is_answer || !senders.contains(&sender)).then_some(Duration::ZERO)
+            })));
+            expect_current_for(&mut simulation, &list_nodes_except(&faulty_nodes), 15);
+        }
+    }
+}
+
+#[test]
+fn no_lease_ends_when_the_collector_hangs() {
+    let mut simulation = start_simulation(2.0);
+    let collectors = list_collectors(&mut simulation);
+    simulation
+        .apply_action(Action::Pause { node: collectors[0], duration: Duration::from_secs(60) });
+    expect_current_for(&mut simulation, &list_nodes_except(&collectors), 15);
+}
+
+fn isolate_with_observers(simulation: &mut Simulation, signers: Range<usize>) -> Vec<usize> {
+    let group = Vec::from_iter(signers.chain(SIGNER_COUNT..NODE_COUNT));
+    simulation
+        .apply_action(Action::SetPartition(Some(Partition::isolate_group(NODE_COUNT, &group))));
+    group
+}
+
+#[test]
+fn group_keeps_its_leases_with_100_seats_and_loses_them_with_90() {
+    let mut simulation = start_simulation(0.0);
+    let group = isolate_with_observers(&mut simulation, 0..10);
+    // An observer must first find a member of its group.
+    simulation.run_for(Duration::from_secs(60));
+    expect_current_for(&mut simulation, &group, 20);
+    let group = isolate_with_observers(&mut simulation, 0..9);
+    simulation.run_for(Duration::from_millis(5100));
+    for node in group {
+        assert!(!simulation.query_status(node).unwrap().is_current(), "node {node}");
+    }
+}
+
+#[test]
+fn pause_of_two_seconds_of_every_signer_ends_no_lease_of_an_observer() {
+    let mut simulation = start_simulation(2.0);
+    for node in 0..SIGNER_COUNT {
+        simulation.apply_action(Action::Pause { node, duration: Duration::from_secs(2) });
+    }
+    expect_current_for(&mut simulation, &Vec::from_iter(SIGNER_COUNT..NODE_COUNT), 10);
+}
