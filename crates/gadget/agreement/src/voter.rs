@@ -94,10 +94,11 @@ impl Voter {
         &mut self.source.policy
     }
 
-    /// Moves the start of rule G6 to `now`, for a voter that has not run yet.
+    /// Moves the start of rule G6 to `now`, unless the voter has run.
     pub fn set_start_time(&mut self, now: Duration) {
-        assert_eq!(self.instance.height, 0, "the voter has already run");
-        self.startup.restart_at(now);
+        if self.instance.height == 0 {
+            self.startup.restart_at(now);
+        }
     }
 
     /// Handles a message from a link that is authenticated as `sender`, who need not be a member.

@@ -198,10 +198,7 @@ impl CertificateChain {
         Ok(())
     }
 
-    pub fn get_unix_time(&self) -> Duration {
-        self.unix_time
-    }
-
+    /// Sets the time by which trust expires (rule U6).
     pub fn set_unix_time(&mut self, unix_time: Duration) {
         self.unix_time = unix_time;
     }

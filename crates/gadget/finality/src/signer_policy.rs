@@ -13,7 +13,9 @@ use crate::election::HeightContext;
 /// How far a certified time may be ahead of a signer's clock.
 const MAX_TIME_LEAD_MS: u64 = 10 * 60 * 1000;
 const MAX_SCHEDULE_LEAD_MS: u64 = 30 * 24 * 3600 * 1000;
-const MAX_TIME_LAG_MS: u64 = 24 * 3600 * 1000;
+/// By how much a certified time may trail a signer's clock.
+pub const MAX_TIME_LAG: Duration = Duration::from_secs(24 * 3600);
+const MAX_TIME_LAG_MS: u64 = MAX_TIME_LAG.as_millis() as u64;
 /// Later rounds propose no change, so one that lacks a quorum costs at most this many rounds per term.
 const CHANGE_ROUND_COUNT: u32 = 3;
 

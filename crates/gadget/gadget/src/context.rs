@@ -12,6 +12,7 @@ pub struct Context<M> {
     pub now: Duration,
     /// `now` on the clock of leases, which also runs while the machine is suspended.
     pub lease_time: Duration,
+    pub(crate) unix_time: Duration,
     /// Only certificate sync and the finalizer change it.
     pub checkpoints: CheckpointChain,
     /// Whether a snapshot sync is in progress, so that certificates and blocks are of no use (rule N4).
@@ -23,9 +24,10 @@ pub struct Context<M> {
 }
 
 impl<M> Context<M> {
-    /// For display, the expiry of trust and local history (N7). No consensus rule may depend on it.
+    /// For display and local history (N7). It follows no step of the wall clock that no checkpoint has
+    /// confirmed. No consensus rule may depend on it.
     pub fn get_unix_time(&self) -> Duration {
-        self.checkpoints.certificates.get_unix_time()
+        self.unix_time
     }
 
     pub fn emit_event(&mut self, event: Event) {

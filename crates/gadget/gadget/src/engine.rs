@@ -22,6 +22,7 @@ use crate::{
     Verdict, Verification, WritePosition,
     certificate_sync::CertificateSync,
     change_status::classify_change,
+    clock::Clock,
     finalizer::Finalizer,
     guard_queue::SignPurpose,
     history::History,
@@ -42,9 +43,6 @@ use crate::{
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECTING_TICK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// By how much a certified time may trail a signer's clock (rule U1).
-const MAX_TIME_LAG: Duration = Duration::from_secs(24 * 3600);
-
 /// The time to hash one full chunk. The number of chunks is unknown when a job starts.
 const STATE_HASH_COST: Duration = Duration::from_millis(1);
 
@@ -63,12 +61,7 @@ pub struct Gadget<B: ChainBackend> {
     finalizer: Finalizer,
     history: History<B::Message>,
     signing: Option<Signing>,
-    /// `unix_time_origin` at start-up. A step of the wall clock alone must not make trust expire.
-    initial_time_origin: Duration,
-    /// `unix_time_origin` after the newest step of the wall clock.
-    wall_time_origin: Duration,
-    /// The least Unix time at `lease_time` 0 with which no certified time was in the future when it was read.
-    certified_time_origin: Duration,
+    clock: Clock,
     tick_at: Duration,
     is_slice_deferred: bool,
     /// [`CheckpointChain::get_revision`] and [`ChainBackend::get_revision`], as the components last saw them.
@@ -130,6 +123,7 @@ impl<B: ChainBackend> Gadget<B> {
             signing: voter.map(|voter| Signing::new(voter, scheme.clone())),
             context: Context {
                 lease_time: now,
+                unix_time: config.unix_time_origin + now,
                 now,
                 checkpoints,
                 is_restoring: false,
@@ -143,9 +137,7 @@ impl<B: ChainBackend> Gadget<B> {
             certificate_sync: CertificateSync::new(),
             tip_queue: TipQueue::default(),
             history,
-            initial_time_origin: config.unix_time_origin,
-            wall_time_origin: config.unix_time_origin,
-            certified_time_origin: Duration::ZERO,
+            clock: Clock::new(config.unix_time_origin),
             tick_at: now,
             is_slice_deferred: false,
             checkpoint_revision: None,
@@ -311,20 +303,17 @@ impl<B: ChainBackend> Gadget<B> {
         self.links.set_suspended_time(suspended_time);
     }
 
-    /// Follows a step of the wall clock, which certified time reads, unless the signer could then certify
-    /// a time that its own node treats as expired (rule U1).
-    pub fn set_voter_time_origin(&mut self, origin: Duration) {
-        self.wall_time_origin = origin;
+    /// Follows a step of the wall clock. `origin` is the Unix time at which the monotonic clock read zero.
+    pub fn set_wall_time_origin(&mut self, origin: Duration) {
+        self.clock.set_wall_origin(origin);
+        self.update_unix_times();
+        let Some(signing) = &mut self.signing else { return };
         let stake = &self.context.checkpoints.election.get_context().parameters.stake;
-        let period = Duration::from_millis(stake.trusting_period_ms);
-        let step = self.initial_time_origin.saturating_sub(origin);
-        if step > period - (period / 2).min(MAX_TIME_LAG) {
-            tracing::warn!(
-                ?step,
-                "the wall clock stepped back too far; the signer ignores the step"
-            );
-        } else if let Some(signing) = &mut self.signing {
-            signing.voter.get_policy_mut().unix_time_origin = origin;
+        match self.clock.get_signer_origin(Duration::from_millis(stake.trusting_period_ms)) {
+            Some(origin) => signing.voter.get_policy_mut().unix_time_origin = origin,
+            None => {
+                warn!(?origin, "the wall clock stepped back too far; the signer ignores the step")
+            }
         }
     }
 
@@ -393,23 +382,19 @@ impl<B: ChainBackend> Gadget<B> {
     fn set_time(&mut self, now: Duration) -> StoreResult<()> {
         if now > self.context.now {
             (self.context.now, self.context.lease_time) = (now, self.links.get_lease_time(now));
-            self.context.checkpoints.wall_time = self.wall_time_origin + now;
-            self.update_unix_time();
+            self.update_unix_times();
             self.backend.advance_clock(now)?;
         }
         Ok(())
     }
 
-    /// Rule U6. Expiry follows a forward step of the wall clock only as far as a certified time confirms it.
-    fn update_unix_time(&mut self) {
-        let Context { lease_time, checkpoints, .. } = &mut self.context;
-        let certified_time =
-            Duration::from_millis(checkpoints.election.get_context().get_parent_time_ms());
-        self.certified_time_origin =
-            self.certified_time_origin.max(certified_time.saturating_sub(*lease_time));
-        let confirmed_time = checkpoints.wall_time.min(self.certified_time_origin + *lease_time);
-        let unix_time = confirmed_time.max(self.initial_time_origin + *lease_time);
-        checkpoints.certificates.set_unix_time(unix_time);
+    fn update_unix_times(&mut self) {
+        let Context { now, lease_time, unix_time, checkpoints, .. } = &mut self.context;
+        let certified_time_ms = checkpoints.election.get_context().get_parent_time_ms();
+        let times =
+            self.clock.read_times(*now, *lease_time, Duration::from_millis(certified_time_ms));
+        (*unix_time, checkpoints.wall_time) = (times.confirmed_time, times.wall_time);
+        checkpoints.certificates.set_unix_time(times.trust_time);
     }
 
     /// Once a snapshot is complete, continues from it as a restart would.

@@ -5,6 +5,7 @@ mod backend;
 mod certificate_sync;
 mod change_status;
 mod checkpoint_chain;
+mod clock;
 mod config;
 mod context;
 mod engine;

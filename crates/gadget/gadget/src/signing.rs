@@ -52,7 +52,7 @@ pub(crate) struct Signing {
     member_quota: MemberQuota,
     /// The voter's `Persist` requests, each with the position that completes it.
     persist_requests: VecDeque<(RequestId, WritePosition)>,
-    /// Whether the voter has been waiting for the trusted checkpoint.
+    /// Whether the voter has been waiting for the trusted checkpoint, or for a correct clock.
     is_start_deferred: bool,
 }
 

@@ -78,13 +78,22 @@ fn restored_signer_learns_of_its_votes_before_it_certifies_another_checkpoint() 
     }
 }
 
+/// Without an answer, a signer cannot tell a restored disk and guard from current ones.
 #[test]
-#[ignore = "without an answer, a signer cannot tell a restored disk and guard from current ones"]
-fn open_defect_restored_signer_with_a_quorum_of_seats_signs_no_height_again_in_a_partition() {
-    let mut simulation = start_network_with_backup(900);
-    let partition = pawl_sim::Partition::isolate_group(4, &[0]);
-    simulation.apply_action(Action::SetPartition(Some(partition)));
-    restart_node(&mut simulation, 0, Medium::Backup, Medium::Backup);
-    apply_actions(&mut simulation, [Action::SetPartition(None)]);
-    assert_single_history(&mut simulation);
+fn restored_signer_in_a_partition_reverts_nothing_on_other_nodes() {
+    // Only a signer that is a quorum by itself can certify another checkpoint.
+    for (stake, expected) in [(100, FinalityState::Advancing), (900, FinalityState::Conflict)] {
+        let mut simulation = start_network_with_backup(stake);
+        let partition = pawl_sim::Partition::isolate_group(4, &[0]);
+        simulation.apply_action(Action::SetPartition(Some(partition)));
+        let before = get_status(&mut simulation, 1);
+        restart_node(&mut simulation, 0, Medium::Backup, Medium::Backup);
+        apply_actions(&mut simulation, [Action::SetPartition(None)]);
+        for node in 1..4 {
+            assert_eq!(get_status(&mut simulation, node).finality, expected, "stake {stake}");
+            let certificates = simulation.get_engine(node).unwrap().get_certificates();
+            let certificate = certificates.get_certificate(before.checkpoint_height).unwrap();
+            assert_eq!(certificate.unwrap().checkpoint_hash, before.checkpoint_hash);
+        }
+    }
 }

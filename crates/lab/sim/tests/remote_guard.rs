@@ -239,7 +239,8 @@ fn standby_does_not_count_the_approval_of_another_standby() {
 #[test]
 fn standby_replaces_an_active_node_whose_clock_refuses_the_certified_time() {
     let step_clock: Fault = |simulation, node| {
-        let origin = Duration::from_secs(1 << 32);
+        // Two days ahead of the simulator's clocks, so within the trusting period.
+        let origin = Duration::from_secs(1_000_000 + 2 * 86_400);
         simulation.apply_action(Action::SetWallClock { node, origin });
     };
     check_failover(0, step_clock, 3);

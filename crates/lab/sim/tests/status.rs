@@ -8,6 +8,8 @@ use pawl_engine::{LinkMessage, Message};
 use pawl_sim::{Action, Config, Hardware, Medium, NodeConfig, Partition, Simulation};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
+/// Two days ahead of the simulator's clocks, so within the trusting period.
+const WRONG_TIME_ORIGIN: Duration = Duration::from_secs(1_000_000 + 2 * 86_400);
 
 fn create_config() -> Config {
     let mut config = Config::with_equal_signers(4, Duration::from_secs(1));
@@ -332,8 +334,7 @@ fn pause_names_the_wall_clock() {
     let mut simulation = Simulation::new(create_config());
     simulation.run_for(Duration::from_secs(1));
     for node in [2, 3] {
-        simulation
-            .apply_action(Action::SetWallClock { node, origin: Duration::from_secs(1 << 32) });
+        simulation.apply_action(Action::SetWallClock { node, origin: WRONG_TIME_ORIGIN });
     }
     simulation.run_for(TIMEOUT);
     for node in 0..4 {
@@ -346,7 +347,7 @@ fn pause_names_the_wall_clock() {
 #[test]
 fn member_whose_clock_refuses_the_certified_time_does_not_count() {
     let mut simulation = start_simulation(create_config());
-    simulation.apply_action(Action::SetWallClock { node: 1, origin: Duration::from_secs(1 << 32) });
+    simulation.apply_action(Action::SetWallClock { node: 1, origin: WRONG_TIME_ORIGIN });
     simulation.run_for(Duration::from_secs(3));
     assert!(!simulation.wait_until(TIMEOUT / 3, |it| get_can_stop(it, 0)));
     assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());

@@ -86,7 +86,7 @@ impl Engine {
     /// Follows a change of the wall clock, which block timestamps and certified time read.
     pub fn set_unix_time_origin(&mut self, origin: Duration) {
         self.get_backend_mut().set_unix_time_origin(origin);
-        self.set_voter_time_origin(origin);
+        self.set_wall_time_origin(origin);
     }
 
     /// Returns the status, which names the newest durable checkpoint (rule R2).

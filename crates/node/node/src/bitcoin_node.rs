@@ -218,7 +218,7 @@ impl HostedChain for BitcoinNode {
     }
 
     fn set_unix_time_origin(&mut self, origin: Duration) {
-        self.gadget.set_voter_time_origin(origin);
+        self.gadget.set_wall_time_origin(origin);
     }
 
     /// The config file of this kind of node has no miner.

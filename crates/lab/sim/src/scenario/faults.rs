@@ -131,9 +131,12 @@ impl Generator {
 
     fn add_wall_clock_step(&mut self, start: Duration) {
         let (node, origin) = (self.draw_node(), self.draw_duration(1.0..4e9));
-        // Otherwise nearly every step back would exceed the trusting period.
-        let is_mirrored = origin < START_TIME && origin.as_millis().is_multiple_of(2);
-        let origin = if is_mirrored { START_TIME - origin } else { origin };
+        // Otherwise nearly every step would exceed the trusting period.
+        let origin = match origin.as_millis() % 3 {
+            0 if origin < START_TIME => START_TIME - origin,
+            1 if origin < START_TIME => START_TIME + origin,
+            _ => origin,
+        };
         self.add_action(start, Action::SetWallClock { node, origin });
     }
 

@@ -296,8 +296,11 @@ fn expiry_names_the_clocks_and_a_node_resumes_once_the_signers_have_corrected_th
     let error = open_follower(&mut network).unwrap_err().to_string();
     assert!(error.contains("wall clock, on this machine or on a quorum"), "{error}");
 
-    network.engines[0].set_unix_time_origin(true_origin);
-    network.run_for(5.0);
+    // One step beyond the trusting period would make the signer's own history expire.
+    for step_s in [15, 30, 45, 60] {
+        network.engines[0].set_unix_time_origin(GENESIS_TIME + Duration::from_secs(step_s));
+        network.run_for(5.0);
+    }
     open_follower(&mut network).unwrap();
     network.run_for(30.0);
     assert_eq!(network.get_status(2).certified_height, network.get_status(0).certified_height);
@@ -313,9 +316,9 @@ fn node_stops_before_the_handoff_to_an_unknown_version() {
     network.run_for(30.0);
 }
 
+/// Each side sees what it would see if the other had certified a week of checkpoints and released its stake.
 #[test]
-#[ignore = "signers stop voting after the trusting period, until an operator sets confirmed_at"]
-fn open_defect_finality_resumes_after_a_pause_that_exceeds_the_trusting_period() {
+fn signers_stop_after_a_pause_that_exceeds_the_trusting_period_and_name_the_remedy() {
     let mut network = Network::new(0);
     network.genesis.time_ms = GENESIS_TIME.as_millis() as u64;
     network.genesis.parameters.stake.trusting_period_ms = 20_000;
@@ -331,13 +334,16 @@ fn open_defect_finality_resumes_after_a_pause_that_exceeds_the_trusting_period()
         network.partition_index = 0;
         network.run_for(60.0);
         let status = network.get_status(0);
-        assert!(status.checkpoint_height > height, "after {pause_seconds} s: {}", status.reason);
+        let is_expired = pause_seconds > 20.0;
+        assert_eq!(status.checkpoint_height == height, is_expired, "{}", status.reason);
+        assert_eq!(status.is_current(), !is_expired, "{}", status.reason);
+        assert_eq!(status.reason.contains("confirmed_at"), is_expired, "{}", status.reason);
     }
 }
 
+/// A committee whose stake has been released sends the same certificates.
 #[test]
-#[ignore = "a node cannot distinguish a quorum with slow clocks from an expired committee (rule U6)"]
-fn open_defect_node_follows_a_quorum_whose_clocks_lag_by_more_than_the_trusting_period() {
+fn node_does_not_follow_a_quorum_whose_clocks_lag_by_more_than_the_trusting_period() {
     // The trusting period is 20 s, so the first lag is the control.
     for clock_lag in [5, 60].map(Duration::from_secs) {
         let mut network = create_timed_history(0, 10.0);
@@ -349,23 +355,26 @@ fn open_defect_node_follows_a_quorum_whose_clocks_lag_by_more_than_the_trusting_
         });
         network.run_for(30.0);
         let [signer, follower] = [0, 1].map(|index| network.get_status(index));
-        assert_eq!(
-            follower.certified_height, signer.certified_height,
-            "clock_lag is {clock_lag:?}: {}",
-            follower.reason
-        );
+        let is_expired = clock_lag > Duration::from_secs(20);
+        let expected_height = if is_expired { height } else { signer.certified_height };
+        assert_eq!(follower.certified_height, expected_height, "{}", follower.reason);
+        assert_eq!(follower.reason.contains("wall clock"), is_expired, "{}", follower.reason);
     }
 }
 
+/// Only the wall clock shows the age of a certified time.
 #[test]
-#[ignore = "only the wall clock shows the age of a certified time (rule U6)"]
-fn open_defect_trust_expires_on_a_node_whose_clock_is_behind() {
+fn node_whose_clock_is_behind_stops_as_soon_as_the_clock_is_corrected() {
     // The genesis is 45 s old, and the trusting period is 20 s.
     let mut network = create_timed_history(0, 45.0);
-    let result = network.open_node(MemoryStore::default(), |config| {
-        config.unix_time_origin = GENESIS_TIME - Duration::from_secs(40);
-    });
-    assert!(matches!(result, Err(EngineError::ExpiredHistory(_))), "{result:?}");
+    network.partition_index = 1;
+    network.add_node(|config| config.unix_time_origin = GENESIS_TIME - Duration::from_secs(40));
+    network.engines[1].set_unix_time_origin(GENESIS_TIME);
+    network.partition_index = 0;
+    network.run_for(10.0);
+    let status = network.get_status(1);
+    assert_eq!((status.finality, status.certified_height), (FinalityState::Syncing, 0));
+    assert!(status.reason.contains("trusting period"), "{}", status.reason);
 }
 
 #[test]
@@ -384,22 +393,25 @@ fn trust_expires_after_a_clock_that_was_behind_is_corrected() {
 }
 
 #[test]
-fn forward_step_of_a_node_or_of_the_quorum_expires_no_history() {
-    for (clock_lag_s, stepping_node) in [(0, 0), (0, 1), (40, 0), (40, 1)] {
+fn false_forward_step_stops_a_node_only_beyond_the_trusting_period_and_until_it_is_undone() {
+    // Node 0 is the signer. The trusting period is 20 s.
+    for (step_s, stepping_node) in [(10, 0), (10, 1), (1_000_000, 0), (1_000_000, 1)] {
         let mut network = create_timed_history(0, 1.0);
-        let clock_lag = Duration::from_secs(clock_lag_s);
-        network.add_node(|config| config.unix_time_origin = GENESIS_TIME - clock_lag);
-        network.engines[1].set_unix_time_origin(GENESIS_TIME);
+        network.add_node(|config| config.unix_time_origin = GENESIS_TIME);
         network.run_for(10.0);
-        let origin = GENESIS_TIME + Duration::from_secs(1_000_000);
-        network.engines[stepping_node].set_unix_time_origin(origin);
-        network.run_for(30.0);
-        let height = network.get_status(0).certified_height;
-        network.run_for(10.0);
-        assert!(
-            network.get_status(1).certified_height > height,
-            "clock_lag is {clock_lag:?}, stepping_node is {stepping_node}"
-        );
+        for step_s in [step_s, 0] {
+            let origin = GENESIS_TIME + Duration::from_secs(step_s);
+            network.engines[stepping_node].set_unix_time_origin(origin);
+            let height = network.get_status(stepping_node).certified_height;
+            network.run_for(8.0);
+            let status = network.get_status(stepping_node);
+            assert_eq!(
+                (status.certified_height > height, status.is_current()),
+                (step_s < 20, step_s < 20),
+                "step_s {step_s}, stepping_node {stepping_node}: {}",
+                status.reason
+            );
+        }
     }
 }
 
@@ -425,7 +437,6 @@ fn later_certificate_confirms_the_correction_of_a_clock() {
 }
 
 #[test]
-#[ignore = "without a later certified time, a correction equals a false forward step (rule U6)"]
-fn open_defect_trust_expires_after_a_clock_correction_that_no_certificate_confirms() {
+fn trust_expires_after_a_clock_correction_that_no_certificate_confirms() {
     assert_eq!(count_certificates_after_isolation(0.0, 7.0), 0);
 }
