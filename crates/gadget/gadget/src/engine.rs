@@ -24,15 +24,14 @@ use crate::{
     change_status::classify_change,
     clock::Clock,
     finalizer::Finalizer,
+    gadget_verdict::GadgetVerdict,
     guard_queue::SignPurpose,
     history::History,
     lease_proofs::{LeaseProofs, Route},
     link_view::LinkView,
     readiness::{HeartbeatState, NotReadyReason, check_chain, check_readiness},
-    signing::{Signing, VoteVerdict, VoterInput},
+    signing::{Signing, VoterInput},
     snapshot::complete_installation,
-    stake_actions::EvidenceVerdict,
-    state_root::StateHasher,
     status::{StatusSource, find_attested_height},
     store_identity::check_identity,
     tip_queue::TipQueue,
@@ -513,48 +512,35 @@ impl<B: ChainBackend> Gadget<B> {
     }
 
     fn handle_verdict(&mut self, verdict: Verdict) -> StoreResult<()> {
+        let Self { context, backend, .. } = self;
         let verdict = match verdict.downcast() {
-            Ok(VoteVerdict(id, response)) => {
-                return self
-                    .run_voter(VoterInput::Completion(id, VoterCompletion::Verified(response)));
+            Ok(verdict) => verdict,
+            Err(verdict) => return backend.handle_input(context, ChainInput::Verified(verdict)),
+        };
+        match verdict {
+            GadgetVerdict::Votes(id, response) => {
+                self.run_voter(VoterInput::Completion(id, VoterCompletion::Verified(*response)))
             }
-            Err(verdict) => verdict,
-        };
-        let verdict = match verdict.downcast() {
-            Ok(verdict) => return self.certificate_sync.handle_verdict(&mut self.context, verdict),
-            Err(verdict) => verdict,
-        };
-        let verdict = match verdict.downcast() {
-            Ok(verdict) => {
-                let Context { now, peers, checkpoints, .. } = &mut self.context;
-                let view = &LinkView(checkpoints, &self.backend);
-                return self.links.handle_record_verdict(*now, verdict, peers, view);
+            GadgetVerdict::Certificates(verdict) => {
+                self.certificate_sync.handle_verdict(context, verdict)
             }
-            Err(verdict) => verdict,
-        };
-        let verdict = match verdict.downcast::<StoreResult<StateHasher>>() {
-            Ok(progress) => return self.context.checkpoints.record_hash_progress(progress?),
-            Err(verdict) => verdict,
-        };
-        let verdict = match verdict.downcast() {
-            Ok(verdict) => return self.history.handle_verdict(&mut self.context, verdict),
-            Err(verdict) => verdict,
-        };
-        let verdict = match verdict.downcast() {
-            Ok(verdict) => {
-                self.lease_proofs.handle_verdict(&mut self.context, verdict);
-                return Ok(());
+            GadgetVerdict::AddressRecords(verdict) => {
+                let view = &LinkView(&context.checkpoints, backend);
+                self.links.handle_record_verdict(context.now, verdict, &mut context.peers, view)
             }
-            Err(verdict) => verdict,
-        };
-        let input = match verdict.downcast() {
-            Ok(EvidenceVerdict(None)) => return Ok(()),
-            Ok(EvidenceVerdict(Some(evidence))) => {
-                ChainInput::SubmitStakeAction(StakeAction::SubmitEvidence(Box::new(evidence)))
+            GadgetVerdict::StateHash(progress) => {
+                context.checkpoints.record_hash_progress(*progress?)
             }
-            Err(verdict) => ChainInput::Verified(verdict),
-        };
-        self.backend.handle_input(&mut self.context, input)
+            GadgetVerdict::ManifestPage(verdict) => self.history.handle_verdict(context, *verdict),
+            GadgetVerdict::Lease(verdict) => {
+                self.lease_proofs.handle_verdict(context, verdict);
+                Ok(())
+            }
+            GadgetVerdict::Evidence(evidence) => evidence.map_or(Ok(()), |evidence| {
+                let action = StakeAction::SubmitEvidence(evidence);
+                backend.handle_input(context, ChainInput::SubmitStakeAction(action))
+            }),
+        }
     }
 
     fn handle_signature(&mut self, response: SignResponse) -> StoreResult<()> {
@@ -703,13 +689,14 @@ impl<B: ChainBackend> Gadget<B> {
     /// Lets each component react to what the input, or another component, has changed.
     fn propagate_changes(&mut self) -> StoreResult<()> {
         if let Some(hasher) = self.context.checkpoints.take_state_hasher() {
-            let job =
-                Verification::new(Priority::Background, STATE_HASH_COST, || hasher.hash_chunks());
+            let job = Verification::for_gadget(Priority::Background, STATE_HASH_COST, || {
+                GadgetVerdict::StateHash(hasher.hash_chunks().map(Box::new))
+            });
             self.context.start_verification(job);
         }
         while let Some(batch) = self.links.poll_record_batch() {
-            let job = Verification::new(Priority::Chain, batch.estimate_cost(), || {
-                batch.verify_records()
+            let job = Verification::for_gadget(Priority::Chain, batch.estimate_cost(), || {
+                GadgetVerdict::AddressRecords(batch.verify_records())
             });
             self.context.start_verification(job);
         }

@@ -10,6 +10,8 @@ use std::{
 use pawl_signer::{SignRequest, SignResponse, Signer};
 use pawl_store::{Store, StoreResult};
 
+use crate::gadget_verdict::GadgetVerdict;
+
 /// The host answers each job with exactly one [`Completion`], after any delay.
 #[derive(Debug)]
 pub enum Job {
@@ -50,12 +52,21 @@ pub struct Verification {
 }
 
 impl Verification {
+    /// The backend receives the result.
     pub fn new<T: Any + Send>(
         priority: Priority,
         cost: Duration,
         function: impl FnOnce() -> T + Send + 'static,
     ) -> Self {
         Self { priority, cost, function: Box::new(|| Verdict(Box::new(function()))) }
+    }
+
+    pub(crate) fn for_gadget(
+        priority: Priority,
+        cost: Duration,
+        function: impl FnOnce() -> GadgetVerdict + Send + 'static,
+    ) -> Self {
+        Self::new(priority, cost, function)
     }
 
     pub fn run(self) -> Verdict {
@@ -69,7 +80,7 @@ impl fmt::Debug for Verification {
     }
 }
 
-/// The result of a [`Verification`]. Its type identifies the component that requested it.
+/// The result of a [`Verification`]. Its type shows whether the gadget or the backend requested it.
 #[derive(Debug)]
 pub struct Verdict(Box<dyn Any + Send>);
 

@@ -12,6 +12,7 @@ mod engine;
 mod event;
 mod fetch_table;
 mod finalizer;
+mod gadget_verdict;
 mod guard_queue;
 mod history;
 mod interface;

@@ -9,8 +9,7 @@ use std::{
 
 use borsh::BorshSerialize;
 use pawl_agreement::{
-    Answer, Environment, RequestId, VerifyResponse, Voter, VoterCompletion, VoterMessage,
-    VoterOutput, VoterState,
+    Answer, Environment, RequestId, Voter, VoterCompletion, VoterMessage, VoterOutput, VoterState,
 };
 use pawl_certificate::{Checkpoint, Hash, PublicKey, Seats, SignatureScheme};
 use pawl_peers::ConnectionId;
@@ -21,13 +20,12 @@ use crate::{
     ChainBackend, ChainInput, CheckpointChain, Context, Event, Message, PAIRING_COST, Priority,
     Verification, WritePosition,
     certificate_sync::CertificateSync,
+    gadget_verdict::GadgetVerdict,
     guard_queue::{GuardQueue, SignPurpose},
     readiness::{Heartbeats, OutageMonitor, SyncMonitor},
     stake_actions::StakeActions,
     vote_quota::MemberQuota,
 };
-
-pub(crate) struct VoteVerdict(pub RequestId, pub VerifyResponse);
 
 /// What the voter is called with.
 pub(crate) enum VoterInput {
@@ -230,8 +228,13 @@ impl Signing {
             }
             VoterOutput::Verify { id, request } => {
                 let (cost, scheme) = (PAIRING_COST * request.count_pairings(), self.scheme.clone());
-                let verify_votes = move || VoteVerdict(id, request.run(&*scheme));
-                context.start_verification(Verification::new(Priority::Vote, cost, verify_votes));
+                let verify_votes =
+                    move || GadgetVerdict::Votes(id, Box::new(request.run(&*scheme)));
+                context.start_verification(Verification::for_gadget(
+                    Priority::Vote,
+                    cost,
+                    verify_votes,
+                ));
             }
             VoterOutput::Send { recipients, message: VoterMessage::Answer(answer) } => {
                 recipients.iter().for_each(|recipient| send_answer(context, recipient, &answer));

@@ -10,6 +10,7 @@ use tracing::info;
 
 use crate::{
     ChainBackend, Context, PAIRING_COST, Priority, StakeStatus, Verification,
+    gadget_verdict::GadgetVerdict,
     guard_queue::{GuardQueue, SignPurpose},
 };
 
@@ -20,9 +21,6 @@ const RESUME_INTERVAL: Duration = Duration::from_secs(5);
 const EVIDENCE_DELAY_PER_INDEX: Duration = Duration::from_secs(1);
 /// Per member: all pairs of the Sign votes that the voter keeps.
 const MAX_PENDING_EVIDENCE: usize = 6;
-
-/// The first valid evidence against one member.
-pub(crate) struct EvidenceVerdict(pub Option<DoubleSignEvidence>);
 
 pub(crate) struct StakeActions {
     scheme: Arc<dyn SignatureScheme>,
@@ -58,11 +56,18 @@ impl StakeActions {
             self.pending_evidence.extract_if(.., |_, (due_at, _)| *due_at <= now)
         {
             let (cost, scheme) = (2 * PAIRING_COST * pending.len() as u32, self.scheme.clone());
-            context.start_verification(Verification::new(Priority::Chain, cost, move || {
-                EvidenceVerdict(
-                    pending.into_iter().find(|it| it.verify(&*scheme, &chain_id).is_ok()),
-                )
-            }));
+            context.start_verification(Verification::for_gadget(
+                Priority::Chain,
+                cost,
+                move || {
+                    GadgetVerdict::Evidence(
+                        pending
+                            .into_iter()
+                            .find(|it| it.verify(&*scheme, &chain_id).is_ok())
+                            .map(Box::new),
+                    )
+                },
+            ));
         }
         if now < self.resume_at || context.checkpoints.is_behind() || guard_queue.has_resume() {
             return Ok(());

@@ -13,7 +13,7 @@ use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 
 use super::dispute::SearchRange;
-use crate::{Context, PAIRING_COST, Priority, Verification};
+use crate::{Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict};
 
 /// Per connection. An announced certificate takes under 1 KiB, and a response at most one frame.
 const MAX_ANNOUNCED_IMPORTS: usize = 4;
@@ -84,8 +84,9 @@ impl Import {
                 self.last_checkpoint = (last.checkpoint.height, last.checkpoint_hash);
                 self.certificates.drain(..certificate_count);
                 let cost = BATCHED_CERTIFICATE_COST * (certificate_count as u32 + 1);
-                let verify_batch = move || CertificateVerdict::Batch(batch.verify());
-                return Ok(Some(Verification::new(Priority::Vote, cost, verify_batch)));
+                let verify_batch =
+                    move || GadgetVerdict::Certificates(CertificateVerdict::Batch(batch.verify()));
+                return Ok(Some(Verification::for_gadget(Priority::Vote, cost, verify_batch)));
             }
         }
         while let Some(certificate) = self.certificates.pop_front() {
@@ -102,9 +103,16 @@ impl Import {
             }
             match chain.prepare_certificate(certificate)? {
                 Ok(verify_certificate) => {
-                    let verify =
-                        move || CertificateVerdict::Single(verify_certificate().map(Box::new));
-                    return Ok(Some(Verification::new(Priority::Vote, PAIRING_COST, verify)));
+                    let verify = move || {
+                        GadgetVerdict::Certificates(CertificateVerdict::Single(
+                            verify_certificate().map(Box::new),
+                        ))
+                    };
+                    return Ok(Some(Verification::for_gadget(
+                        Priority::Vote,
+                        PAIRING_COST,
+                        verify,
+                    )));
                 }
                 Err(outcome) => self.record_outcome(outcome),
             }

@@ -18,7 +18,7 @@ use super::{
     LeaseProofMessage, LeaseVerdict, Outbox, Route,
     batch::{Batch, RequestQueue},
 };
-use crate::{Context, PAIRING_COST, Priority, Verification};
+use crate::{Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict};
 
 /// The result of aggregating the shares of `root`: a valid proof, or the keys whose shares are invalid.
 pub(crate) struct Aggregation {
@@ -105,10 +105,10 @@ impl Collector {
             let scheme = scheme.clone();
             let aggregate = move || {
                 let result = aggregate_shares(scheme, committee, root, height, &shares);
-                LeaseVerdict::Aggregated(Aggregation { root, result })
+                GadgetVerdict::Lease(LeaseVerdict::Aggregated(Aggregation { root, result }))
             };
             round.is_aggregating = true;
-            context.start_verification(Verification::new(
+            context.start_verification(Verification::for_gadget(
                 Priority::Vote,
                 3 * PAIRING_COST,
                 aggregate,

@@ -19,7 +19,9 @@ use super::{
     collector_choice::CollectorChoice,
     message::MAX_PATH_STEPS,
 };
-use crate::{Context, PAIRING_COST, Priority, Verification, signing::Signing};
+use crate::{
+    Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
+};
 
 /// A node renews its lease at this age. With a tick a second, it does so every 2 s.
 const RENEWAL_AGE: Duration = Duration::from_millis(1700);
@@ -283,12 +285,12 @@ impl Requester {
                 let AnswerState::Unverified(path, lease) = state else { continue };
                 let unverified = lease.clone();
                 *state = AnswerState::Verifying(std::mem::take(path), lease.clone());
-                context.start_verification(Verification::new(
+                context.start_verification(Verification::for_gadget(
                     Priority::Vote,
                     PAIRING_COST,
                     move || {
                         unverified.verify_proof();
-                        LeaseVerdict::Verified { hash, route }
+                        GadgetVerdict::Lease(LeaseVerdict::Verified { hash, route })
                     },
                 ));
                 break;

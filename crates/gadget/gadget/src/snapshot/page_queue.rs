@@ -8,7 +8,7 @@ use pawl_certificate::{Committee, SignatureScheme};
 use pawl_peers::ConnectionId;
 
 use super::{ManifestPage, manifest::ManifestError};
-use crate::{Context, PAIRING_COST, Priority, Verification};
+use crate::{Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict};
 
 /// The result of verifying the page that a connection sent.
 pub(crate) struct PageVerdict {
@@ -70,10 +70,14 @@ impl PageQueue {
             }
             let (scheme, cost) = (scheme.clone(), PAIRING_COST * (page.handoffs.len() as u32 + 1));
             self.verifying_link = Some(connection);
-            context.start_verification(Verification::new(Priority::Chain, cost, move || {
-                let result = page.verify(&*scheme, trusted);
-                PageVerdict { connection, page, result }
-            }));
+            context.start_verification(Verification::for_gadget(
+                Priority::Chain,
+                cost,
+                move || {
+                    let result = page.verify(&*scheme, trusted);
+                    GadgetVerdict::ManifestPage(Box::new(PageVerdict { connection, page, result }))
+                },
+            ));
         }
         dropped_links
     }
