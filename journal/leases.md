@@ -1,5 +1,7 @@
 # Leases
 
+Leases are now [signed](signed-leases.md). What follows about relaying them and about polls is no longer true.
+
 The rules in [staleness.md](staleness.md) let a node answer unless it had a reason to doubt. Independent fault runs found four states without such a reason: a signer with an empty disk,
 one that read its sockets half a minute late, a partitioned node that refused a valid withdrawal, and two nodes that reached only each other. The default is now the reverse: no evidence, no answer.
 
