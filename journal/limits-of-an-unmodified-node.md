@@ -26,3 +26,17 @@ Only the node has the state that tells an altered MWEB input from the original, 
 | `setban 0.0.0.0/0`, against other peers | It works: a dial from 127.0.0.2 was refused, and pawl's `noban` address was not. But with the manual's `bind` on loopback every other peer has pawl's address too. The ban also outlives pawl, so a node that returns to the public network would find no peer, and an operator without `noban` would lock pawl out. A firewall does the same without those effects. |
 
 What matters is that nobody acts on that branch. The simulator's test holds the node there for seconds while certificates arrive, and asserts that the gateway grants no template and that no checkpoint is executed.
+
+## Either of two conflicting payments can be mined: stands
+
+The committee could lock the first one that it sees, as Dash does. But it would then have to refuse a valid block that has the other, so anyone could orphan a stock miner's block with two transactions, and P5 says that miners order blocks. A rule among pawl's nodes, such as "the newest wins", binds no stock miner either. What pawl can promise is the outcome: the test has two nodes acknowledge one each, mines either, and expects one `final` and one `failed` that names it.
+
+## Memory in a pause: not inherent, and kept
+
+This replaces the verdict of `memory-in-a-pause-beside-litecoin.md`, whose designs still apply. The records could be read from the store, at the price of a fallible disk read in about 70 lookups, which include those that decide votes. The gain is 200 kB a day on Litecoin (extrapolated). Beside it, litecoind's own anonymous memory grew by 1,143 bytes per empty block over 10,000 blocks, which includes its database's write buffer.
+
+The stated figure was wrong, though. It had been measured without transactions. With five deposits per block, the simulator showed 2,659 bytes per block, because every retained transaction had an entry in memory until it was final. The outbox removed those entries, and the same run then stayed below 400 bytes. The test now has deposits, and asserts that bound.
+
+## Litecoin Core 0.21.5.6
+
+A build of that tag passed the contract test and the tests of node faults, large blocks and the altered MWEB input, once each. The test suite still uses Debian's 0.21.2, so it does not reach the acceptance of a block above 16 MiB.

@@ -211,6 +211,35 @@ fn payment_is_pending_until_a_conflict_is_final_and_then_stays_failed() {
     );
 }
 
+/// The miner chooses, so neither the order of the acknowledgements nor the fee does.
+#[test]
+fn conflicts_that_two_nodes_acknowledge_end_as_one_final_and_one_failed() {
+    const OTHER: usize = 1;
+    for mined_index in 0..2 {
+        let mut network = Network::new();
+        let payment = network.create_payment();
+        let sent = [(PAYER, payment.clone()), (OTHER, create_conflict(&payment, FEE))];
+        let ids = sent
+            .each_ref()
+            .map(|(machine, it)| network.simulation.submit_transaction(*machine, it));
+        network.run_for(5);
+        for (id, (_, transaction)) in ids.into_iter().zip(&sent) {
+            let expected = SubmissionResult::Acknowledged(compute_hash(transaction));
+            assert_eq!(network.simulation.get_submission_result(id), Some(&expected));
+        }
+        let get_answer = |network: &Network, (machine, transaction): &(usize, Transaction)| {
+            network.simulation.get_answer(*machine, &compute_hash(transaction)).unwrap()
+        };
+        let (winner, loser) = (&sent[mined_index], &sent[1 - mined_index]);
+        network.mine_block(vec![winner.1.clone()]);
+        network.run_for(9);
+        assert_eq!(get_answer(&network, loser), PENDING);
+        network.finalize_mempool(2);
+        assert_eq!(get_answer(&network, winner), Answer::Final);
+        assert_eq!(get_answer(&network, loser), create_failure(&winner.1));
+    }
+}
+
 #[test]
 fn payment_is_paid_if_the_block_of_its_conflict_is_displaced() {
     let mut network = Network::new();

@@ -73,6 +73,22 @@ fn assert_next_block_becomes_final(cluster: &Cluster) {
     cluster.wait_for_final_tip(0, cluster.get_enforcing_node(0));
 }
 
+/// Returns an address of the wallet of `node`, once that has a final coin to spend.
+fn fund_wallet(cluster: &Cluster, node: &WorkNode) -> Value {
+    RUNTIME.block_on(async { ensure_wallet(&node.create_client(), None).await }).unwrap();
+    let address = call_node(node, "getnewaddress", json!([]));
+    call_node(node, "generatetoaddress", json!([101, address]));
+    cluster.wait_for_final_tip(0, node);
+    address
+}
+
+#[track_caller]
+fn wait_for_payment(cluster: &Cluster, hash: &Value) {
+    wait_until("the enforcing node has the payment", || {
+        try_call_node(cluster.get_enforcing_node(0), "getmempoolentry", json!([hash])).is_ok()
+    });
+}
+
 fn read_route(cluster: &Cluster, index: usize, path: &str) -> String {
     let url = format!("{}{path}", cluster.get_rpc_url(index));
     run_command(std::process::Command::new("curl").args(["--silent", "--include", &url]), 0)
@@ -82,13 +98,10 @@ fn read_route(cluster: &Cluster, index: usize, path: &str) -> String {
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn payment_arrives_after_a_silent_loss_of_the_border_nodes_peer_connection() {
     let cluster = Cluster::create_files();
-    let nodes @ [node, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let nodes @ [_, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
     let proxy = insert_proxy(&cluster, border.get_peer_address());
     let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
-    RUNTIME.block_on(async { ensure_wallet(&border.create_client(), None).await }).unwrap();
-    let address = call_node(border, "getnewaddress", json!([]));
-    call_node(border, "generatetoaddress", json!([101, address]));
-    cluster.wait_for_final_tip(0, border);
+    let address = fund_wallet(&cluster, border);
     wait_for_peer_count(border, 1);
 
     // An idle connection that works is kept.
@@ -97,9 +110,7 @@ fn payment_arrives_after_a_silent_loss_of_the_border_nodes_peer_connection() {
     proxy.lose_connections();
     let hash = call_node(border, "sendtoaddress", json!([address, 0.001]));
     wait_for_line(&cluster.get_log_path(0), "answers no ping");
-    wait_until("the payment has arrived", || {
-        try_call_node(node, "getmempoolentry", json!([hash])).is_ok()
-    });
+    wait_for_payment(&cluster, &hash);
 }
 
 #[test]
@@ -206,8 +217,8 @@ fn border_node_whose_slots_are_taken_is_degraded_until_one_is_free() {
         .unwrap();
     let _processes = (cluster.start_node(cluster.get_enforcing_node(0)), cluster.start_pawl(0));
     wait_for_state(&cluster, WorkNodeRole::Border, WorkNodeState::Degraded, "-maxconnections");
-    mine_blocks(border, 1);
-    cluster.wait_for_final_tip(0, border);
+    let address = fund_wallet(&cluster, border);
+    wait_for_payment(&cluster, &call_node(border, "sendtoaddress", json!([address, 0.001])));
     drop(peer);
     wait_for_state(&cluster, WorkNodeRole::Border, WorkNodeState::Healthy, "");
 }
