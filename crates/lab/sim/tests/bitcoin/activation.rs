@@ -8,7 +8,7 @@ use pawl_api::FinalityState;
 use pawl_bitcoin::{NodeRole, RawBlock, SIGNAL_WINDOW};
 use pawl_certificate::{BlockId, Hash};
 use pawl_sim::{
-    Config, Medium, NodeConfig,
+    Config, Medium, NodeConfig, Partition,
     bitcoin::{BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind},
 };
 
@@ -213,7 +213,16 @@ fn pool_with_only_the_expired_genesis_of_an_activated_network_gets_no_template()
     let mut simulation = BitcoinSimulation::new(create_expiring_config());
     simulation.run_for(seconds(110));
     simulation.apply_action(BitcoinAction::Kill { machine: 4, is_power_loss: false });
+    simulation.apply_action(BitcoinAction::SetPartition(Some(Partition::isolate_group(5, &[4]))));
     simulation.apply_action(BitcoinAction::Start { machine: 4, disk: Medium::Empty });
+    // Without a peer, it cannot know of the activation.
+    simulation.apply_action(BitcoinAction::SetBlockRate { machine: 4, block_rate: 0.0 });
+    simulation.run_for(seconds(35));
+    assert!(simulation.request_template(4).is_some());
+    simulation.apply_action(BitcoinAction::SetPartition(None));
+    while get_status(&simulation, 4).peer_count == 0 {
+        simulation.run_for(seconds(1));
+    }
     for _ in 0..100 {
         simulation.run_for(seconds(1));
         assert_eq!(simulation.request_template(4), None);

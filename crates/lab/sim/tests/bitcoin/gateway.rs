@@ -177,6 +177,22 @@ fn first_template_after_a_pause_extends_the_newest_checkpoint() {
 }
 
 #[test]
+fn pause_restarts_the_wait_for_a_lease() {
+    let mut simulation = start_network(seconds(18));
+    simulation.apply_action(BitcoinAction::Pause { machine: POOL, duration: seconds(10) });
+    let partition = Partition::isolate_group(SIGNER_COUNT + 1, &[POOL]);
+    simulation.apply_action(BitcoinAction::SetPartition(Some(partition)));
+    simulation.run_for(seconds(10));
+    for _ in 0..29 {
+        simulation.run_for(seconds(1));
+        assert_eq!(simulation.request_template(POOL), None);
+    }
+    simulation.run_for(seconds(3));
+    assert!(simulation.request_template(POOL).is_some());
+    finish_run(simulation);
+}
+
+#[test]
 fn pool_mines_without_a_committee_but_not_without_any_source_of_blocks() {
     let mut simulation = start_network(seconds(3));
     for machine in (0..SIGNER_COUNT).chain([POOL]) {
