@@ -40,7 +40,7 @@ So the expiry is always on. It costs two RPC threads and a handshake every 9 s. 
 
 - Two simulator tests of displacement failed once honest miners used the gateway. They need a miner that builds a long branch beside a paused or isolated pawl, which the gateway prevents. That miner now uses the node's port.
 - The test miners first waited for a held call, and would all have found a block at its release. They now skip the block after 1 s.
-- A fourth port per test node would have broken every script that reserves `5n + 9`. The gateway has the Tor listener's port, and that listener has moved to another loopback address.
+- A fourth port per test node would have broken every script that reserves `5n + 9`. The gateway first took the Tor listener's port, which broke the scripts that start their own litecoind with it. It now has that port on another loopback address.
 
 ## Mining clients
 

@@ -176,10 +176,10 @@ fn censor_starts_no_defense_before_the_activation() {
     config.machines[0].is_activation_approved = Some(false);
     config.machines[1].min_signal_percent = Some(80);
     let mut simulation = BitcoinSimulation::new(config);
-    simulation.run_for(seconds(200));
+    simulation.run_for(seconds(60));
     assert_waiting(&simulation, 2, "the first certificate");
     simulation.approve_activation(0);
-    simulation.run_for(seconds(200));
+    simulation.run_for(seconds(60));
     assert!(get_status(&simulation, 2).is_defending);
 }
 

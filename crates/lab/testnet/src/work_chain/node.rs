@@ -25,7 +25,7 @@ use crate::{
     process::{Process, read_last_error},
 };
 
-/// For peers, for RPC, and for the mining gateway of its pawl node.
+/// For peers, for RPC, and for the Tor listener, which would otherwise bind a fixed port.
 pub const PORTS_PER_WORK_NODE: usize = 3;
 const RPC_USER: &str = "pawl";
 pub(crate) const MINING_PASSWORD_FILE: &str = "mining-password.txt";
@@ -110,8 +110,10 @@ impl WorkNode {
         RpcClient::new(&self.get_rpc_url(), None).expect("the URL has a host and a password")
     }
 
+    /// The port of the Tor listener on another loopback address, so that a gateway needs no port of its own.
     fn get_gateway_address(&self) -> SocketAddr {
-        (self.ip_address, self.first_port + 2).into()
+        let IpAddr::V4(address) = self.ip_address else { unreachable!("nodes listen on IPv4") };
+        (Ipv4Addr::from_bits(address.to_bits() ^ 0x0080_0000), self.first_port + 2).into()
     }
 
     /// Returns the URL of the mining gateway in front of this enforcing node, with the credentials.
@@ -129,13 +131,6 @@ impl WorkNode {
             rpc_user: RPC_USER.into(),
             password_file: MINING_PASSWORD_FILE.into(),
         }
-    }
-
-    /// Without an address, the node's Tor listener binds a fixed port. This one has the peer port, on
-    /// another loopback address.
-    fn get_tor_address(&self) -> SocketAddr {
-        let IpAddr::V4(address) = self.ip_address else { unreachable!("nodes listen on IPv4") };
-        (Ipv4Addr::from_bits(address.to_bits() ^ 0x0080_0000), self.first_port).into()
     }
 
     /// Returns the settings with which a pawl node reaches this one, by its cookie file.
@@ -190,7 +185,7 @@ impl NodeLauncher {
             format!("-datadir={}", directory.display()),
             format!("-debuglogfile={}", self.get_log_path(node).display()),
             format!("-bind={}", node.get_peer_address()),
-            format!("-bind={}=onion", node.get_tor_address()),
+            format!("-bind={}:{}=onion", node.ip_address, node.first_port + 2),
             format!("-rpcbind={}", node.ip_address),
             format!("-rpcport={}", node.get_rpc_address().port()),
             format!("-rpcauth={RPC_USER}:{RPC_SALT}${}", Hmac::from_engine(engine)),
