@@ -213,7 +213,7 @@ impl BitcoinBackend {
         hash: &Hash,
     ) -> StoreResult<()> {
         self.transactions.outbox.forget_transaction(hash)?;
-        self.transactions.submissions.complete_submission(context, id, SubmissionResult::Forgotten);
+        self.transactions.submissions.add_result(context, id, SubmissionResult::Forgotten);
         Ok(())
     }
 
@@ -424,7 +424,7 @@ impl ChainBackend for BitcoinBackend {
                 self.relay.remove_peer(connection);
                 self.candidates.remove_source(Source::Peer(connection));
                 self.certified.bodies.remove_source(Source::Peer(connection));
-                self.transactions.remove_peer(connection);
+                self.transactions.relay.remove_source(Source::Peer(connection));
             }
             // Any proposer can name a stored block. Only the inclusion rules start a probe.
             ChainInput::FetchBlock { hash, .. } if tree.get_record(&hash).is_some() => {

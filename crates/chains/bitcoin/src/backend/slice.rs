@@ -12,7 +12,7 @@ use crate::{
     links::{answer_request, send_blocks},
     nodes::{MINER_SOURCE, Recipient, Step},
     stake_proofs::VERIFICATION_COST,
-    transactions::NodeView,
+    transactions::TransactionStep,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -66,15 +66,16 @@ impl BitcoinBackend {
             self.is_slice_due = true;
             self.mirror.delete_flushed_bodies()?;
         }
-        let nodes = NodeView {
+        self.is_slice_due |= self.transactions.run_step(&mut TransactionStep {
             is_synchronized,
             is_caught_up: self.certified.admits_uncertified(context),
             refused_tip: self.border.get_refused_tip(),
             final_only_tip: self.final_only.get_node_tip(),
-        };
-        let readers = (&mut self.sessions, &mut self.history);
-        self.is_slice_due |=
-            self.transactions.run_step(context, readers, &mut self.mirror, nodes)?;
+            context,
+            mirror: &mut self.mirror,
+            sessions: &mut self.sessions,
+            history: &mut self.history,
+        })?;
         self.mirror.write_changes()
     }
 

@@ -1,11 +1,15 @@
-//! Finds and reads the blocks that a node has off the pivot chain, and that the mirror lacks (rule O2).
+//! Reads the blocks off the pivot chain into the outbox, from the mirror and from the nodes (rule O2).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, mem};
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::BlockId;
 use pawl_store::{Batch, StoreResult, Table};
 
-use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, mirror::Mirror, nodes::Sessions};
+use super::{
+    TransactionStep, Transactions,
+    outbox::{CopyKind, EXPIRY_TIME, Origin, compute_expiry_time_ms, is_mined},
+};
+use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, RawTransaction, mirror::Mirror};
 
 /// The tips are listed again after this many final blocks, for the branches that pawl never saw active.
 const LISTING_INTERVAL_BLOCKS: u64 = 64;
@@ -13,43 +17,33 @@ const LISTING_INTERVAL_BLOCKS: u64 = 64;
 const CURSOR_INTERVAL_BLOCKS: u64 = 128;
 const MAX_ANCESTORS_PER_REQUEST: usize = 256;
 
-/// A block off the pivot chain.
-pub(super) struct DisplacedBlock {
-    pub id: BlockId,
-    /// Its branch has the final chain's blocks up to this height.
-    pub fork_height: u64,
-    pub body: RawBlock,
-}
-
-/// Returns the `fork_height` of the newest block of a branch that has been read.
-fn load_fork_height(mirror: &Mirror, hash: &Hash) -> StoreResult<Option<u64>> {
-    mirror.store.load(Table::DisplacedBlocks, &hash.0)
-}
-
-impl DisplacedBlock {
-    fn get_parent_hash(&self) -> Hash {
-        self.body.get_header().map(|header| header.get_parent_hash()).unwrap_or_default()
+/// Moves the stored cursor of a branch past `block`, whose transactions have entered the outbox. The branch
+/// has the final chain's blocks up to `fork_height`.
+fn store_cursor(
+    mirror: &Mirror,
+    id: BlockId,
+    block: &RawBlock,
+    fork_height: u64,
+) -> StoreResult<()> {
+    let mut batch = Batch::default();
+    if let Some(header) =
+        block.get_header().filter(|_| !id.height.is_multiple_of(CURSOR_INTERVAL_BLOCKS))
+    {
+        batch.delete(Table::DisplacedBlocks, &header.get_parent_hash().0);
     }
-
-    /// Moves the stored cursor of its branch past the block. Follows the entry of its transactions.
-    pub fn mark_read(&self, mirror: &Mirror) -> StoreResult<()> {
-        let mut batch = Batch::default();
-        if !self.id.height.is_multiple_of(CURSOR_INTERVAL_BLOCKS) {
-            batch.delete(Table::DisplacedBlocks, &self.get_parent_hash().0);
-        }
-        batch.put(Table::DisplacedBlocks, &self.id.hash.0, &self.fork_height);
-        mirror.store.write(batch)
-    }
+    batch.put(Table::DisplacedBlocks, &id.hash.0, &fork_height);
+    mirror.store.write(batch)
 }
 
-/// The state of one session.
+/// Finds the blocks that one node has off the pivot chain and that the mirror lacks, in one session.
+#[derive(Default)]
 pub(super) struct BranchReader {
-    role: NodeRole,
     /// The finalized height at the last listing of the tips, or `None` if that is outdated.
-    listed_height: Option<u64>,
+    pub listed_height: Option<u64>,
     /// Whether the outstanding listing replaces an outdated one.
     is_listing_outdated: bool,
     tips: BTreeSet<BlockId>,
+    /// The tip of an active chain that forks below the base. A listing omits it.
     refused_tip: Option<BlockId>,
     /// The unread blocks of the current branch, newest first.
     path: Vec<BlockId>,
@@ -58,70 +52,44 @@ pub(super) struct BranchReader {
 }
 
 impl BranchReader {
-    pub fn new(role: NodeRole) -> Self {
-        let (tips, path) = Default::default();
-        let (listed_height, refused_tip, fork_height) = (None, None, None);
-        Self {
-            role,
-            listed_height,
-            is_listing_outdated: false,
-            tips,
-            refused_tip,
-            path,
-            fork_height,
-        }
-    }
-
-    /// The node can have mined on a branch just before its invalidation.
-    pub fn request_listing(&mut self) {
-        self.listed_height = None;
-    }
-
-    /// Takes the tip of an active chain that forks below the base. A listing omits it.
-    pub fn set_refused_tip(&mut self, tip: Option<BlockId>) {
-        if std::mem::replace(&mut self.refused_tip, tip) != tip {
-            self.tips.extend(tip);
-        }
-    }
-
     /// Returns whether the node may have a displaced block that has yet to be read.
     pub fn is_reading(&self) -> bool {
-        self.listed_height.is_none()
-            || self.is_listing_outdated
-            || !self.tips.is_empty()
-            || !self.path.is_empty()
+        let has_branch = !self.tips.is_empty() || !self.path.is_empty();
+        has_branch || self.listed_height.is_none() || self.is_listing_outdated
     }
 
-    /// Returns the blocks of a response, oldest first.
-    pub fn take_blocks(
+    /// Returns the blocks of `response`, oldest first.
+    fn handle_response(
         &mut self,
-        sessions: &mut Sessions,
         mirror: &Mirror,
-    ) -> StoreResult<Vec<DisplacedBlock>> {
+        response: NodeResponse,
+    ) -> StoreResult<Vec<(BlockId, RawBlock)>> {
         let mut blocks = Vec::new();
-        match sessions.take_response(self.role, Lane::Branches).map(|(_, response)| response) {
-            Some(NodeResponse::Tips(tips)) => {
+        match response {
+            NodeResponse::Tips(tips) => {
                 self.is_listing_outdated = false;
                 self.tips.extend(tips);
             }
-            Some(NodeResponse::Hashes(hashes)) if hashes.is_empty() => self.path.clear(),
-            Some(NodeResponse::Hashes(hashes)) => {
+            NodeResponse::Hashes(hashes) if hashes.is_empty() => self.path.clear(),
+            NodeResponse::Hashes(hashes) => {
                 for hash in hashes {
                     let child = self.path.last().filter(|_| self.fork_height.is_none());
                     let Some(child) = child else { break };
                     self.extend_path(mirror, BlockId { height: child.height - 1, hash })?;
                 }
             }
-            Some(NodeResponse::Blocks(bodies)) => {
+            NodeResponse::Blocks(bodies) => {
                 for body in bodies {
-                    let (id, fork_height) = (self.path.pop(), self.fork_height);
-                    let body = body.filter(|it| it.compute_hash() == id.map(|id| id.hash));
-                    let Some(((id, fork_height), body)) = id.zip(fork_height).zip(body) else {
+                    match self
+                        .path
+                        .pop()
+                        .zip(body)
+                        .filter(|(id, it)| it.compute_hash() == Some(id.hash))
+                    {
+                        Some(block) => blocks.push(block),
                         // The node has only the header. A later listing finds the branch again.
-                        self.path.clear();
-                        break;
-                    };
-                    blocks.push(DisplacedBlock { id, fork_height, body });
+                        None => self.path.clear(),
+                    }
                 }
             }
             _ => {}
@@ -135,46 +103,116 @@ impl BranchReader {
             block.height <= mirror.final_chain.anchor.height || mirror.contains_block(block)?;
         self.fork_height = match is_known {
             true => Some(block.height.min(mirror.tree.get_checkpoint().height)),
-            false => load_fork_height(mirror, &block.hash)?,
+            false => mirror.store.load(Table::DisplacedBlocks, &block.hash.0)?,
         };
         self.path.extend(self.fork_height.is_none().then_some(block));
         Ok(())
     }
 
-    /// Branches that end more than `max_depth` below the checkpoint are not read.
-    pub fn send_request(
+    fn select_request(
         &mut self,
-        sessions: &mut Sessions,
-        mirror: &Mirror,
-        max_depth: u64,
-    ) -> StoreResult<()> {
-        if !sessions.is_idle(self.role, Lane::Branches) {
-            return Ok(());
+        step: &TransactionStep,
+        role: NodeRole,
+    ) -> StoreResult<Option<NodeRequest>> {
+        let refused_tip = step.refused_tip.filter(|_| role == NodeRole::Border);
+        if mem::replace(&mut self.refused_tip, refused_tip) != refused_tip {
+            self.tips.extend(refused_tip);
         }
-        while self.path.is_empty()
-            && let Some(tip) = self.tips.pop_last()
-        {
-            self.extend_path(mirror, tip)?;
+        while let Some(tip) = self.path.is_empty().then(|| self.tips.pop_last()).flatten() {
+            self.extend_path(step.mirror, tip)?;
         }
-        let height = mirror.tree.get_checkpoint().height;
-        let request = match (self.path.last(), self.fork_height) {
-            (Some(oldest), None) => NodeRequest::GetAncestors {
-                hash: oldest.hash,
-                count: self.path.len().min(MAX_ANCESTORS_PER_REQUEST),
-            },
+        let height = step.mirror.tree.get_checkpoint().height;
+        Ok(Some(match (self.path.last(), self.fork_height) {
+            (Some(oldest), None) => {
+                let count = self.path.len().min(MAX_ANCESTORS_PER_REQUEST);
+                NodeRequest::GetAncestors { hash: oldest.hash, count }
+            }
             (Some(_), Some(_)) => {
-                let blocks = self.path.iter().rev().take(sessions.get_block_batch_size(self.role));
+                let blocks = self.path.iter().rev().take(step.sessions.get_block_batch_size(role));
                 NodeRequest::GetBlocks(blocks.map(|block| block.hash).collect())
             }
             _ if self.listed_height.is_some_and(|it| height < it + LISTING_INTERVAL_BLOCKS) => {
-                return Ok(());
+                return Ok(None);
             }
             _ => {
                 self.is_listing_outdated = self.listed_height.replace(height).is_none();
-                NodeRequest::ListTips { min_height: height.saturating_sub(max_depth) }
+                let parameters = &step.context.checkpoints.get_election().get_context().parameters;
+                let max_depth = EXPIRY_TIME.div_duration_f64(parameters.get_block_interval());
+                NodeRequest::ListTips { min_height: height.saturating_sub(max_depth as u64) }
             }
-        };
-        sessions.send_request(self.role, Lane::Branches, request);
+        }))
+    }
+}
+
+impl Transactions {
+    /// Returns whether the mirror may have another block to read.
+    pub(super) fn read_displaced_blocks(
+        &mut self,
+        step: &mut TransactionStep,
+    ) -> StoreResult<bool> {
+        let sources =
+            [(NodeRole::Enforcing, Origin::Displaced), (NodeRole::Border, Origin::BorderFork)];
+        for (index, (role, origin)) in sources.into_iter().enumerate() {
+            if let Some((_, response)) = step.sessions.take_response(role, Lane::Branches) {
+                let fork_height = self.branch_readers[index].fork_height.unwrap_or(0);
+                for (id, block) in
+                    self.branch_readers[index].handle_response(step.mirror, response)?
+                {
+                    self.scan.queue_rescan(step.mirror, fork_height)?;
+                    self.add_displaced_block(step, origin, &block)?;
+                    store_cursor(step.mirror, id, &block, fork_height)?;
+                }
+            }
+            // While an origin is full, its blocks wait in the node.
+            if (step.is_synchronized && step.is_caught_up && self.outbox.has_capacity(origin))
+                && step.sessions.is_idle(role, Lane::Branches)
+                && let Some(request) = self.branch_readers[index].select_request(step, role)?
+            {
+                step.sessions.send_request(role, Lane::Branches, request);
+            }
+        }
+        let dead_block = step.mirror.tree.get_oldest_dead_block();
+        // Before the node's tip is known, a new pivot block looks like a side block.
+        let take_side_block =
+            || step.is_synchronized.then(|| step.mirror.tree.take_side_block())?;
+        let Some(id) = dead_block.or_else(take_side_block) else { return Ok(false) };
+        let block = step.mirror.load_body(&id.hash)?;
+        self.add_displaced_block(step, Origin::Displaced, &block)?;
+        if dead_block.is_some() {
+            // The scan waits for the dead blocks, so it has not passed the height of their fork.
+            store_cursor(step.mirror, id, &block, self.scan.get_scanned_height())?;
+            step.mirror.delete_dead_block()?;
+        }
+        Ok(true)
+    }
+
+    /// Adds the transactions of `block` that the pivot chain lacks to the outbox.
+    fn add_displaced_block(
+        &mut self,
+        step: &TransactionStep,
+        origin: Origin,
+        block: &RawBlock,
+    ) -> StoreResult<()> {
+        let terms = (origin, compute_expiry_time_ms(step.context));
+        let transactions = block.decode_transactions().unwrap_or_default();
+        // The row of a coinbase only fails its descendants, and none is acknowledged on the border's fork.
+        if origin == Origin::BorderFork && transactions.iter().skip(1).all(|it| it.is_integration) {
+            return Ok(());
+        }
+        let copies = transactions.iter().map(|it| {
+            let kind = if it.is_integration { CopyKind::Integration } else { CopyKind::Unverified };
+            (it.hash, Some((kind, RawTransaction::encode(&it.body))))
+        });
+        let kernels = block.list_kernel_hashes().into_iter().map(|hash| (hash, None));
+        for (hash, copy) in copies.chain(kernels) {
+            let cached = self.mempool.get_copy(&hash).map(|it| (CopyKind::Verified, it.clone()));
+            match cached.or(copy) {
+                _ if is_mined(step.mirror, &hash)? => {}
+                Some((kind, copy)) => self.outbox.add_transaction(terms, kind, copy)?,
+                None => self.outbox.make_due(hash),
+            }
+        }
+        self.outbox.request_selection();
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Decides the answer to each `pawl_sendTransaction` (rule O1).
+//! Decides the answer to each `pawl_sendTransaction`, and submits the outbox's rows (rules O1 and O4).
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -8,12 +8,13 @@ use pawl_gadget::SyncTicket;
 use pawl_store::StoreResult;
 
 use super::{
+    TransactionStep, Transactions,
     decoded::DecodedTransaction,
-    mempool::MempoolCache,
-    outbox::{CopyKind, Origin, Outbox},
+    outbox::{ACKNOWLEDGED, CopyKind, Origin, Outbox, is_mined},
 };
-use crate::{Context, RawTransaction, mirror::Mirror};
+use crate::{Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, mirror::Mirror};
 
+const ROLE: NodeRole = NodeRole::Enforcing;
 /// Bounds the transactions that wait for the enforcing node. Each counts with [`SUBMISSION_BYTES`].
 const MAX_WAITING_BYTES: usize = 16 << 20;
 const SUBMISSION_BYTES: usize = 4 << 10;
@@ -21,7 +22,7 @@ const MAX_BATCH_COUNT: usize = 16;
 /// A transaction is not passed to the node after this time.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(8);
 /// The time before an attempt whose answer may be outdated is repeated.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The answer to a client. Only [`Self::Failed`] rules out that the transaction is mined.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,24 +49,84 @@ struct Submission {
     hash: Hash,
     transaction: RawTransaction,
     deadline: Duration,
-    /// `None` before the first attempt.
-    retry_at: Option<Duration>,
+    is_sent: bool,
 }
 
-/// What a decision reads and changes.
-pub(super) struct Admission<'a> {
-    pub context: &'a mut Context,
-    pub mirror: &'a Mirror,
-    pub outbox: &'a mut Outbox,
-    pub mempool: &'a MempoolCache,
+/// The clients' transactions and the due rows take turns on [`Lane::Outbox`].
+#[derive(Default)]
+pub(crate) struct Submissions {
+    waiting: VecDeque<Submission>,
+    pub(super) retry_at: Option<Duration>,
+    /// The outstanding request has one of these, and was sent at the finalized `request_height`.
+    sent: Vec<Submission>,
+    sent_rows: Vec<Hash>,
+    request_height: u64,
+    is_row_next: bool,
+    /// Each is released once its ticket is durable.
+    results: VecDeque<(SyncTicket, u64, SubmissionResult)>,
 }
 
-impl Admission<'_> {
+impl Submissions {
+    pub fn poll_completion(&mut self, ticket: SyncTicket) -> Option<(u64, SubmissionResult)> {
+        let (_, id, result) = self.results.pop_front_if(|(required, ..)| *required <= ticket)?;
+        Some((id, result))
+    }
+
+    pub fn add_result(&mut self, context: &mut Context, id: u64, result: SubmissionResult) {
+        use SubmissionResult::*;
+        let needs_sync = matches!(result, Acknowledged(_) | Failed(_) | Forgotten);
+        let ticket = needs_sync.then(|| context.persistence.request_sync());
+        self.results.push_back((ticket.unwrap_or_default(), id, result));
+    }
+
+    /// The node may or may not have executed the outstanding request of the session that has ended.
+    pub(super) fn reset_session(&mut self, outbox: &mut Outbox) {
+        self.waiting.extend(self.sent.drain(..));
+        self.sent_rows.drain(..).for_each(|hash| outbox.make_due(hash));
+    }
+
+    fn take_client_batch(&mut self) -> Option<NodeRequest> {
+        let count =
+            if self.retry_at.is_some() { 0 } else { self.waiting.len().min(MAX_BATCH_COUNT) };
+        self.sent.extend(self.waiting.drain(..count).map(|it| Submission { is_sent: true, ..it }));
+        let batch = self.sent.iter().map(|submission| submission.transaction.clone());
+        (count > 0).then(|| NodeRequest::AdmitTransactions(batch.collect()))
+    }
+}
+
+impl Transactions {
+    pub fn submit_transaction(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        id: u64,
+        transaction: RawTransaction,
+    ) -> StoreResult<()> {
+        let Some(DecodedTransaction { hash, .. }) = DecodedTransaction::decode(&transaction) else {
+            self.submissions.add_result(context, id, SubmissionResult::Undecodable);
+            return Ok(());
+        };
+        let deadline = context.now + SUBMISSION_TIMEOUT;
+        let submission = Submission { id, hash, transaction, deadline, is_sent: false };
+        let sizes =
+            self.submissions.waiting.iter().map(|it| SUBMISSION_BYTES + it.transaction.0.len());
+        let overload =
+            (sizes.sum::<usize>() >= MAX_WAITING_BYTES).then_some(SubmissionResult::Overloaded);
+        match self.decide_locally(mirror, &submission)?.or(overload) {
+            Some(result) => self.submissions.add_result(context, id, result),
+            None => self.submissions.waiting.push_back(submission),
+        }
+        Ok(())
+    }
+
     /// Returns the answer if it does not depend on the node.
-    fn decide_locally(&mut self, submission: &Submission) -> StoreResult<Option<SubmissionResult>> {
+    fn decide_locally(
+        &mut self,
+        mirror: &Mirror,
+        submission: &Submission,
+    ) -> StoreResult<Option<SubmissionResult>> {
         let Submission { hash, transaction, .. } = submission;
-        if self.outbox.is_acknowledged(hash) || load_position(&*self.mirror.store, hash)?.is_some()
-        {
+        if self.outbox.is_acknowledged(hash) || load_position(&*mirror.store, hash)?.is_some() {
             return Ok(Some(SubmissionResult::Acknowledged(*hash)));
         }
         if let Some(conflict) = self.outbox.load_conflict(hash)? {
@@ -74,7 +135,7 @@ impl Admission<'_> {
         if !self.outbox.has_capacity(Origin::Acknowledged) {
             return Ok(Some(SubmissionResult::Overloaded));
         }
-        if self.mirror.find_mining_block(hash)?.is_none() {
+        if mirror.find_mining_block(hash)?.is_none() {
             return Ok(None);
         }
         // No node checks the client's copy of a mined transaction. If its block is displaced, the block's
@@ -90,114 +151,89 @@ impl Admission<'_> {
                 return Ok(Some(SubmissionResult::Unknown(reason)));
             }
         };
-        self.outbox.add_transaction((Origin::Acknowledged, u64::MAX), kind, copy)?;
+        self.outbox.add_transaction(ACKNOWLEDGED, kind, copy)?;
         Ok(Some(SubmissionResult::Acknowledged(*hash)))
     }
-}
 
-#[derive(Default)]
-pub(crate) struct Submissions {
-    waiting: VecDeque<Submission>,
-    /// Those of the outstanding request.
-    sent: Vec<Submission>,
-    /// Each is released once its ticket is durable.
-    completions: VecDeque<(SyncTicket, u64, SubmissionResult)>,
-}
-
-impl Submissions {
-    pub fn poll_completion(&mut self, ticket: SyncTicket) -> Option<(u64, SubmissionResult)> {
-        let (_, id, result) =
-            self.completions.pop_front_if(|(required, ..)| *required <= ticket)?;
-        Some((id, result))
-    }
-
-    pub fn complete_submission(
-        &mut self,
-        context: &mut Context,
-        id: u64,
-        result: SubmissionResult,
-    ) {
-        let ticket = match result {
-            SubmissionResult::Acknowledged(_)
-            | SubmissionResult::Failed(_)
-            | SubmissionResult::Forgotten => context.persistence.request_sync(),
-            _ => SyncTicket::default(),
+    /// Returns whether more rows can be checked without a response.
+    pub(super) fn deliver_transactions(&mut self, step: &mut TransactionStep) -> StoreResult<bool> {
+        if let Some(exchange) = step.sessions.take_response(ROLE, Lane::Outbox) {
+            self.handle_delivery(step, exchange)?;
+        }
+        let TransactionStep { context, mirror, sessions, .. } = step;
+        let (now, lane) = (context.now, &mut self.submissions);
+        lane.retry_at.take_if(|time| *time <= now);
+        let is_connected = sessions.is_connected(ROLE);
+        while let Some(it) = lane.waiting.pop_front_if(|it| !is_connected || now >= it.deadline) {
+            let unknown = SubmissionResult::Unknown("the enforcing node has given no valid answer");
+            let result = if it.is_sent { unknown } else { SubmissionResult::NodeUnavailable };
+            lane.add_result(context, it.id, result);
+        }
+        if !step.is_synchronized || !sessions.is_idle(ROLE, Lane::Outbox) {
+            return Ok(false);
+        }
+        lane.request_height = mirror.tree.get_checkpoint().height;
+        let mut request =
+            if mem::take(&mut lane.is_row_next) { None } else { lane.take_client_batch() };
+        if request.is_none() {
+            let (time_ms, tip) =
+                (context.checkpoints.get_executed().time_ms, mirror.tree.get_tip());
+            let batch;
+            (lane.sent_rows, batch) =
+                self.outbox.take_due_rows((now, time_ms), tip.height, |it| is_mined(mirror, it))?;
+            request = (!batch.is_empty()).then_some(NodeRequest::SendTransactions(batch));
+        }
+        let Some(request) = request.or_else(|| lane.take_client_batch()) else {
+            return Ok(self.outbox.has_due_rows());
         };
-        self.completions.push_back((ticket, id, result));
+        lane.is_row_next = !lane.sent.is_empty();
+        sessions.send_request(ROLE, Lane::Outbox, request);
+        Ok(false)
     }
 
-    pub(super) fn add_submission(
+    fn handle_delivery(
         &mut self,
-        admission: &mut Admission,
-        id: u64,
-        transaction: RawTransaction,
+        step: &mut TransactionStep,
+        exchange: (NodeRequest, NodeResponse),
     ) -> StoreResult<()> {
-        let Some(DecodedTransaction { hash, .. }) = DecodedTransaction::decode(&transaction) else {
-            self.complete_submission(admission.context, id, SubmissionResult::Undecodable);
-            return Ok(());
-        };
-        let deadline = admission.context.now + SUBMISSION_TIMEOUT;
-        let submission = Submission { id, hash, transaction, deadline, retry_at: None };
-        let sizes = self.waiting.iter().map(|it| SUBMISSION_BYTES + it.transaction.0.len());
-        let is_full = sizes.sum::<usize>() >= MAX_WAITING_BYTES;
-        let result = admission.decide_locally(&submission)?;
-        match result.or(is_full.then_some(SubmissionResult::Overloaded)) {
-            Some(result) => self.complete_submission(admission.context, id, result),
-            None => self.waiting.push_back(submission),
-        }
-        Ok(())
-    }
-
-    /// Returns when a waiting transaction may be passed to the node again, if that is after `now`.
-    pub(super) fn get_retry_time(&self, now: Duration) -> Option<Duration> {
-        self.waiting.back()?.retry_at.filter(|time| *time > now)
-    }
-
-    /// The node may have executed the outstanding request of the session that has ended.
-    pub(super) fn reset_session(&mut self) {
-        for submission in self.sent.drain(..).rev() {
-            self.waiting.push_front(submission);
-        }
-    }
-
-    /// Answers the transactions that can no longer wait for the node.
-    pub(super) fn remove_expired(&mut self, context: &mut Context, is_connected: bool) {
-        let now = context.now;
-        while let Some(it) = self.waiting.pop_front_if(|it| !is_connected || now >= it.deadline) {
-            let result = match it.retry_at {
-                Some(_) => {
-                    SubmissionResult::Unknown("the enforcing node has given no valid answer")
+        let TransactionStep { context, mirror, .. } = step;
+        match exchange {
+            (NodeRequest::SendTransactions(sent), NodeResponse::Sent(results)) => {
+                let rows = self.submissions.sent_rows.drain(..).zip(&results);
+                for (hash, _) in rows.filter(|(_, result)| result.is_none()) {
+                    self.outbox.record_refusal(context.now, hash);
                 }
-                None => SubmissionResult::NodeUnavailable,
-            };
-            self.complete_submission(context, it.id, result);
-        }
-    }
-
-    /// Returns the transactions of the next request, in the order of their arrival.
-    pub(super) fn take_batch(&mut self, now: Duration) -> Vec<RawTransaction> {
-        while self.sent.len() < MAX_BATCH_COUNT
-            && let Some(submission) = self.waiting.pop_front_if(|it| it.retry_at <= Some(now))
-        {
-            self.sent.push(Submission { retry_at: Some(now + RETRY_DELAY), ..submission });
-        }
-        self.sent.iter().map(|submission| submission.transaction.clone()).collect()
-    }
-
-    /// Answers the batch, of which the outbox has the accepted transactions. A refusal counts only if the
-    /// node was on the pivot tip, since the transaction may be in a block that the mirror lacks.
-    pub(super) fn handle_refusals(
-        &mut self,
-        admission: &mut Admission,
-        refusals: Vec<Option<String>>,
-        is_on_pivot_tip: bool,
-    ) -> StoreResult<()> {
-        for (submission, refusal) in mem::take(&mut self.sent).into_iter().zip(refusals) {
-            let refusal = refusal.filter(|_| is_on_pivot_tip).map(SubmissionResult::Refused);
-            match admission.decide_locally(&submission)?.or(refusal) {
-                Some(result) => self.complete_submission(admission.context, submission.id, result),
-                None => self.waiting.push_back(submission),
+                let accepted =
+                    results.into_iter().zip(sent).filter_map(|(it, raw)| Some((it?, raw)));
+                self.accept_transactions(context, accepted.collect(), true)?;
             }
+            (_, NodeResponse::Admitted { refusals, transactions, tip }) => {
+                // A block that the mirror lacks may have the only copy of an ancestor, or the transaction.
+                let (has_tip, mut accepted) = (mirror.contains_block(tip)?, Vec::new());
+                self.scan.queue_rescan(mirror, tip.height.min(self.submissions.request_height))?;
+                for copy in transactions.into_iter().filter(|_| has_tip) {
+                    accepted.extend(
+                        DecodedTransaction::decode(&copy).map(|it| (it.hash, copy.clone())),
+                    );
+                    self.outbox.add_transaction(ACKNOWLEDGED, CopyKind::Verified, copy)?;
+                }
+                self.accept_transactions(context, accepted, true)?;
+                for (it, refusal) in mem::take(&mut self.submissions.sent).into_iter().zip(refusals)
+                {
+                    let refusal = refusal.filter(|_| tip == mirror.tree.get_tip());
+                    match self
+                        .decide_locally(mirror, &it)?
+                        .or(refusal.map(SubmissionResult::Refused))
+                    {
+                        Some(result) => self.submissions.add_result(context, it.id, result),
+                        None => {
+                            self.submissions.retry_at = Some(context.now + RETRY_DELAY);
+                            self.submissions.waiting.push_back(it);
+                        }
+                    }
+                }
+            }
+            _ => {}
         }
         Ok(())
     }

@@ -13,18 +13,16 @@ use pawl_store::StoreResult;
 use tracing::warn;
 
 use super::{
-    NodeView, Transactions,
-    mempool::{MAX_MEMPOOL_HASHES, compute_listing_interval},
-    outbox::{CopyKind, Origin, compute_expiry_time_ms},
+    TransactionStep, Transactions,
+    mempool::{append_hashes, compute_listing_interval},
+    outbox::{ACKNOWLEDGED, CopyKind, Origin, compute_expiry_time_ms},
     queue::{Queued, TransactionQueue},
     relay::{BORDER, ReadPurpose, send_reply},
-    repair::take_missing_hashes,
+    repair::{LinkRepair, LinkRotation, take_missing_hashes},
 };
 use crate::{
     BitcoinMessage, Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Source,
     links::{MAX_LISTED_HASHES, MAX_REQUESTED_TRANSACTIONS},
-    mirror::Mirror,
-    nodes::Sessions,
 };
 
 const LANE: Lane = Lane::Transactions;
@@ -37,7 +35,7 @@ const READ_COST: Duration = Duration::from_micros(50);
 
 /// The exchange with the enforcing node in one session.
 #[derive(Default)]
-pub(super) struct EnforcingExchange {
+struct EnforcingExchange {
     /// That of the outstanding read. A listing counts as [`ReadPurpose::Cache`].
     read_purpose: Option<ReadPurpose>,
     /// Whether the next request prefers a read to a batch.
@@ -49,7 +47,7 @@ pub(super) struct EnforcingExchange {
 
 /// The exchange with the border or the final-only node in one session.
 #[derive(Default)]
-pub(super) struct OtherExchange {
+struct OtherExchange {
     /// What the node has announced or listed, and has yet to be read from it.
     hashes: VecDeque<Hash>,
     list_at: Duration,
@@ -57,9 +55,25 @@ pub(super) struct OtherExchange {
     request_height: u64,
 }
 
-impl OtherExchange {
-    fn add_hashes(&mut self, hashes: impl Iterator<Item = Hash>) {
-        self.hashes.extend(hashes.take(MAX_MEMPOOL_HASHES - self.hashes.len()));
+#[derive(Default)]
+pub(super) struct Exchanges {
+    enforcing: EnforcingExchange,
+    border: OtherExchange,
+    final_only: OtherExchange,
+    /// The finalized height at the newest listing of the enforcing node's mempool.
+    pub listed_height: u64,
+    repair: LinkRepair,
+    /// The members to ask for their templates.
+    members: LinkRotation,
+}
+
+impl Exchanges {
+    pub fn reset_session(&mut self, role: NodeRole) {
+        match role {
+            NodeRole::Enforcing => self.enforcing = EnforcingExchange::default(),
+            NodeRole::Border => self.border = OtherExchange::default(),
+            NodeRole::FinalOnly => self.final_only = OtherExchange::default(),
+        }
     }
 }
 
@@ -74,8 +88,8 @@ impl Transactions {
         let has_new_hash = !hashes.is_empty();
         match role {
             NodeRole::Enforcing => self.relay.queue_reads(ReadPurpose::Relay, hashes),
-            NodeRole::Border => self.border.add_hashes(hashes.into_iter()),
-            NodeRole::FinalOnly => self.final_only.add_hashes(hashes.into_iter()),
+            NodeRole::Border => append_hashes(&mut self.exchanges.border.hashes, hashes),
+            NodeRole::FinalOnly => append_hashes(&mut self.exchanges.final_only.hashes, hashes),
         }
         has_new_hash
     }
@@ -93,10 +107,12 @@ impl Transactions {
         match message {
             BitcoinMessage::Transactions(list) => self.relay.add_transactions(source, list),
             BitcoinMessage::RequestedTransactions(list) => {
-                self.repair.handle_reply(connection, None);
+                self.exchanges.repair.handle_reply(connection, None);
                 self.relay.add_transactions(source, list);
             }
-            BitcoinMessage::Mempool(hashes) => self.repair.handle_reply(connection, Some(hashes)),
+            BitcoinMessage::Mempool(hashes) => {
+                self.exchanges.repair.handle_reply(connection, Some(hashes))
+            }
             BitcoinMessage::GetTemplate if charge_request(Duration::ZERO) => {
                 let mut queue = TransactionQueue::default();
                 queue.extend(self.template.get_transactions().iter().cloned().map(Queued::new));
@@ -124,85 +140,57 @@ impl Transactions {
     pub(super) fn accept_transactions(
         &mut self,
         context: &mut Context,
-        transactions: impl IntoIterator<Item = (Option<Hash>, Option<RawTransaction>)>,
+        transactions: Vec<(Hash, RawTransaction)>,
         is_relayed: bool,
     ) -> StoreResult<()> {
-        let mut accepted = Vec::new();
-        for (hash, transaction) in transactions.into_iter().filter_map(|(hash, it)| hash.zip(it)) {
-            self.outbox.record_acceptance(context.now, &hash, &transaction)?;
-            self.mempool.add_copy(hash, transaction.clone());
-            accepted.extend(is_relayed.then_some(transaction));
+        for (hash, transaction) in &transactions {
+            self.outbox.record_acceptance(context.now, hash, transaction)?;
+            self.mempool.add_copy(*hash, transaction.clone());
         }
-        self.relay.relay_transactions(context, accepted, false);
+        let relayed = transactions.into_iter().filter(|_| is_relayed).map(|(_, it)| it);
+        self.relay.relay_transactions(context, relayed, false);
         Ok(())
     }
 
     /// Returns whether another step can follow without a response.
-    pub(super) fn run_exchanges(
-        &mut self,
-        context: &mut Context,
-        sessions: &mut Sessions,
-        mirror: &Mirror,
-        nodes: NodeView,
-    ) -> StoreResult<bool> {
-        self.relay.advance_clock(context.now);
-        self.run_final_only_exchange(context, sessions, mirror, nodes)?;
-        if let Some((_, response)) = sessions.take_response(NodeRole::Border, LANE) {
-            self.handle_border_response(context.now, response);
-        }
-        self.run_enforcing_exchange(context, sessions, mirror, nodes.is_synchronized)?;
-        // Until then, every transaction of another mempool would count as missing.
-        let is_listed = self.mempool.is_listed();
-        let mut can_continue = false;
-        if !sessions.is_connected(NodeRole::Border) {
-            self.relay.remove_source(BORDER);
-        } else if sessions.is_idle(NodeRole::Border, LANE) {
-            match self.select_border_request(context.now, mirror, is_listed)? {
-                Some(request) => sessions.send_request(NodeRole::Border, LANE, request),
-                None => {
-                    can_continue = !self.border.hashes.is_empty() && self.relay.has_room(BORDER)
-                }
-            }
-        }
-        if is_listed {
-            let has_room =
-                self.repair.get_link().is_none_or(|it| self.relay.has_room(Source::Peer(it)));
-            can_continue |= self.repair.run_step(context, (&self.mempool, mirror), has_room)?;
-        }
-        Ok(can_continue)
+    pub(super) fn run_exchanges(&mut self, step: &mut TransactionStep) -> StoreResult<bool> {
+        self.relay.advance_clock(step.context.now);
+        self.run_final_only_exchange(step)?;
+        self.handle_border_response(step);
+        self.run_enforcing_exchange(step)?;
+        let can_continue = self.send_border_request(step)?;
+        // Before the first listing, every transaction of another mempool would count as missing.
+        Ok(self.mempool.is_listed()
+            && self.exchanges.repair.run_step(step, &self.mempool, &self.relay)?
+            || can_continue)
     }
 
     /// Rule O1. Only the operator's own wallet reaches that node's mempool.
-    fn run_final_only_exchange(
-        &mut self,
-        context: &Context,
-        sessions: &mut Sessions,
-        mirror: &Mirror,
-        nodes: NodeView,
-    ) -> StoreResult<()> {
+    fn run_final_only_exchange(&mut self, step: &mut TransactionStep) -> StoreResult<()> {
+        let TransactionStep { context, mirror, sessions, .. } = step;
         const ROLE: NodeRole = NodeRole::FinalOnly;
         match sessions.take_response(ROLE, LANE).map(|(_, response)| response) {
             Some(NodeResponse::Hashes(hashes)) => {
-                self.final_only.list_at = context.now + compute_listing_interval(hashes.len());
+                self.exchanges.final_only.list_at =
+                    context.now + compute_listing_interval(hashes.len());
                 if self.handle_announcement(ROLE, hashes)
                     && !self.outbox.has_capacity(Origin::Acknowledged)
                 {
                     warn!("the outbox is full, so the final-only node's transactions wait");
-                    self.final_only.hashes.clear();
+                    self.exchanges.final_only.hashes.clear();
                 }
             }
             Some(NodeResponse::Transactions(found)) => {
-                self.scan.queue_rescan(mirror, self.final_only.request_height)?;
+                self.scan.queue_rescan(mirror, self.exchanges.final_only.request_height)?;
                 for transaction in found.into_iter().flatten() {
-                    let terms = (Origin::Acknowledged, u64::MAX);
-                    self.outbox.add_transaction(terms, CopyKind::Verified, transaction)?;
+                    self.outbox.add_transaction(ACKNOWLEDGED, CopyKind::Verified, transaction)?;
                 }
                 self.outbox.request_selection();
             }
             _ => {}
         }
-        let exchange = &mut self.final_only;
-        if let Some(tip) = nodes.final_only_tip.filter(|_| sessions.is_idle(ROLE, LANE)) {
+        let exchange = &mut self.exchanges.final_only;
+        if let Some(tip) = step.final_only_tip.filter(|_| sessions.is_idle(ROLE, LANE)) {
             exchange.request_height = tip.height;
             if !exchange.hashes.is_empty() && self.outbox.has_capacity(Origin::Acknowledged) {
                 let count = exchange.hashes.len().min(MAX_REQUESTED_TRANSACTIONS);
@@ -215,67 +203,67 @@ impl Transactions {
         Ok(())
     }
 
-    fn handle_border_response(&mut self, now: Duration, response: NodeResponse) {
-        match response {
-            NodeResponse::Hashes(hashes) => {
+    fn handle_border_response(&mut self, step: &mut TransactionStep) {
+        match step.sessions.take_response(NodeRole::Border, LANE) {
+            Some((_, NodeResponse::Hashes(hashes))) => {
                 let listed = HashSet::<&Hash>::from_iter(&hashes);
                 let unlisted = self.mempool.hashes.iter().filter(|hash| !listed.contains(hash));
                 let unlisted = Vec::from_iter(unlisted.copied());
-                self.border.list_at = now + compute_listing_interval(hashes.len() + unlisted.len());
+                let interval = compute_listing_interval(hashes.len() + unlisted.len());
+                self.exchanges.border.list_at = step.context.now + interval;
                 self.relay.queue_reads(ReadPurpose::Repair(BORDER), unlisted);
                 self.handle_announcement(NodeRole::Border, hashes);
             }
-            NodeResponse::Transactions(found) => {
+            Some((_, NodeResponse::Transactions(found))) => {
                 self.relay.add_transactions(BORDER, found.into_iter().flatten().collect());
             }
+            _ if !step.sessions.is_connected(NodeRole::Border) => self.relay.remove_source(BORDER),
             _ => {}
         }
     }
 
-    fn select_border_request(
-        &mut self,
-        now: Duration,
-        mirror: &Mirror,
-        is_listed: bool,
-    ) -> StoreResult<Option<NodeRequest>> {
-        let is_repairing =
-            !self.border.hashes.is_empty() || self.relay.has_reads(ReadPurpose::Repair(BORDER));
-        if is_listed && !is_repairing && now >= self.border.list_at {
-            return Ok(Some(NodeRequest::ListMempool));
-        }
-        if !self.relay.for_border.is_empty() {
+    /// Returns whether more of the node's hashes can be checked without a response.
+    fn send_border_request(&mut self, step: &mut TransactionStep) -> StoreResult<bool> {
+        let OtherExchange { hashes, list_at, .. } = &mut self.exchanges.border;
+        let is_repairing = !hashes.is_empty() || self.relay.has_reads(ReadPurpose::Repair(BORDER));
+        let request = if !step.sessions.is_idle(NodeRole::Border, LANE) {
+            return Ok(false);
+        } else if self.mempool.is_listed() && !is_repairing && step.context.now >= *list_at {
+            NodeRequest::ListMempool
+        } else if !self.relay.for_border.is_empty() {
             let batch = self.relay.for_border.take_batch().into_iter().map(|it| it.transaction);
-            return Ok(Some(NodeRequest::SendTransactions(batch.collect())));
-        }
-        if !self.relay.has_room(BORDER) {
-            return Ok(None);
-        }
-        let hashes = take_missing_hashes(&mut self.border.hashes, &self.mempool, mirror)?;
-        Ok((!hashes.is_empty()).then_some(NodeRequest::GetTransactions(hashes)))
+            NodeRequest::SendTransactions(batch.collect())
+        } else if !self.relay.has_room(BORDER) {
+            return Ok(false);
+        } else {
+            match take_missing_hashes(hashes, &self.mempool, step.mirror)? {
+                missing if missing.is_empty() => return Ok(!hashes.is_empty()),
+                missing => NodeRequest::GetTransactions(missing),
+            }
+        };
+        step.sessions.send_request(NodeRole::Border, LANE, request);
+        Ok(false)
     }
 
-    fn run_enforcing_exchange(
-        &mut self,
-        context: &mut Context,
-        sessions: &mut Sessions,
-        mirror: &Mirror,
-        is_synchronized: bool,
-    ) -> StoreResult<()> {
+    fn run_enforcing_exchange(&mut self, step: &mut TransactionStep) -> StoreResult<()> {
         const ROLE: NodeRole = NodeRole::Enforcing;
-        let now = context.now;
-        if let Some((request, response)) = sessions.take_response(ROLE, LANE) {
-            self.handle_enforcing_response(context, mirror, request, response)?;
+        if let Some(exchange) = step.sessions.take_response(ROLE, LANE) {
+            self.handle_enforcing_response(step, exchange)?;
         }
-        if sessions.has_queued_invalidation() && self.enforcing.invalidation_deadline.is_none() {
-            self.enforcing.invalidation_deadline = Some(now + INVALIDATION_TIMEOUT);
-            self.enforcing.is_listing_urgent = self.mempool.is_listing_due(now, true);
+        let (now, TransactionStep { context, sessions, is_synchronized, .. }) =
+            (step.context.now, step);
+        if sessions.has_queued_invalidation()
+            && self.exchanges.enforcing.invalidation_deadline.is_none()
+        {
+            self.exchanges.enforcing.invalidation_deadline = Some(now + INVALIDATION_TIMEOUT);
+            self.exchanges.enforcing.is_listing_urgent = self.mempool.is_listing_due(now, true);
         }
         if sessions.is_idle(ROLE, LANE)
-            && let Some(request) = self.select_enforcing_request(context, is_synchronized)?
+            && let Some(request) = self.select_enforcing_request(context, *is_synchronized)?
         {
             sessions.send_request(ROLE, LANE, request);
         }
-        let exchange = &mut self.enforcing;
+        let exchange = &mut self.exchanges.enforcing;
         let is_reading = exchange.is_listing_urgent
             || [ReadPurpose::Relay, ReadPurpose::Cache]
                 .into_iter()
@@ -289,13 +277,12 @@ impl Transactions {
 
     fn handle_enforcing_response(
         &mut self,
-        context: &mut Context,
-        mirror: &Mirror,
-        request: NodeRequest,
-        response: NodeResponse,
+        step: &mut TransactionStep,
+        (request, response): (NodeRequest, NodeResponse),
     ) -> StoreResult<()> {
-        match (request, response, self.enforcing.read_purpose.take()) {
-            (_, NodeResponse::Hashes(hashes), _) => self.handle_listing(context, mirror, hashes)?,
+        let TransactionStep { context, mirror, .. } = step;
+        match (request, response, self.exchanges.enforcing.read_purpose.take()) {
+            (_, NodeResponse::Hashes(hashes), _) => self.handle_listing(step, hashes)?,
             (_, NodeResponse::Transactions(found), Some(ReadPurpose::Repair(source))) => {
                 let mut queue = TransactionQueue::default();
                 let target = if source == BORDER { &mut self.relay.for_border } else { &mut queue };
@@ -306,19 +293,25 @@ impl Transactions {
                 }
             }
             (NodeRequest::GetTransactions(hashes), NodeResponse::Transactions(found), purpose) => {
-                let found = hashes.into_iter().map(Some).zip(found);
-                self.accept_transactions(context, found, purpose == Some(ReadPurpose::Relay))?;
+                let found =
+                    hashes.into_iter().zip(found).filter_map(|(hash, it)| Some((hash, it?)));
+                self.accept_transactions(
+                    context,
+                    found.collect(),
+                    purpose == Some(ReadPurpose::Relay),
+                )?;
             }
             (NodeRequest::SendTransactions(sent), NodeResponse::Sent(hashes), _) => {
-                let sent = hashes.into_iter().zip(sent.into_iter().map(Some));
-                self.accept_transactions(context, sent, true)?;
+                let sent = hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash?, it)));
+                self.accept_transactions(context, sent.collect(), true)?;
             }
             (_, NodeResponse::Template(template), _) => {
                 let is_defending = context.checkpoints.get_election().get_context().is_defending();
                 let stale = self.template.set_template(mirror, template, is_defending)?;
                 self.relay.relay_transactions(context, stale, true);
                 // A member without a relay slot for this node sends it no transaction.
-                let member = self.members.select_link(context, |it| it.is_trusted && !it.is_relay);
+                let member =
+                    self.exchanges.members.select_link(context, |it| it.is_trusted && !it.is_relay);
                 member
                     .into_iter()
                     .for_each(|it| context.peers.send(it, BitcoinMessage::GetTemplate));
@@ -328,18 +321,15 @@ impl Transactions {
         Ok(())
     }
 
-    fn handle_listing(
-        &mut self,
-        context: &Context,
-        mirror: &Mirror,
-        hashes: Vec<Hash>,
-    ) -> StoreResult<()> {
+    fn handle_listing(&mut self, step: &TransactionStep, hashes: Vec<Hash>) -> StoreResult<()> {
+        let TransactionStep { context, mirror, .. } = step;
         let purpose =
             if self.mempool.is_listed() { ReadPurpose::Relay } else { ReadPurpose::Cache };
         let (mut new_hashes, lost) = self.mempool.set_listing(context.now, mirror, hashes)?;
         new_hashes.truncate(MAX_READS_PER_LISTING);
         self.relay.queue_reads(purpose, new_hashes);
-        let height = mem::replace(&mut self.listed_height, mirror.tree.get_checkpoint().height);
+        let height =
+            mem::replace(&mut self.exchanges.listed_height, mirror.tree.get_checkpoint().height);
         if !lost.is_empty() && self.outbox.has_capacity(Origin::Evicted) {
             self.scan.queue_rescan(mirror, height)?;
             let terms = (Origin::Evicted, compute_expiry_time_ms(context));
@@ -360,7 +350,7 @@ impl Transactions {
         if is_synchronized && self.template.start_poll(context) {
             return Ok(Some(NodeRequest::GetTemplate));
         }
-        let exchange = &mut self.enforcing;
+        let exchange = &mut self.exchanges.enforcing;
         if mem::take(&mut exchange.is_listing_urgent)
             || is_synchronized && self.mempool.is_listing_due(context.now, false)
         {

@@ -5,12 +5,8 @@ use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
-use super::{decoded::list_input_ids, outbox::Outbox};
-use crate::{
-    NodeRole, RawBlock,
-    mirror::Mirror,
-    nodes::{HistoryReader, Recipient},
-};
+use super::{TransactionStep, decoded::list_input_ids, outbox::Outbox};
+use crate::{NodeRole, RawBlock, mirror::Mirror, nodes::Recipient};
 
 const CURSORS_KEY: &[u8] = b"bitcoin/outbox-scan";
 const RECIPIENT: Recipient = Recipient::Node(NodeRole::Enforcing);
@@ -22,7 +18,7 @@ const PAUSE_PER_BLOCK: Duration = Duration::from_millis(2);
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(200);
 
 /// No row conflicts with a final block, except possibly with those that this names.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Cursors {
     /// The blocks from this height on.
     next_height: u64,
@@ -32,6 +28,7 @@ struct Cursors {
     queued_height: Option<u64>,
 }
 
+#[derive(Default)]
 pub(crate) struct FinalScan {
     cursors: Cursors,
     /// Blocks from the enforcing node, whose bodies the mirror has deleted.
@@ -51,13 +48,7 @@ impl Cursors {
 impl FinalScan {
     pub(super) fn open(mirror: &Mirror) -> StoreResult<Self> {
         let cursors = mirror.store.load(Table::Metadata, CURSORS_KEY)?;
-        let mut scan = Self {
-            cursors: Cursors { next_height: 0, ..Cursors::new(mirror) },
-            read_blocks: VecDeque::new(),
-            read_at: Duration::ZERO,
-            rescan_pause: Duration::ZERO,
-            rescan_at: Duration::ZERO,
-        };
+        let mut scan = Self::default();
         scan.set_cursors(&*mirror.store, cursors.unwrap_or_else(|| Cursors::new(mirror)))?;
         Ok(scan)
     }
@@ -85,7 +76,7 @@ impl FinalScan {
         self.set_cursors(&*mirror.store, cursors)
     }
 
-    /// Takes the result of a [`HistoryReader::queue_read`].
+    /// Takes the result of a [`crate::nodes::HistoryReader::queue_read`].
     pub fn add_read_blocks(&mut self, now: Duration, blocks: Vec<RawBlock>) {
         self.read_at = now + RETRY_DELAY * u32::from(blocks.is_empty());
         self.read_blocks = blocks.into();
@@ -94,11 +85,10 @@ impl FinalScan {
     /// Scans one block or queues its read, and returns whether it has.
     pub(super) fn run_step(
         &mut self,
-        now: Duration,
-        mirror: &Mirror,
+        step: &mut TransactionStep,
         outbox: &mut Outbox,
-        history: &mut HistoryReader,
     ) -> StoreResult<bool> {
+        let (now, mirror) = (step.context.now, &*step.mirror);
         // The transactions of a dead block enter first, so that they need no rescan.
         if mirror.tree.get_oldest_dead_block().is_some() {
             return Ok(false);
@@ -116,11 +106,19 @@ impl FinalScan {
         }
         let is_rescan = new_heights.is_empty();
         let heights = if is_rescan { cursors.rescan_heights.clone() } else { new_heights };
-        let had_read = history.has_read(RECIPIENT);
-        let Some(block) = self.take_block(now, mirror, history, heights.clone())? else {
-            return Ok(history.has_read(RECIPIENT) && !had_read);
+        let height = heights.start;
+        let mut hashes = heights.filter_map(|height| mirror.get_chain_hash(height).transpose());
+        let Some(hash) = hashes.next().transpose()? else { return Ok(false) };
+        let block = self.read_blocks.pop_front_if(|it| it.compute_hash() == Some(hash));
+        let Some(block) = block.map_or_else(|| mirror.get_body(&hash), |it| Ok(Some(it)))? else {
+            let is_due = now >= self.read_at && !step.history.has_read(RECIPIENT);
+            if is_due {
+                let hashes = [Ok(hash)].into_iter().chain(hashes).take(BLOCKS_PER_READ);
+                step.history.queue_read(RECIPIENT, hashes.collect::<StoreResult<_>>()?);
+            }
+            return Ok(is_due);
         };
-        scan_block(outbox, heights.start, &block)?;
+        scan_block(outbox, height, &block)?;
         if is_rescan {
             cursors.rescan_heights.start += 1;
             self.rescan_pause += PAUSE_PER_BLOCK + PAUSE_PER_BYTE * block.0.len() as u32;
@@ -131,25 +129,6 @@ impl FinalScan {
             cursors.next_height += 1;
         }
         self.set_cursors(&*mirror.store, cursors).map(|()| true)
-    }
-
-    /// Returns the first of the final blocks at `heights`, or has them read from the enforcing node.
-    fn take_block(
-        &mut self,
-        now: Duration,
-        mirror: &Mirror,
-        history: &mut HistoryReader,
-        heights: Range<u64>,
-    ) -> StoreResult<Option<RawBlock>> {
-        let mut hashes = heights.filter_map(|height| mirror.get_chain_hash(height).transpose());
-        let Some(hash) = hashes.next().transpose()? else { return Ok(None) };
-        let block = self.read_blocks.pop_front_if(|it| it.compute_hash() == Some(hash));
-        let block = block.map_or_else(|| mirror.get_body(&hash), |it| Ok(Some(it)))?;
-        if block.is_none() && now >= self.read_at && !history.has_read(RECIPIENT) {
-            let hashes = [Ok(hash)].into_iter().chain(hashes).take(BLOCKS_PER_READ);
-            history.queue_read(RECIPIENT, hashes.collect::<StoreResult<_>>()?);
-        }
-        Ok(block)
     }
 }
 

@@ -1,6 +1,10 @@
 //! A cache of the enforcing node's mempool: its hashes, and copies of its newest transactions (rule O5).
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use indexmap::{IndexMap, IndexSet};
 use pawl_certificate::Hash;
@@ -10,7 +14,7 @@ use super::{decoded::DecodedTransaction, outbox::is_mined};
 use crate::{RawTransaction, mirror::Mirror};
 
 /// A mempool of the default 300 MB holds about half as many of the smallest transactions.
-pub(super) const MAX_MEMPOOL_HASHES: usize = 1 << 19;
+const MAX_MEMPOOL_HASHES: usize = 1 << 19;
 /// Each copy counts with its size and [`COPY_BYTES`].
 const MAX_CACHED_BYTES: usize = 32 << 20;
 const COPY_BYTES: usize = 96;
@@ -21,6 +25,11 @@ const LISTING_INTERVAL_PER_HASH: Duration = Duration::from_micros(500);
 const URGENT_INTERVAL_PER_HASH: Duration = Duration::from_micros(100);
 /// A mempool up to this size has no such wait.
 const SMALL_MEMPOOL_HASHES: usize = 1 << 12;
+
+/// Drops those of `hashes` that would make `queue` longer than any mempool.
+pub(super) fn append_hashes(queue: &mut VecDeque<Hash>, hashes: Vec<Hash>) {
+    queue.extend(hashes.into_iter().take(MAX_MEMPOOL_HASHES - queue.len()));
+}
 
 /// Returns the time from a listing of `hash_count` hashes to the next.
 pub(super) fn compute_listing_interval(hash_count: usize) -> Duration {

@@ -7,9 +7,9 @@ use pawl_store::{Batch, StoreResult, Table, decode_value};
 use tracing::info;
 
 use super::{
-    FinalScan,
+    Transactions,
     decoded::DecodedTransaction,
-    outbox::{CopyKind, Origin, Outbox},
+    outbox::{ACKNOWLEDGED, CopyKind, Origin},
 };
 use crate::{RawTransaction, mirror::Mirror};
 
@@ -26,50 +26,50 @@ enum OldOrigin {
     Client,
 }
 
-/// Ignores the capacities. The old rows are deleted last, so an interrupted run is repeated.
-pub(super) fn migrate_retained_transactions(
-    mirror: &Mirror,
-    outbox: &mut Outbox,
-    scan: &mut FinalScan,
-) -> StoreResult<()> {
-    let (mut rows, mut indexes, mut batch) = (Vec::new(), BTreeMap::new(), Batch::default());
-    for (key, value) in mirror.store.scan(TABLE, &[], u32::MAX as usize)? {
-        let row: (OldOrigin, u64, RawTransaction) = decode_value(TABLE, &key, &value)?;
-        for key in DecodedTransaction::decode(&row.2).iter().flat_map(|it| it.iter_keys()) {
-            indexes.entry(key).or_insert_with(Vec::new).push(rows.len());
+impl Transactions {
+    /// Ignores the capacities. The old rows are deleted last, so an interrupted run is repeated.
+    pub(super) fn migrate_retained_transactions(&mut self, mirror: &Mirror) -> StoreResult<()> {
+        let (mut rows, mut indexes, mut batch) = (Vec::new(), BTreeMap::new(), Batch::default());
+        for (key, value) in mirror.store.scan(TABLE, &[], u32::MAX as usize)? {
+            let row: (OldOrigin, u64, RawTransaction) = decode_value(TABLE, &key, &value)?;
+            for key in DecodedTransaction::decode(&row.2).iter().flat_map(|it| it.iter_keys()) {
+                indexes.entry(key).or_insert_with(Vec::new).push(rows.len());
+            }
+            rows.push(row);
+            batch.delete(TABLE, &key);
         }
-        rows.push(row);
-        batch.delete(TABLE, &key);
-    }
-    // An ancestor of a client's transaction has kept its own origin.
-    let mut stack = Vec::from_iter((0..rows.len()).filter(|it| rows[*it].0 == OldOrigin::Client));
-    while let Some(index) = stack.pop() {
-        let decoded = DecodedTransaction::decode(&rows[index].2);
-        for key in decoded.iter().flat_map(|it| it.iter_parent_keys()) {
-            for parent in indexes.remove(&key).unwrap_or_default() {
-                rows[parent].0 = OldOrigin::Client;
-                stack.push(parent);
+        // An ancestor of a client's transaction has kept its own origin.
+        let mut stack =
+            Vec::from_iter((0..rows.len()).filter(|it| rows[*it].0 == OldOrigin::Client));
+        while let Some(index) = stack.pop() {
+            let decoded = DecodedTransaction::decode(&rows[index].2);
+            for key in decoded.iter().flat_map(|it| it.iter_parent_keys()) {
+                for parent in indexes.remove(&key).unwrap_or_default() {
+                    rows[parent].0 = OldOrigin::Client;
+                    stack.push(parent);
+                }
             }
         }
+        if !rows.is_empty() {
+            info!(row_count = rows.len(), "moving the retained transactions into the outbox");
+            self.scan.queue_rescan(mirror, 0)?;
+        }
+        for (old_origin, expiry_time_s, transaction) in rows {
+            let expiry_time_ms = expiry_time_s.saturating_mul(1000);
+            let terms = match old_origin {
+                OldOrigin::Client => ACKNOWLEDGED,
+                OldOrigin::DeadBlock => (Origin::Displaced, expiry_time_ms),
+                OldOrigin::Mempool | OldOrigin::OtherNode => (Origin::Evicted, expiry_time_ms),
+                OldOrigin::Peer => continue,
+            };
+            // An old row does not record whether a node has checked it. Only a mempool supplies an MWEB part.
+            let kind = match transaction.has_mweb_part() {
+                true => CopyKind::Verified,
+                false => CopyKind::Unverified,
+            };
+            self.outbox.add_transaction(terms, kind, transaction)?;
+        }
+        BRANCH_KEYS.iter().for_each(|key| batch.delete(Table::Metadata, key));
+        mirror.store.write(batch)
     }
-    if !rows.is_empty() {
-        info!(row_count = rows.len(), "moving the retained transactions into the outbox");
-        scan.queue_rescan(mirror, 0)?;
-    }
-    for (old_origin, expiry_time_s, transaction) in rows {
-        let origin = match old_origin {
-            OldOrigin::Client => Origin::Acknowledged,
-            OldOrigin::DeadBlock => Origin::Displaced,
-            OldOrigin::Mempool | OldOrigin::OtherNode => Origin::Evicted,
-            OldOrigin::Peer => continue,
-        };
-        // An old row does not record whether a node has checked it. Only a mempool supplies an MWEB part.
-        let kind = match transaction.has_mweb_part() {
-            true => CopyKind::Verified,
-            false => CopyKind::Unverified,
-        };
-        outbox.add_transaction((origin, expiry_time_s.saturating_mul(1000)), kind, transaction)?;
-    }
-    BRANCH_KEYS.iter().for_each(|key| batch.delete(Table::Metadata, key));
-    mirror.store.write(batch)
 }

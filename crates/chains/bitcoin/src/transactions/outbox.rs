@@ -45,6 +45,9 @@ pub(super) enum Origin {
     Evicted,
 }
 
+/// The origin and the expiry time of an acknowledged row.
+pub(super) const ACKNOWLEDGED: (Origin, u64) = (Origin::Acknowledged, u64::MAX);
+
 /// Where the bytes of a row come from. The hash covers neither a witness nor an MWEB part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum CopyKind {
@@ -56,16 +59,15 @@ pub(super) enum CopyKind {
     Integration,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Row {
-    origin: Origin,
-    /// The order of entry into `origin`, in which a parent usually precedes its children.
-    sequence: u64,
+/// A row is this and the transaction.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Header {
+    /// The origin, and the order of entry into it. The least is submitted first, so usually a parent.
+    rank: (Origin, u64),
     /// A certified time, so that a wrong local clock expires nothing.
     expiry_time_ms: u64,
     min_tip_height: u64,
     kind: CopyKind,
-    transaction: RawTransaction,
 }
 
 /// What is known of a row at the enforcing node.
@@ -81,12 +83,8 @@ enum State {
 }
 
 struct Entry {
-    /// The origin and the sequence number. The least is submitted first.
-    rank: (Origin, u64),
+    header: Header,
     byte_count: usize,
-    expiry_time_ms: u64,
-    min_tip_height: u64,
-    is_verified: bool,
     state: State,
     /// In seconds, like `retry_time_s`.
     change_time_s: u64,
@@ -103,7 +101,7 @@ impl Entry {
 
     /// Attempts are at multiples of a power of two, so a child's coincide with those of its parent.
     fn record_attempt(&mut self, now: Duration) {
-        let max_interval_s = match self.rank.0 {
+        let max_interval_s = match self.header.rank.0 {
             Origin::Acknowledged => MAX_ACKNOWLEDGED_INTERVAL_S,
             _ => MAX_INTERVAL_S,
         };
@@ -151,7 +149,7 @@ impl Outbox {
         {
             for (key, value) in rows {
                 let row = decode_value(Table::Outbox, key, value)?;
-                outbox.insert_entry(decode_value(Table::Outbox, key, key)?, &row);
+                outbox.insert_entry(decode_value(Table::Outbox, key, key)?, row, State::Unlisted);
             }
             start = [last_key, &[0][..]].concat();
         }
@@ -171,7 +169,7 @@ impl Outbox {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.entries.range((start, Bound::Unbounded)).map(|(hash, entry)| OutboxEntry {
             transaction_hash: *hash,
-            is_acknowledged: entry.rank.0 == Origin::Acknowledged,
+            is_acknowledged: entry.header.rank.0 == Origin::Acknowledged,
             is_refused: entry.state == State::Refused,
         })
     }
@@ -181,7 +179,7 @@ impl Outbox {
     }
 
     pub fn is_acknowledged(&self, hash: &Hash) -> bool {
-        self.entries.get(hash).is_some_and(|entry| entry.rank.0 == Origin::Acknowledged)
+        self.entries.get(hash).is_some_and(|entry| entry.header.rank.0 == Origin::Acknowledged)
     }
 
     /// The caller checks this before it adds rows. Nothing is ever evicted.
@@ -198,33 +196,29 @@ impl Outbox {
         Ok(self.store.load(Table::OutboxSpenders, &output.0)?.unwrap_or_default())
     }
 
-    fn load_row(&self, hash: &Hash) -> StoreResult<(Row, DecodedTransaction)> {
-        let row: Option<Row> = self.store.load(Table::Outbox, &hash.0)?;
-        row.and_then(|row| DecodedTransaction::decode(&row.transaction).map(|it| (row, it)))
+    fn load_row(&self, hash: &Hash) -> StoreResult<(RawTransaction, DecodedTransaction)> {
+        let row: Option<(Header, RawTransaction)> = self.store.load(Table::Outbox, &hash.0)?;
+        row.and_then(|(_, raw)| DecodedTransaction::decode(&raw).map(|it| (raw, it)))
             .ok_or_else(|| StoreError::corrupt_row(Table::Outbox, &hash.0, "it has no transaction"))
     }
 
-    fn insert_entry(&mut self, hash: Hash, row: &Row) {
-        let &Row { origin, sequence, expiry_time_ms, min_tip_height, kind, .. } = row;
-        let entry = Entry {
-            rank: (origin, sequence),
-            byte_count: ROW_BYTES + row.transaction.0.len(),
-            expiry_time_ms,
-            min_tip_height,
-            is_verified: kind == CopyKind::Verified,
-            state: State::Unlisted,
-            change_time_s: 0,
-            retry_time_s: 0,
-        };
-        self.used_bytes[origin as usize] += entry.byte_count;
-        self.next_sequence = self.next_sequence.max(sequence + 1);
+    fn insert_entry(
+        &mut self,
+        hash: Hash,
+        (header, transaction): (Header, RawTransaction),
+        state: State,
+    ) {
+        let byte_count = ROW_BYTES + transaction.0.len();
+        self.used_bytes[header.rank.0 as usize] += byte_count;
+        self.next_sequence = self.next_sequence.max(header.rank.1 + 1);
         self.remove_entry(&hash);
-        self.entries.insert(hash, entry);
+        self.entries
+            .insert(hash, Entry { header, byte_count, state, change_time_s: 0, retry_time_s: 0 });
     }
 
     fn remove_entry(&mut self, hash: &Hash) {
         if let Some(entry) = self.entries.remove(hash) {
-            self.used_bytes[entry.rank.0 as usize] -= entry.byte_count;
+            self.used_bytes[entry.header.rank.0 as usize] -= entry.byte_count;
         }
     }
 
@@ -254,7 +248,7 @@ impl Outbox {
         &mut self,
         (origin, expiry_time_ms): (Origin, u64),
         kind: CopyKind,
-        transaction: RawTransaction,
+        mut transaction: RawTransaction,
     ) -> StoreResult<()> {
         let Some(mut decoded) = DecodedTransaction::decode(&transaction) else { return Ok(()) };
         let hash = decoded.hash;
@@ -268,27 +262,21 @@ impl Outbox {
         }
         let min_tip_height =
             if kind == CopyKind::Integration { u64::MAX } else { decoded.get_min_tip_height() };
-        let (sequence, mut batch) = (self.next_sequence, Batch::default());
-        let mut row = Row { origin, sequence, expiry_time_ms, min_tip_height, kind, transaction };
-        if self.contains(&hash) {
-            let (old_row, old_decoded) = self.load_row(&hash)?;
-            self.index_inputs(&old_decoded, false, &mut batch)?;
-            if old_row.origin <= origin {
-                (row.origin, row.sequence) = (old_row.origin, old_row.sequence);
+        let (rank, mut batch) = ((origin, self.next_sequence), Batch::default());
+        let mut header = Header { rank, expiry_time_ms, min_tip_height, kind };
+        if let Some(&Entry { header: old, .. }) = self.entries.get(&hash) {
+            let old_copy = self.load_row(&hash)?;
+            self.index_inputs(&old_copy.1, false, &mut batch)?;
+            if old.kind == CopyKind::Verified {
+                (header, (transaction, decoded)) = (old, old_copy);
             }
-            if old_row.kind == CopyKind::Verified {
-                row = Row { origin: row.origin, sequence: row.sequence, expiry_time_ms, ..old_row };
-                decoded = old_decoded;
-            }
-        }
-        if row.origin == Origin::Acknowledged {
-            row.expiry_time_ms = u64::MAX;
+            (header.rank, header.expiry_time_ms) =
+                (old.rank.min(rank), old.expiry_time_ms.max(expiry_time_ms));
         }
         // The last write of a key wins.
         self.index_inputs(&decoded, true, &mut batch)?;
-        batch.put(Table::Outbox, &hash.0, &row);
-        self.insert_entry(hash, &row);
-        self.make_due(hash);
+        batch.put(Table::Outbox, &hash.0, &(header, &transaction));
+        self.insert_entry(hash, (header, transaction), State::Missing);
         self.store.write(batch)
     }
 
@@ -355,8 +343,8 @@ impl Outbox {
         let has_acknowledged_rows = self.used_bytes[Origin::Acknowledged as usize] > 0;
         let decoded = has_acknowledged_rows.then(|| DecodedTransaction::decode(transaction));
         let Some(decoded) = decoded.flatten() else { return Ok(false) };
-        let own_rank = self.entries.get(&decoded.hash).map(|entry| entry.rank);
-        let has_priority = |other: &Entry| match (other.rank, own_rank) {
+        let own_rank = self.entries.get(&decoded.hash).map(|entry| entry.header.rank);
+        let has_priority = |other: &Entry| match (other.header.rank, own_rank) {
             ((Origin::Acknowledged, sequence), Some((origin, own_sequence))) => {
                 other.state != State::Refused
                     && (origin != Origin::Acknowledged || own_sequence < sequence)
@@ -383,8 +371,10 @@ impl Outbox {
         hash: &Hash,
         transaction: &RawTransaction,
     ) -> StoreResult<()> {
-        if let Some(entry) = self.entries.get(hash).filter(|entry| !entry.is_verified) {
-            let terms = (entry.rank.0, entry.expiry_time_ms);
+        if let Some(entry) =
+            self.entries.get(hash).filter(|entry| entry.header.kind != CopyKind::Verified)
+        {
+            let terms = (entry.header.rank.0, entry.header.expiry_time_ms);
             self.add_transaction(terms, CopyKind::Verified, transaction.clone())?;
         }
         self.entries.entry(*hash).and_modify(|entry| entry.set_state(now, State::Accepted));
@@ -404,7 +394,7 @@ impl Outbox {
     pub fn record_mempool_loss(&mut self) {
         for entry in self.entries.values_mut() {
             if let (State::Accepted, _) | (State::Refused, Origin::Acknowledged) =
-                (entry.state, entry.rank.0)
+                (entry.state, entry.header.rank.0)
             {
                 entry.state = State::Unlisted;
             }
@@ -435,9 +425,10 @@ impl Outbox {
         let due = self.entries.iter().filter(|(_, entry)| {
             matches!(entry.state, State::Missing | State::Refused)
                 && now.as_secs() >= entry.retry_time_s
-                && (tip_height >= entry.min_tip_height || time_ms >= entry.expiry_time_ms)
+                && (tip_height >= entry.header.min_tip_height
+                    || time_ms >= entry.header.expiry_time_ms)
         });
-        let mut due = Vec::from_iter(due.map(|(hash, entry)| (entry.rank, *hash)));
+        let mut due = Vec::from_iter(due.map(|(hash, entry)| (entry.header.rank, *hash)));
         if due.len() > MAX_SELECTED_COUNT {
             due.select_nth_unstable(MAX_SELECTED_COUNT);
             due.truncate(MAX_SELECTED_COUNT);
@@ -467,14 +458,14 @@ impl Outbox {
                 entry.set_state(now, State::Mined);
                 continue;
             }
-            let (row, decoded) = self.load_row(&hash)?;
+            let (header, (transaction, decoded)) = (entry.header, self.load_row(&hash)?);
             // Children expire first, so no ancestor of an acknowledged row does.
-            if time_ms >= row.expiry_time_ms && self.list_children(&decoded)?.is_empty() {
-                warn!(%hash, origin = ?row.origin, "an unmined transaction of the outbox has expired");
+            if time_ms >= header.expiry_time_ms && self.list_children(&decoded)?.is_empty() {
+                warn!(%hash, origin = ?header.rank.0, "an unmined transaction of the outbox has expired");
                 self.remove_row(&hash, Batch::default())?;
-            } else if !self.is_withheld(&row.transaction)? {
+            } else if !self.is_withheld(&transaction)? {
                 hashes.push(hash);
-                batch.extend([Queued::new(row.transaction)]);
+                batch.extend([Queued::new(transaction)]);
             }
         }
         Ok((hashes, batch.into_transactions()))

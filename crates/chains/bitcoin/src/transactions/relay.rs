@@ -12,7 +12,7 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
 use super::{
-    mempool::MAX_MEMPOOL_HASHES,
+    mempool::append_hashes,
     outbound::OutboundQueues,
     outbox::Outbox,
     queue::{Queued, TransactionQueue},
@@ -83,7 +83,7 @@ impl TransactionRelay {
         (self.relayed, self.reads, self.holders) = Default::default();
     }
 
-    pub(super) fn remove_source(&mut self, source: Source) {
+    pub fn remove_source(&mut self, source: Source) {
         self.inbound.shift_remove(&source);
         self.reads.shift_remove(&ReadPurpose::Repair(source));
         match source {
@@ -103,8 +103,7 @@ impl TransactionRelay {
 
     pub(super) fn queue_reads(&mut self, purpose: ReadPurpose, hashes: Vec<Hash>) {
         if !hashes.is_empty() {
-            let queue = self.reads.entry(purpose).or_default();
-            queue.extend(hashes.into_iter().take(MAX_MEMPOOL_HASHES - queue.len()));
+            append_hashes(self.reads.entry(purpose).or_default(), hashes);
         }
     }
 

@@ -8,11 +8,13 @@ use pawl_peers::{ConnectionId, Peer, Quota};
 use pawl_store::StoreResult;
 
 use super::{
+    TransactionStep,
     mempool::{MempoolCache, compute_listing_interval},
     outbox::is_mined,
+    relay::TransactionRelay,
 };
 use crate::{
-    BitcoinMessage, Context,
+    BitcoinMessage, Context, Source,
     links::{MAX_LISTED_HASHES, MAX_REQUESTED_TRANSACTIONS},
     mirror::Mirror,
 };
@@ -80,10 +82,6 @@ pub(super) struct LinkRepair {
 }
 
 impl LinkRepair {
-    pub fn get_link(&self) -> Option<ConnectionId> {
-        self.round.as_ref().map(|round| round.connection)
-    }
-
     /// Takes a page of hashes, or with `None` the fact that requested transactions have arrived.
     pub fn handle_reply(&mut self, connection: ConnectionId, page: Option<Vec<Hash>>) {
         let Some(round) = self.round.as_mut().filter(|it| it.connection == connection) else {
@@ -114,15 +112,15 @@ impl LinkRepair {
         })
     }
 
-    /// Sends the next request, and returns whether another step can follow at once. `has_room` tells
-    /// whether the queue of [`Self::get_link`] for the node can take a reply.
+    /// Sends the next request, and returns whether another step can follow at once.
     pub fn run_step(
         &mut self,
-        context: &mut Context,
-        (mempool, mirror): (&MempoolCache, &Mirror),
-        has_room: bool,
+        step: &mut TransactionStep,
+        mempool: &MempoolCache,
+        relay: &TransactionRelay,
     ) -> StoreResult<bool> {
-        let now = context.now;
+        let (now, TransactionStep { context, mirror, .. }) = (step.context.now, step);
+        self.round.take_if(|round| context.peers.get(round.connection).is_none());
         if let Some(round) = self.round.take_if(|it| match it.reply_deadline {
             Some(deadline) => now >= deadline,
             None => now >= it.deadline || it.hashes.is_empty() && it.next_offset.is_none(),
@@ -132,7 +130,9 @@ impl LinkRepair {
         if self.round.is_none() && now >= self.start_at {
             self.round = self.start_round(context);
         }
-        let round = self.round.as_mut().filter(|it| it.reply_deadline.is_none() && has_room);
+        let round = self.round.as_mut().filter(|it| {
+            it.reply_deadline.is_none() && relay.has_room(Source::Peer(it.connection))
+        });
         let Some(round) = round else { return Ok(false) };
         if !context.peers.charge_quota(now, round.connection, Quota::Transactions, Duration::ZERO) {
             return Ok(false);
@@ -150,9 +150,5 @@ impl LinkRepair {
         context.peers.send(round.connection, message);
         round.reply_deadline = Some(now + REPLY_TIMEOUT);
         Ok(false)
-    }
-
-    pub fn remove_peer(&mut self, connection: ConnectionId) {
-        self.round.take_if(|round| round.connection == connection);
     }
 }

@@ -27,9 +27,9 @@ fn compute_hash(transaction: &Transaction) -> Hash {
 }
 
 fn add_row(outbox: &mut Outbox, origin: Origin, kind: CopyKind, transaction: &Transaction) {
-    outbox
-        .add_transaction((origin, EXPIRY_TIME_MS), kind, RawTransaction::encode(transaction))
-        .unwrap();
+    let terms =
+        if origin == Origin::Acknowledged { ACKNOWLEDGED } else { (origin, EXPIRY_TIME_MS) };
+    outbox.add_transaction(terms, kind, RawTransaction::encode(transaction)).unwrap();
 }
 
 /// Returns what is submitted at `now_s`, which the node refuses.
