@@ -7,7 +7,7 @@
 //! | 2, 3 | 0.2.0, 0.3.0 | A log of watched addresses, and requested rescans |
 //! | 4 | Between 0.3.0 and 0.4.0 | Automatic rescans |
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use pawl_certificate::Hash;
 use pawl_client::StreamCursor;
 use serde::{Deserialize, de::IgnoredAny};
@@ -16,7 +16,7 @@ use crate::{
     position::Position,
     row_audit::count_rows,
     schema::ROLES_QUERY,
-    state::{HaltedChain, State, TableSummary},
+    state::{HaltedChain, State, TableSummary, UnknownStart},
     store::Store,
 };
 
@@ -27,6 +27,7 @@ struct OldState {
     first_height: u64,
     should_cover_history: bool,
     history_start: Option<(Hash, u64)>,
+    is_history_start_known: bool,
     halted_chains: Vec<IgnoredAny>,
     previous_chain_last_credit_id: i64,
     previous_chain_last_internal_id: i64,
@@ -132,6 +133,12 @@ pub(crate) fn migrate_state(
     } else if old.should_cover_history && !old.has_moved() {
         state.first_position = Position::MIN;
     }
+    if first_height > old.first_height.max(1) {
+        state.unknown_start =
+            Some(UnknownStart::AtOrAfter(Position::new(0, old.first_height.max(1))));
+    } else if version > 1 && !old.is_history_start_known && state.first_position.height == 1 {
+        state.unknown_start = Some(UnknownStart::OnHaltedChain);
+    }
     state.recovery_ids = [old.previous_chain_last_credit_id, old.previous_chain_last_internal_id];
     state.has_previous_network = old.history_start.is_none() && !old.halted_chains.is_empty();
     // A stream takes the delay of protocol version 1 from the genesis, which no node of a successor has.
@@ -174,4 +181,26 @@ pub(crate) fn migrate_state(
         state.add_unscanned(Position::MIN..Position::MAX);
     }
     Ok(state)
+}
+
+/// Returns where `--rescan` starts. Fails if that may omit a halted chain which the database has covered.
+pub(crate) fn find_rescan_start(state: &State) -> Result<Position> {
+    let (oldest_chain_id, oldest_range) =
+        state.iter_chains().next().expect("the cursor has a chain");
+    let has_unknown_chain = state.halted_chains.is_empty()
+        && state.recovery_ids != [0; 2]
+        && !state.has_previous_network;
+    match state.unknown_start {
+        Some(UnknownStart::AtOrAfter(position)) => Ok(position),
+        Some(UnknownStart::OnHaltedChain)
+            if has_unknown_chain || oldest_range.start < state.first_position =>
+        {
+            bail!(
+                "release 0.2.0 did not store where the database started before a recovery, and an earlier start would \
+                 credit deposits that you skipped; give it as --rescan-from CHAIN_ID:HEIGHT with --recovery-history, \
+                 or use --rescan-from {oldest_chain_id}:1 for all of that chain and the later ones"
+            )
+        }
+        _ => Ok(state.first_position),
+    }
 }

@@ -186,7 +186,7 @@ RegistrationStart::From(name) => state.find_position(name)?,
             let count_unscanned =
                 |state: &State| count_checkpoints(state.unscanned.iter().cloned());
             let previous_count = count_unscanned(state);
-            state.first_position = state.first_position.max(end);
+            (state.first_position, state.unknown_start) = (state.first_position.max(end), None);
             state.unscanned.remove(Position::MIN..end);
             Ok(previous_count - count_unscanned(state))
         };

@@ -8,7 +8,7 @@ use pawl_client::{RecoveryHistory, StreamCursor};
 use crate::{
     RescanRequest, ServiceConfig,
     credit_limit::CreditLimit,
-    migration::migrate_state,
+    migration::{find_rescan_start, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
     position::Position,
@@ -173,9 +173,10 @@ impl Startup<'_> {
         check_previous_histories(config, self.histories, &state)?;
         if let Some(request) = config.rescan {
             let start = match request {
-                RescanRequest::Complete => state.first_position,
+                RescanRequest::Complete => find_rescan_start(&state)?,
                 RescanRequest::From(name) => state.find_position(name)?,
             };
+            state.unknown_start.take_if(|_| start < state.first_position);
             state.first_position = state.first_position.min(start);
             state.add_unscanned(start..Position::MAX);
             state.missing_change_count = 0;

@@ -30,6 +30,9 @@ pub(crate) struct State {
     pub halted_chains: Vec<HaltedChain>,
     /// Nothing below it is scanned.
     pub first_position: Position,
+    /// Set if an earlier release did not store where the database started, until the operator names a start.
+    #[serde(default)]
+    pub unknown_start: Option<UnknownStart>,
     /// The last value of `--start-height`, which has an effect only when it changes.
     pub start_height: Option<u64>,
     /// No range spans two chains.
@@ -78,6 +81,15 @@ pub(crate) struct HaltedChain {
     pub is_placeholder: bool,
 }
 
+/// Why a migrated database may have covered more than the checkpoints from `State::first_position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum UnknownStart {
+    /// Release 0.1.0 created it. Later releases started `--rescan` at this position.
+    AtOrAfter(Position),
+    /// Release 0.2.0 may have moved it from a halted chain.
+    OnHaltedChain,
+}
+
 impl HaltedChain {
     pub fn new(chain_id: Hash, last_height: u64) -> Self {
         Self { chain_id, last_height, last_cursor: None, is_placeholder: false }
@@ -106,6 +118,7 @@ impl State {
             chain_index: 0,
             halted_chains: Vec::new(),
             first_position,
+            unknown_start: None,
             start_height: None,
             unscanned: RangeSet::new(),
             wildcard_ranges: RangeSet::new(),

@@ -115,9 +115,7 @@ fn added_address_gets_no_deposit_from_before_the_unknown_start_of_version_1() {
             Vec::from_iter(ids.iter().map(|id| create_receipt(*id)))
         );
     }
-    let rescan = Some(RescanRequest::From(1.into()));
-    let config = ServiceConfig { rescan, ..setup.create_config(&database, 5) };
-    assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(10)]);
+    assert_eq!(setup.run_rescan(&database, 5).unwrap(), [create_receipt(10)]);
 }
 
 /// The release listed recipients 0, 1 and 3 and a hot wallet, which paid receipt 20. It pruned recipient 3
@@ -176,12 +174,19 @@ fn moved_database_covers_the_halted_chain_from_its_start() {
         if version == 2 {
             // It did not store its start, and an earlier one would credit deposits that the operator skipped.
             assert_eq!(run_with(config.clone(), |_| {}).unwrap(), create_receipts(501..504));
+            let rescan = Some(RescanRequest::Complete);
+            assert_error(
+                run_with(ServiceConfig { rescan, ..config.clone() }, |_| {}),
+                "did not store where",
+            );
             let chain_id = Some(setup.previous.chain.committees[0].get_record().chain_id);
             config.rescan = Some(RescanRequest::From(CheckpointName { chain_id, height: 4 }));
         } else {
             assert_error(setup.next.run_until(&database, 1), "add --recovery-history");
         }
-        run_with(config, |_| {}).unwrap();
+        run_with(config.clone(), |_| {}).unwrap();
+        run_with(ServiceConfig { rescan: Some(RescanRequest::Complete), ..config }, |_| {})
+            .unwrap();
         let expected =
             [&setup.previous.list_receipts(6)[6..], &setup.next.list_receipts(1)].concat();
         assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected), "{version}");
