@@ -7,6 +7,7 @@ mod contract;
 mod ended_locks;
 mod enforcement;
 mod exchange;
+mod fee_bump;
 mod final_only;
 mod fixture;
 mod large_blocks;
