@@ -40,6 +40,8 @@ pub(super) struct Clients {
     /// The `lock_stake` requests that are not final.
     pending_locks: Vec<(usize, PublicKey)>,
     generation: u32,
+    /// All nodes if empty.
+    entry_nodes: Vec<usize>,
     pub rng: ChaCha8Rng,
 }
 
@@ -52,6 +54,7 @@ impl Clients {
             requests: Vec::new(),
             pending_locks: Vec::new(),
             generation: 0,
+            entry_nodes: Vec::new(),
             rng,
         }
     }
@@ -62,6 +65,11 @@ impl Clients {
 }
 
 impl Simulation {
+    /// Makes clients send their transactions only to `nodes`.
+    pub fn set_entry_nodes(&mut self, nodes: &[usize]) {
+        self.clients.entry_nodes = nodes.to_vec();
+    }
+
     pub(super) fn set_deposit_rate(&mut self, deposits_per_second: f64) {
         self.config.traffic.deposits_per_second = deposits_per_second;
         self.clients.generation += 1;
@@ -155,7 +163,13 @@ impl Simulation {
 
     /// Sends the request to a random node, and retries until one accepts it or its nonce is final.
     pub(super) fn submit_request(&mut self, index: usize) {
-        match self.draw_responsive_node() {
+        let node = if self.clients.entry_nodes.is_empty() {
+            self.draw_responsive_node()
+        } else {
+            let nodes = self.clients.entry_nodes.iter().copied();
+            nodes.filter(|node| self.nodes[*node].is_responsive()).choose(&mut self.clients.rng)
+        };
+        match node {
             Some(node) => self.request_turn(node, Turn::Submissions(vec![index])),
             None => self.finish_request(index, 0, Err(None)),
         }
