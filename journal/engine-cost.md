@@ -78,7 +78,7 @@ Four changes showed nothing in that setting, and were measured again where they 
 |---|---|---|---|---|
 | Batched short ids (eaea450) | Four sites, 20,000/s; µs in gossip, fetching and block sync | 3.48, 3.39, 3.13 | 3.05, 2.93, 2.49 | Yes |
 | The account cache in huge pages (902b537) | 4 million accounts; µs in execution, admission and checkpoints | 3.52, 3.77, 3.25 | 3.24, 3.95, 2.97 | Yes; it gained in five of six pairs of nodes |
-| No update of the latest state after a checkpoint (80ca507) | Four sites, 18,000/s; executions per transfer | 1.77, 1.53, 1.53 | 1.90, 1.57, 1.77 | No gain; still in the code, to be reverted |
+| No update of the latest state after a checkpoint (80ca507) | Four sites, 18,000/s; executions per transfer | 1.77, 1.53, 1.53 | 1.90, 1.57, 1.77 | No gain; **reverted** |
 | Inline verification within 2% of the time (522c068) | Real signatures, 5,000/s; µs | 26.2, 25.4, 25.2 | 26.1, 25.8, 24.5 | **Reverted** |
 
 The last gained nothing at 2,000 and 10,000 a second either.
@@ -116,7 +116,7 @@ Sixteen nodes on one idle machine with 32 cores, four emulated sites, 10 blocks/
 In the first run with it, nodes were saturated for a while and refused 24,000 transfers. Copies stayed at 1.4 to 1.7 in both columns, because the ranges aim at 1.5. A lower aim at such rates was not tried.
 The age adds 0.6 s to every wait where gossip is faster, as within one site.
 
-- **No gain alone: a large mined block is not executed at once.** Side by side, executions per transfer were 1.89, 1.64 and 1.62 without it, and 1.90, 1.57 and 1.77 with it. It is still in the code, to be reverted.
+- **No gain alone: a large mined block is not executed at once.** Side by side, executions per transfer were 1.89, 1.64 and 1.62 without it, and 1.90, 1.57 and 1.77 with it. It was reverted.
 - **Kept: a busy miner's next block is drawn from when the last was due.** Drawn from when it was handled, a saturated miner found 5.7 blocks a second instead of 10. It corrects the model of mining, and only a unit test measures it alone.
 - **Not kept:** pushing all of an entry node's transfers, more partial requests, and a latest state of up to 1 s. None showed a gain beyond the noise.
 - **Not built:** executing only blocks that have been on the pivot chain for 1 s. The inclusion monitor and selection need the tip, so by estimate it saves what it costs.

@@ -9,7 +9,6 @@ use pawl_chain::{
         BlockStatus, archive_epochs, discard_archived_epochs, is_window_complete, restore_window,
     },
     ledger::{StateView, restore_ledger},
-    verifier::VerifiedBody,
 };
 use pawl_finality::{election::Handoff, pivot_time::PivotChain};
 use pawl_gadget::{
@@ -35,8 +34,6 @@ const SLICE_COST: Duration = Duration::from_millis(1);
 const PASS_COST: Duration = Duration::from_micros(200);
 /// A node that is further behind cannot tell which transactions apply, and mines none.
 const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
-/// The execution of this many transactions takes about two slices.
-const LARGE_BODY_LENGTH: usize = 1024;
 
 pub struct DagBackend {
     pub mirror: Mirror,
@@ -305,13 +302,8 @@ impl DagBackend {
         if self.mirror.store_block(context, &block, event)? == Ok(BlockStatus::Live) {
             self.block_sync.announce_mined_block(context, &hash, &block);
         }
-        if transaction_count < LARGE_BODY_LENGTH {
-            // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
-            return self.update_latest(context);
-        }
-        // An execution would delay the announcement, and a concurrent block often undoes it.
-        let Mirror { ledger, mempool, .. } = &mut self.mirror;
-        mempool.observe_body(ledger, &VerifiedBody::from_trusted(block.transactions))
+        // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
+        self.update_latest(context)
     }
 }
 
@@ -413,12 +405,9 @@ impl ChainBackend for DagBackend {
     ) -> StoreResult<FinalizationEffects> {
         let (Mirror { dag, ledger, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
+        // The mempool must see the new final state before it admits a transaction.
+        self.transactions.invalidate_latest();
         let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;
-        // The mempool must see a changed latest state before it admits a transaction. Each further
-        // update would execute more blocks that a reorg among siblings then undoes.
-        if handoff.is_some() || ledger.has_unreported_changes() {
-            self.transactions.invalidate_latest();
-        }
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
         Ok(FinalizationEffects { stake_table, reorg_depth })
     }

@@ -326,12 +326,6 @@ impl Ledger {
         self.final_state.add_loaded_shard(shard)
     }
 
-    /// Returns whether a checkpoint has changed the latest state since the mempool's last update.
-    pub fn has_unreported_changes(&self) -> bool {
-        !self.changes.undone_blocks.is_empty()
-            || self.changes.get_addresses().is_none_or(|addresses| !addresses.is_empty())
-    }
-
     /// Returns a number that differs after any change of the latest state.
     pub(crate) fn get_revision(&self) -> u64 {
         self.revision
