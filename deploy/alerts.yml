@@ -23,6 +23,14 @@ groups:
         annotations:
           summary: "No quorum is certifying blocks. pawl status on {{ $labels.instance }} gives the reason."
 
+      # Certificates can keep arriving while each is later than the last.
+      - alert: PawlFinalityLagging
+        expr: pawl_finality_lag_seconds > 30 unless on (job, instance) pawl_finality_state{state="paused"} == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Deposits become final on {{ $labels.instance }} over 30 s after the confirmation delay. Check the CPU and bandwidth of this node and of the signers."
+
       # Also covers a chain on which nothing is mined, where the state is "waiting".
       # One block in 500 million takes 20 intervals. A clock that is ahead overstates the age.
       - alert: PawlNoCheckpoint

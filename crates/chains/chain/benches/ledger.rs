@@ -165,7 +165,7 @@ impl Bench {
         let template = self.measure("dag", |bench| bench.dag.create_template().unwrap());
         let body = self.measure("select", |Self { dag, ledger, mempool, .. }| {
             let miner = pawl_chain::mempool::MinerIdentity { miner_tag: 0, seed: 0 };
-            mempool.select_transactions(dag, ledger, &template, miner).unwrap()
+            mempool.select_transactions(dag, ledger, &template, miner, usize::MAX).unwrap()
         });
         assert_eq!(body.len(), expected_count);
         for _ in 0..self.copy_count {
@@ -185,7 +185,7 @@ impl Bench {
 
     fn submit_transfers(&mut self, transfers: &[Transaction]) {
         let submission = self.measure("prepare", |Self { ledger, mempool, .. }| {
-            mempool.prepare_submission(ledger, transfers, Origin::Peer, |_| Ok(Ok(())))
+            mempool.prepare_submission(ledger, transfers, Origin::Peer, |_, _| Ok(Ok(())))
         });
         let verified = self.measure("signatures", |it| submission.unwrap().verify(&it.verifier));
         self.measure("complete", |it| {

@@ -89,12 +89,19 @@ impl AdmissionQueue {
         source: Source,
         transactions: Vec<Transaction>,
     ) -> StoreResult<SubmissionId> {
-        let Mirror { ledger, mempool, verifier, load, .. } = mirror;
+        let Mirror { ledger, mempool, verifier, load, flow_control, .. } = mirror;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
         let mut ready_count = mempool.count_ready_transactions() + self.count_queued_transactions();
-        let limit = load.compute_backlog_limit();
-        let check_load = |body: &TransactionBody| {
-            let backlog = Backlog { count: ready_count, limit };
+        let blocked_count =
+            mempool.count_pending_transactions() - mempool.count_ready_transactions();
+        let limit = load.compute_backlog_limit().min(flow_control.compute_backlog_limit());
+        if source == Source::Client {
+            self.client_limit.record_submission(context.now, transactions.len());
+        }
+        let check_load = |body: &TransactionBody, is_blocked| {
+            // Blocked transactions must not count against those that would unblock them.
+            let backlog =
+                Backlog { count: ready_count + if is_blocked { blocked_count } else { 0 }, limit };
             let mut result = Ok(());
             if source == Source::Client && !backlog.is_short() {
                 let final_nonce = ledger.get_account(&body.sender, StateView::Final)?.nonce;

@@ -24,8 +24,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
     SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
-    load_monitor::LoadSample, miner::Miner, peer_error::PeerError, serve::answer_request,
-    transaction_pipeline::TransactionPipeline,
+    initial_sync::InitialSync, load_monitor::LoadSample, miner::Miner, peer_error::PeerError,
+    serve::answer_request, transaction_pipeline::TransactionPipeline,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -41,6 +41,7 @@ pub struct DagBackend {
     block_sync: BlockSync,
     transactions: TransactionPipeline,
     miner: Miner,
+    initial_sync: InitialSync,
     saves_pivot_times: bool,
     /// A miner that lacks a certified block waits for it (rule S6).
     is_mining_suspended: bool,
@@ -72,7 +73,8 @@ impl DagBackend {
             block_sync: BlockSync::default(),
             transactions: TransactionPipeline::new(config, ChaCha8Rng::from_rng(rng)),
             miner,
-            saves_pivot_times: config.saves_pivot_times,
+            initial_sync: InitialSync::default(),
+            saves_pivot_times: config.signer.is_some(),
             is_mining_suspended: true,
             is_tick_due: false,
             is_discard_due: false,
@@ -105,7 +107,7 @@ impl DagBackend {
         context: &mut Context,
         transactions: &[Transaction],
     ) -> StoreResult<SubmissionId> {
-        self.sample_load(context.now);
+        self.sample_load(context);
         self.transactions.start_admission(
             context,
             &mut self.mirror,
@@ -141,13 +143,15 @@ impl DagBackend {
         Ok(())
     }
 
-    fn sample_load(&mut self, now: Duration) {
+    fn sample_load(&mut self, context: &Context) {
+        let now = context.now;
         let times = [
             self.inbox.find_oldest_time(),
             self.transactions.admission.find_oldest_time(),
             self.block_sync.find_oldest_verification_time(),
         ];
-        let Mirror { parameters, dag, mempool, load, .. } = &mut self.mirror;
+        let Mirror { parameters, dag, mempool, load, flow_control, .. } = &mut self.mirror;
+        flow_control.update_window(context, dag);
         load.record_sample(LoadSample {
             time: now,
             delay: now - times.into_iter().flatten().min().unwrap_or(now),
@@ -184,6 +188,13 @@ impl DagBackend {
             DagMessage::Transactions(_) | DagMessage::TransactionIds(_) => {
                 charge_quota(Quota::Transactions, cost)
                     && context.checkpoints.count_unexecuted() <= MAX_ADMISSION_LAG_HEIGHTS
+            }
+            DagMessage::Acknowledge(hashes) => {
+                // A wait in the inbox would count as the member's.
+                if charge_quota(Quota::Announcements, cost) {
+                    self.mirror.flow_control.handle_acknowledgement(context, connection, hashes);
+                }
+                false
             }
             DagMessage::Announce(_) => charge_quota(Quota::Announcements, cost),
             DagMessage::Request { .. } | DagMessage::GetTransactions(_) => {
@@ -252,7 +263,7 @@ impl DagBackend {
 
     /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.sample_load(context.now);
+        self.sample_load(context);
         self.mirror.load_accounts(context);
         self.transactions.relay.handle_timer(context, &self.mirror);
         if self.mirror.mempool.is_recovering() {
@@ -275,11 +286,11 @@ impl DagBackend {
             }
         }
         self.transactions.request_transactions(context, &mut self.mirror);
-        if self.is_mining_suspended || self.mirror.mempool.is_recovering() {
-            Ok(())
-        } else {
-            self.mine_block(context)
+        if self.can_mine() && !self.mirror.mempool.is_recovering() {
+            self.mine_block(context)?;
         }
+        self.mirror.flow_control.send_acknowledgements(context);
+        Ok(())
     }
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
@@ -293,13 +304,17 @@ impl DagBackend {
         if self.saves_pivot_times { self.mirror.dag.save_clock() } else { Ok(()) }
     }
 
+    fn can_mine(&self) -> bool {
+        !self.is_mining_suspended && !self.initial_sync.is_waiting()
+    }
+
     fn mine_block(&mut self, context: &mut Context) -> StoreResult<()> {
         let Some(block) = self.miner.mine_block(context.now, &mut self.mirror)? else {
             return Ok(());
         };
         let (hash, transaction_count) = (block.header.compute_hash(), block.transactions.len());
         let event = Event::BlockMined { hash, header: block.header.clone(), transaction_count };
-        if self.mirror.store_block(context, &block, event)? == Ok(BlockStatus::Live) {
+        if self.mirror.store_block(context, (hash, &block), event)? == Ok(BlockStatus::Live) {
             self.block_sync.announce_mined_block(context, &hash, &block);
         }
         // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
@@ -385,6 +400,7 @@ impl ChainBackend for DagBackend {
             work_chain: None,
             wait_reason: dag.describe_missing_confirmations()?,
             oldest_pivot_time: dag.get_oldest_pivot_time()?,
+            oldest_known_at: self.mirror.header_times.find_first_time(dag, dag.get_checkpoint())?,
             unfinalized_block_count: dag.count_unfinalized_blocks(),
             pending_transaction_count: self.mirror.mempool.count_pending_transactions(),
         })
@@ -417,6 +433,8 @@ impl ChainBackend for DagBackend {
         context: &mut Context,
         input: ChainInput<DagMessage>,
     ) -> StoreResult<()> {
+        self.initial_sync.update_state(context, self.get_tip(), self.is_mining_suspended);
+        self.mirror.is_syncing = self.initial_sync.is_waiting();
         match input {
             ChainInput::Timer => self.run_slice(context)?,
             ChainInput::Tick => self.is_tick_due = true,
@@ -424,6 +442,8 @@ impl ChainBackend for DagBackend {
                 self.queue_message(context, connection, message)
             }
             ChainInput::PeerTip { connection, tip } => {
+                self.initial_sync.record_status(context, connection, tip);
+                self.mirror.flow_control.handle_acknowledgement(context, connection, &[tip.hash]);
                 self.block_sync.handle_tip(context, &self.mirror, connection, tip)?;
             }
             ChainInput::RelayStarted(connection) => {
@@ -431,6 +451,7 @@ impl ChainBackend for DagBackend {
             }
             ChainInput::LinkClosed(connection) => {
                 self.inbox.remove_peer(connection);
+                self.mirror.flow_control.remove_peer(connection);
                 self.block_sync.remove_peer(connection);
                 self.transactions.remove_peer(&mut self.mirror, connection);
             }
@@ -487,7 +508,7 @@ impl ChainBackend for DagBackend {
             is_due.then_some(Duration::ZERO),
             self.block_sync.get_deadline(),
             self.transactions.get_deadline(),
-            self.miner.get_deadline().filter(|_| !self.is_mining_suspended),
+            self.miner.get_deadline().filter(|_| self.can_mine()),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::Hash;
+use pawl_certificate::{Hash, PublicKey};
 use pawl_chain::Genesis;
 use pawl_gadget::GadgetGenesis;
 
@@ -17,8 +17,9 @@ pub struct DagConfig {
     pub transaction_push_count: usize,
     /// From this many transactions per second, they are announced by short id.
     pub max_transaction_push_rate: usize,
-    /// Whether pivot times are written at every tick, as a signer needs (rule T3).
-    pub saves_pivot_times: bool,
+    /// This node's signing key. A signer writes pivot times at every tick (rule T3), and a member
+    /// acknowledges blocks (rule S17).
+    pub signer: Option<PublicKey>,
     /// Unix time at monotonic time zero. Used for block timestamps only.
     pub unix_time_origin: Duration,
 }

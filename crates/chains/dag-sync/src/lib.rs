@@ -7,7 +7,9 @@ mod backend;
 mod block_sync;
 mod client_limit;
 mod config;
+mod flow_control;
 mod inbox;
+mod initial_sync;
 mod load_monitor;
 mod message;
 mod miner;
@@ -25,8 +27,8 @@ pub use admission::{SubmissionId, SubmissionResults};
 pub use backend::DagBackend;
 pub use config::{DagConfig, convert_genesis, create_gadget_genesis};
 pub use message::{
-    Announcement, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, MAX_MESSAGE_TRANSACTIONS, Request,
-    Response,
+    Announcement, DagMessage, MAX_ACKNOWLEDGED_BLOCKS, MAX_BODIES, MAX_LOCATOR_BLOCKS,
+    MAX_MESSAGE_TRANSACTIONS, Request, Response,
 };
 pub use mirror::Mirror;
 pub use serve::create_body_response;

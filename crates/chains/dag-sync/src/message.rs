@@ -12,6 +12,8 @@ use pawl_peers::{MAX_FRAME_BYTES, decode_list};
 pub const MAX_LOCATOR_BLOCKS: usize = 80;
 /// Upper bound on the bodies of one request or response.
 pub const MAX_BODIES: usize = 2048;
+/// Upper bound on the blocks of one acknowledgement.
+pub const MAX_ACKNOWLEDGED_BLOCKS: usize = 64;
 /// Upper bound on the relayed transactions of one message, which must fit a frame.
 pub const MAX_MESSAGE_TRANSACTIONS: usize = 1024;
 const _: () =
@@ -47,6 +49,10 @@ pub enum DagMessage {
     ),
     /// Answers `GetTransactions` with those that the sender still holds.
     RequestedTransactions(Vec<Transaction>),
+    /// The sender is a member, and has stored these blocks (rule S17).
+    Acknowledge(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_ACKNOWLEDGED_BLOCKS>")] Vec<Hash>,
+    ),
 }
 
 impl DagMessage {

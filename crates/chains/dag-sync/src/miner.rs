@@ -62,7 +62,7 @@ impl Miner {
         if !self.poll_block(now) {
             return Ok(None);
         }
-        let Mirror { dag, ledger, mempool, .. } = mirror;
+        let Mirror { parameters, dag, ledger, mempool, flow_control, .. } = mirror;
         let mut template = dag.create_template()?;
         // Rule W11. A censor can make each block that takes all references unreferenceable.
         if let Some(standalone_references) = dag.select_standalone_references()? {
@@ -73,7 +73,10 @@ impl Miner {
             }
         }
         let identity = MinerIdentity { miner_tag: self.tag, seed: self.rng.random() };
-        let transactions = mempool.select_transactions(dag, ledger, &template, identity)?;
+        let dependencies = [&[template.parent.hash], &template.references[..]].concat();
+        let max_count = flow_control.compute_block_limit(parameters, &dependencies);
+        let transactions =
+            mempool.select_transactions(dag, ledger, &template, identity, max_count)?;
         let mut header = Header {
             version: FORMAT_VERSION,
             parent_hash: template.parent.hash,

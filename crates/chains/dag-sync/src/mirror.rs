@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pawl_certificate::{Hash, SignatureScheme};
+use pawl_certificate::{BlockId, Hash, Header, SignatureScheme};
 use pawl_chain::{
     Block, Genesis, Parameters,
     dag::{BlockError, BlockStatus, Dag},
@@ -10,12 +10,12 @@ use pawl_chain::{
     mempool::{MEMPOOL_BYTES, Mempool},
     verifier::Verifier,
 };
-use pawl_gadget::{Event, GadgetGenesis, Priority, Verification};
+use pawl_gadget::{Event, GadgetGenesis, HeaderSource, HeaderTimes, Priority, Verification};
 use pawl_store::{Store, StoreResult};
 
 use crate::{
-    Context, DagConfig, block_sync::PrefetchedBodies, load_monitor::LoadMonitor,
-    request_tracker::RequestTracker, transaction_rate::TransactionRate,
+    Context, DagConfig, block_sync::PrefetchedBodies, flow_control::FlowControl,
+    load_monitor::LoadMonitor, request_tracker::RequestTracker, transaction_rate::TransactionRate,
 };
 
 const MAX_MEMORY_FACTOR: usize = 5;
@@ -38,6 +38,10 @@ pub struct Mirror {
     pub mempool: Mempool,
     pub(crate) verifier: Verifier,
     pub(crate) load: LoadMonitor,
+    pub(crate) flow_control: FlowControl,
+    pub(crate) header_times: HeaderTimes,
+    /// Whether this node is catching up after a start or a pause (rule S18).
+    pub(crate) is_syncing: bool,
     pub(crate) prefetched: PrefetchedBodies,
     pub(crate) requests: RequestTracker,
     pub(crate) transaction_rate: TransactionRate,
@@ -70,10 +74,13 @@ impl Mirror {
         Ok(Self {
             parameters,
             load: LoadMonitor::new(now),
+            flow_control: FlowControl::new(config.signer),
             dag,
             ledger: Ledger::open(store.clone(), genesis, &seated, factor * LATEST_STATE_BYTES)?,
             mempool: Mempool::open(store.clone(), factor * MEMPOOL_BYTES)?,
             verifier: Verifier::new(scheme, chain_id),
+            header_times: HeaderTimes::default(),
+            is_syncing: false,
             prefetched: PrefetchedBodies::default(),
             requests: RequestTracker::default(),
             transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
@@ -108,6 +115,12 @@ impl Mirror {
         Ok(self.dag.get_arrival_index(hash)?.is_some())
     }
 
+    /// Records the arrival of a `header` with valid work, whose block is missing.
+    pub(crate) fn record_header(&mut self, now: Duration, hash: Hash, header: &Header) {
+        let link = (BlockId { height: header.height, hash }, header.parent_hash);
+        self.header_times.record_header(now, &self.dag, HeaderSource::Credible, link);
+    }
+
     /// Returns whether a child of `parent` is live, or `None` if `parent` is not held.
     pub(crate) fn is_extendable(&self, parent: &Hash) -> StoreResult<Option<bool>> {
         if *parent == self.dag.get_checkpoint().hash {
@@ -120,11 +133,18 @@ impl Mirror {
     pub(crate) fn store_block(
         &mut self,
         context: &mut Context,
-        block: &Block,
+        (hash, block): (Hash, &Block),
         event: Event,
     ) -> StoreResult<Result<BlockStatus, BlockError>> {
         Ok(self.dag.insert_block(block)?.map(|insertion| {
             context.emit_event(event);
+            let (header, transaction_count) = (&block.header, block.transactions.len());
+            self.flow_control.record_block(
+                context,
+                &self.parameters,
+                (hash, header),
+                transaction_count,
+            );
             if insertion.reorg_depth > 0 {
                 context.emit_event(Event::Reorg { depth: insertion.reorg_depth });
             }

@@ -27,6 +27,9 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(6);
 const MAX_PARTIAL_REQUESTS: usize = 2;
 /// Full requests that one peer may owe: 80,000 transactions a second at a round trip of 200 ms.
 const MAX_PIPELINED_REQUESTS: usize = 16;
+/// A response that takes this much longer than twice the peer's fastest has waited in a queue, as do the
+/// blocks and votes behind it.
+const MAX_RESPONSE_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// No request is pipelined beyond this: 6 MiB of transfers, which the inbox holds.
 const MAX_OUTSTANDING_TRANSACTIONS: usize = 40 * MAX_MESSAGE_TRANSACTIONS;
 /// An id that another peer owes is looked up again after this long.
@@ -43,8 +46,12 @@ struct PeerState {
     deferred_ids: Vec<(u64, Duration)>,
     /// When they return to `announced_ids`.
     recheck_at: Duration,
-    /// The ids of each outstanding request, oldest first.
-    requests: VecDeque<Vec<u64>>,
+    /// The time and the ids of each outstanding request, oldest first.
+    requests: VecDeque<(Duration, Vec<u64>)>,
+    /// How many further requests may follow an outstanding one. A timely full response adds one, and a
+    /// late one halves it.
+    pipeline_depth: usize,
+    fastest_response_time: Option<Duration>,
     requested_at: Duration,
     /// The requests whose responses have not arrived. The others wait in the inbox.
     expected_count: usize,
@@ -104,6 +111,15 @@ impl PeerState {
         (selected_ids, lookup_count)
     }
 
+    fn record_response_time(&mut self, response_time: Duration, is_full: bool) {
+        let fastest = self.fastest_response_time.unwrap_or(response_time).min(response_time);
+        self.fastest_response_time = Some(fastest);
+        self.pipeline_depth = match response_time > 2 * fastest + MAX_RESPONSE_QUEUE_DELAY {
+            true => self.pipeline_depth / 2,
+            false => (self.pipeline_depth + usize::from(is_full)).min(MAX_PIPELINED_REQUESTS - 1),
+        };
+    }
+
     /// Abandons the requests that have timed out, and takes back the deferred ids that are due.
     fn apply_timeouts(&mut self, now: Duration) {
         if now >= self.requested_at + RESPONSE_TIMEOUT {
@@ -160,13 +176,18 @@ impl TransactionFetcher {
     /// Ends the oldest request to `connection`.
     pub fn finish_request(
         &mut self,
+        now: Duration,
         mirror: &mut Mirror,
         connection: ConnectionId,
         transactions: &[Transaction],
     ) {
         let Some(peer) = self.peers.get_mut(&connection) else { return };
         mirror.requests.record_deliveries(transactions);
-        let requested_ids = peer.requests.pop_front().unwrap_or_default();
+        let Some((requested_at, requested_ids)) = peer.requests.pop_front() else { return };
+        peer.record_response_time(
+            now - requested_at,
+            transactions.len() == MAX_MESSAGE_TRANSACTIONS,
+        );
         if transactions.len() < requested_ids.len() {
             requested_ids.iter().for_each(|short_id| mirror.requests.cancel_request(*short_id));
         }
@@ -175,7 +196,7 @@ impl TransactionFetcher {
 
     pub fn remove_peer(&mut self, mirror: &mut Mirror, connection: ConnectionId) {
         let requests = self.peers.remove(&connection).into_iter().flat_map(|peer| peer.requests);
-        requests.flatten().for_each(|short_id| mirror.requests.cancel_request(short_id));
+        requests.flat_map(|it| it.1).for_each(|short_id| mirror.requests.cancel_request(short_id));
         self.schedule_pass();
     }
 
@@ -195,7 +216,7 @@ impl TransactionFetcher {
         self.peers.values_mut().for_each(|peer| peer.apply_timeouts(now));
         let requests = self.peers.values().flat_map(|peer| &peer.requests);
         let mut outstanding_count =
-            requests.map(Vec::len).sum::<usize>() + admission.count_queued_transactions();
+            requests.map(|it| it.1.len()).sum::<usize>() + admission.count_queued_transactions();
         let limit = mirror.load.compute_request_limit().min(MAX_OUTSTANDING_TRANSACTIONS);
         let mut peers = Vec::from_iter(self.peers.iter_mut().filter(|(_, it)| it.count_ids() > 0));
         peers.sort_by_key(|(_, peer)| peer.requested_at);
@@ -210,7 +231,7 @@ impl TransactionFetcher {
                 }
                 let is_pipelined = is_full
                     && outstanding_count + MAX_MESSAGE_TRANSACTIONS <= limit
-                    && peer.requests.len() < MAX_PIPELINED_REQUESTS;
+                    && peer.requests.len() <= peer.pipeline_depth;
                 if !(is_idle || is_pipelined)
                     || !context.peers.charge_quota(
                         now,
@@ -230,7 +251,7 @@ impl TransactionFetcher {
                 outstanding_count += short_ids.len();
                 partial_count += usize::from(!is_full);
                 (peer.requested_at, peer.expected_count) = (now, peer.expected_count + 1);
-                peer.requests.push_back(short_ids.clone());
+                peer.requests.push_back((now, short_ids.clone()));
                 context.peers.send(connection, DagMessage::GetTransactions(short_ids));
             }
             self.is_pass_needed |= !peer.deferred_ids.is_empty();

@@ -150,11 +150,14 @@ impl TransactionPipeline {
                 }
             }
             DagMessage::RequestedTransactions(transactions) => {
-                self.fetcher.finish_request(mirror, connection, &transactions);
+                self.fetcher.finish_request(now, mirror, connection, &transactions);
                 self.start_admission(context, mirror, Source::Peer(connection), transactions)?;
             }
-            DagMessage::Announce(_) | DagMessage::Request { .. } | DagMessage::Response { .. } => {
-                unreachable!("the backend passes these to block sync")
+            DagMessage::Announce(_)
+            | DagMessage::Acknowledge(_)
+            | DagMessage::Request { .. }
+            | DagMessage::Response { .. } => {
+                unreachable!("the backend handles the messages about blocks")
             }
         }
         Ok(cost)

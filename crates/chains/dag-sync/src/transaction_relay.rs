@@ -50,8 +50,9 @@ impl LinkQueue {
         self.remove_known_ids();
         let is_pushed = mirror.transaction_rate.allows_push(self.count_ids());
         let Self { client_ids: mut short_ids, relayed_ids, .. } = self;
-        let is_first_hop_pushed =
-            short_ids.len() <= MAX_FIRST_HOP_TRANSACTIONS && !mirror.load.is_saturated();
+        let is_first_hop_pushed = short_ids.len() <= MAX_FIRST_HOP_TRANSACTIONS
+            && !mirror.load.is_saturated()
+            && !mirror.flow_control.is_congested();
         let client_count = if is_first_hop_pushed { short_ids.len() } else { 0 };
         short_ids.extend(relayed_ids);
         create_messages(mirror, &short_ids, if is_pushed { short_ids.len() } else { client_count })

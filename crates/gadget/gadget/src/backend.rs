@@ -185,6 +185,8 @@ pub struct ChainSummary {
     pub oldest_pivot_time: Option<Duration>,
     /// What the next checkpoint waits for besides that time, such as confirmations or the activation.
     pub wait_reason: Option<String>,
+    /// When a peer named that block, also if this node still lacks it: [`crate::HeaderTimes::find_first_time`].
+    pub oldest_known_at: Option<Duration>,
     pub unfinalized_block_count: u64,
     pub pending_transaction_count: usize,
 }

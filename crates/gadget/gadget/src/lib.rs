@@ -14,6 +14,7 @@ mod fetch_table;
 mod finalizer;
 mod gadget_verdict;
 mod guard_queue;
+mod header_times;
 mod history;
 mod interface;
 mod job;
@@ -44,6 +45,7 @@ pub use event::Event;
 pub use fetch_table::{
     Fetch, FetchTable, HEDGE_DELAY, MAX_DEFERRAL, REQUEST_TIMEOUT, RETRANSMIT_DELAY,
 };
+pub use header_times::{HeaderSource, HeaderTimes};
 pub use history::{Ancestor, ArchivedRange, HistoryMessage, HistoryRequest, HistoryResponse};
 pub use interface::{EngineError, Input, MAX_PRIORITY_TIME, Output};
 pub use job::{Completion, Job, JobRunner, Priority, Verdict, Verification};

@@ -97,7 +97,9 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             reason += &format!("; peer {} was refused: {}", refusal.address, refusal.reason);
         }
         let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
-        let finality_lag = oldest_pivot_time.saturating_sub(self.confirmation_delay);
+        let known_time = *now - self.chain.oldest_known_at.unwrap_or(*now);
+        let finality_lag =
+            oldest_pivot_time.max(known_time).saturating_sub(self.confirmation_delay);
         let mut status = Status {
             finality,
             reason,

@@ -49,6 +49,7 @@ fn create_session() -> (Session, Vec<Message>) {
         DagMessage::TransactionIds(vec![1]),
         DagMessage::GetTransactions(vec![1]),
         DagMessage::RequestedTransactions(Vec::new()),
+        DagMessage::Acknowledge(vec![pawl_certificate::Hash::ZERO]),
     ];
     messages.extend(chain_messages.map(Message::Chain));
     messages.push(Message::Snapshot(SnapshotMessage::Pruned { first_retained_height: 2 }));

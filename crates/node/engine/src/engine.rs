@@ -50,7 +50,7 @@ impl Engine {
             transaction_batch_delay: config.transaction_batch_delay,
             transaction_push_count: config.transaction_push_count,
             max_transaction_push_rate: config.max_transaction_push_rate,
-            saves_pivot_times: signer.is_some() || config.remote_signer.is_some(),
+            signer: config.remote_signer.or(signer.as_ref().map(|it| it.get_state().public_key)),
             unix_time_origin: config.unix_time_origin,
         };
         let gadget_config = config.into_gadget_config(gadget_genesis.chain_id, resources);

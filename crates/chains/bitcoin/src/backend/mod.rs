@@ -360,6 +360,10 @@ impl ChainBackend for BitcoinBackend {
             lag_reason: self.find_lag_reason(),
             work_chain: Some(self.create_work_chain_status()),
             oldest_pivot_time: tree.get_oldest_pivot_time()?.filter(|_| activation.is_activated()),
+            oldest_known_at: self
+                .downloader
+                .find_first_header_time(tree)?
+                .filter(|_| activation.is_activated()),
             wait_reason: activation.describe_wait().or(tree.describe_missing_confirmations()?),
             unfinalized_block_count: self.mirror.tree.count_blocks() as u64,
             pending_transaction_count: self.transactions.template.count_transactions(),

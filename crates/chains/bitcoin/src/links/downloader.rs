@@ -6,7 +6,7 @@ use std::{
 };
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_gadget::{FetchTable, RETRANSMIT_DELAY, RequestId};
+use pawl_gadget::{FetchTable, HeaderSource, HeaderTimes, RETRANSMIT_DELAY, RequestId};
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
@@ -94,6 +94,7 @@ pub(crate) struct Downloader {
     missing_since: Option<Duration>,
     /// Its earlier time with one, which only rejected or short responses have interrupted.
     earlier_wait: Duration,
+    header_times: HeaderTimes,
 }
 
 impl Downloader {
@@ -104,6 +105,20 @@ impl Downloader {
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.peers.remove(&connection);
         self.fetches.remove_peer(connection);
+    }
+
+    /// Returns when a peer first named the oldest unfinalized block.
+    pub fn find_first_header_time(&self, tree: &BlockTree) -> StoreResult<Option<Duration>> {
+        self.header_times.find_first_time(tree, tree.get_checkpoint())
+    }
+
+    /// Only the enforcing node can check the work of a block. `link` is the block and its parent.
+    fn record_header(&mut self, step: &Step, connection: ConnectionId, link: (BlockId, Hash)) {
+        let source = match step.context.peers.is_trusted(connection) {
+            true => HeaderSource::Credible,
+            false => HeaderSource::Unverified,
+        };
+        self.header_times.record_header(step.context.now, &step.mirror.tree, source, link);
     }
 
     /// Returns false unless this is the first response to an outstanding request.
@@ -194,6 +209,7 @@ impl Downloader {
         parent_hash: Hash,
     ) {
         step.relay.record_peer_block(connection, block.hash);
+        self.record_header(step, connection, (block, parent_hash));
         let has_parent = step.mirror.tree.find_parent(&parent_hash).is_some();
         if !self.is_ignored(step.context, connection)
             && let Some(offer) =
@@ -222,6 +238,7 @@ impl Downloader {
         {
             return;
         }
+        self.record_header(step, connection, (BlockId { height, hash }, header.get_parent_hash()));
         // The offer finds the block's past if that is missing, and repeats a block that is dropped.
         self.add_offer(now, connection, hash, Some(height));
         if step.candidates.count_blocks(source) < MAX_PUSHED_BLOCKS_PER_PEER {
@@ -240,6 +257,10 @@ impl Downloader {
         let (source, is_certified) = (Source::Peer(connection), task.is_certified());
         let is_useful = match (task, response) {
             (Task::Headers { tip, first_height }, Response::Headers(headers)) => {
+                for (height, header) in (first_height..).zip(headers.iter().take(MAX_HEADERS)) {
+                    let block = BlockId { height, hash: header.compute_hash() };
+                    self.record_header(step, connection, (block, header.get_parent_hash()));
+                }
                 self.add_offer_headers(step, connection, tip, first_height, &headers)
             }
             (Task::CertifiedHeaders { tip }, Response::Headers(headers)) => {

@@ -5,6 +5,7 @@ mod client_queue;
 mod eviction;
 mod exclusion;
 mod expiry;
+mod nonce_gaps;
 mod overflow_table;
 mod pending_set;
 mod pool;
@@ -214,14 +215,15 @@ impl Mempool {
 
     /// Makes every check except those of signatures, so that a refused transaction costs none. Rule L14.
     ///
-    /// `check_load` gets each transaction that uses a nonce and is not pending. If it returns a retry
-    /// hint, the transaction is refused unless it has taken effect.
+    /// `check_load` gets each transaction that uses a nonce and is not pending, and whether it is a
+    /// client's that follows a gap among its sender's pending nonces. If it returns a retry hint, the
+    /// transaction is refused unless it has taken effect.
     pub fn prepare_submission(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        check_load: impl FnMut(&TransactionBody) -> StoreResult<Result<(), Duration>>,
+        check_load: impl FnMut(&TransactionBody, bool) -> StoreResult<Result<(), Duration>>,
     ) -> StoreResult<Submission> {
         self.submissions.prepare_submission(
             &mut self.pool,
@@ -298,16 +300,18 @@ impl Mempool {
         self.sharding.set_limits(limits);
     }
 
-    /// Returns the transactions for a block on `template`, within the limits of a body. Rule L16.
+    /// Returns up to `max_count` transactions for a block on `template`, within the limits of a body. Rule L16.
     pub fn select_transactions(
         &mut self,
         dag: &Dag,
         ledger: &mut Ledger,
         template: &BlockTemplate,
         miner: MinerIdentity,
+        max_count: usize,
     ) -> StoreResult<Vec<Transaction>> {
         self.update(dag, ledger)?;
-        let filter = self.sharding.create_filter(dag, miner, self.count_ready_transactions());
+        let mut filter = self.sharding.create_filter(dag, miner, self.count_ready_transactions());
+        filter.max_count = filter.max_count.min(max_count);
         selection::select_transactions(self.pool.get_pending(), dag, ledger, template, &filter)
     }
 

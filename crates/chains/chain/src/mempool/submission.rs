@@ -8,6 +8,7 @@ use pawl_store::{Batch, StoreResult};
 use super::{
     Admission, MAX_PENDING_TRANSACTION_BYTES, Origin,
     admission::{Decision, Projection, Projections, check_admission},
+    nonce_gaps::NonceGaps,
     pool::Pool,
 };
 use crate::{
@@ -105,10 +106,10 @@ impl SubmissionTracker {
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        mut check_load: impl FnMut(&TransactionBody) -> StoreResult<Result<(), Duration>>,
+        mut check_load: impl FnMut(&TransactionBody, bool) -> StoreResult<Result<(), Duration>>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
-        let mut checker = BatchChecker::default();
+        let (mut checker, mut gaps) = (BatchChecker::default(), NonceGaps::default());
         let (mut slots, mut batch) = (Vec::with_capacity(transactions.len()), Batch::default());
         let (mut first_indexes, mut check_count) = (TransactionMap::default(), 0);
         for (index, transaction) in transactions.iter().enumerate() {
@@ -126,7 +127,7 @@ impl SubmissionTracker {
                 _ if self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS => {
                     Ok(Err(RETRY_DELAY))
                 }
-                _ => check_load(body),
+                _ => check_load(body, is_client && gaps.is_blocked(pool.get_pending(), body)),
             };
             let decision = if pool.get_pending().contains(transaction)
                 || (!is_client && self.verifying.contains(transaction))

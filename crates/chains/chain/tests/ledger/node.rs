@@ -227,7 +227,9 @@ impl Node {
         transactions: &[Transaction],
         origin: Origin,
     ) -> Submission {
-        self.mempool.prepare_submission(&self.ledger, transactions, origin, |_| Ok(Ok(()))).unwrap()
+        self.mempool
+            .prepare_submission(&self.ledger, transactions, origin, |_, _| Ok(Ok(())))
+            .unwrap()
     }
 
     pub fn complete_submission(&mut self, submission: Submission) -> Vec<AdmissionResult> {
@@ -256,7 +258,9 @@ impl Node {
     pub fn select_transactions(&mut self, template: &BlockTemplate) -> Vec<Transaction> {
         let miner =
             mempool::MinerIdentity { miner_tag: self.rng.random(), seed: self.rng.random() };
-        self.mempool.select_transactions(&self.dag, &mut self.ledger, template, miner).unwrap()
+        self.mempool
+            .select_transactions(&self.dag, &mut self.ledger, template, miner, usize::MAX)
+            .unwrap()
     }
 
     /// Stores and returns the block that an honest miner with `miner_tag` would find.
@@ -265,7 +269,7 @@ impl Node {
         let miner = mempool::MinerIdentity { miner_tag, seed: self.rng.random() };
         let transactions = self
             .mempool
-            .select_transactions(&self.dag, &mut self.ledger, &template, miner)
+            .select_transactions(&self.dag, &mut self.ledger, &template, miner, usize::MAX)
             .unwrap();
         let header = Header {
             version: FORMAT_VERSION,

@@ -23,7 +23,7 @@ fn submit_limited(
     transaction_count: usize,
 ) -> Vec<AdmissionResult> {
     let mut tokens = 0..transaction_count;
-    let check_load = |_: &_| Ok(tokens.next().map(drop).ok_or(RETRY_AFTER));
+    let check_load = |_: &_, _| Ok(tokens.next().map(drop).ok_or(RETRY_AFTER));
     let submission =
         node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, check_load);
     node.complete_submission(submission.unwrap())

@@ -396,7 +396,7 @@ impl Downloader {
         body: Option<VerifiedBody>,
     ) -> StoreResult<Option<Progress>> {
         let event = Event::BlockReceived { hash, transaction_count: block.transactions.len() };
-        let result = mirror.store_block(context, block, event)?;
+        let result = mirror.store_block(context, (hash, block), event)?;
         if result != Ok(BlockStatus::Live) && body.is_some() && !block.transactions.is_empty() {
             self.verifications.record_verdict(hash, !matches!(result, Err(BlockError::Invalid(_))));
         }

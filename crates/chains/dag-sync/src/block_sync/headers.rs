@@ -90,7 +90,7 @@ pub(super) enum HeadersError {
 pub(super) fn check_headers(
     now: Duration,
     headers: Vec<Header>,
-    mirror: &Mirror,
+    mirror: &mut Mirror,
     shared_headers: &mut SharedTable<Header>,
 ) -> StoreResult<Result<CheckedHeaders, HeadersError>> {
     let refuse = |error| Ok(Err(HeadersError::Invalid(error)));
@@ -128,6 +128,7 @@ pub(super) fn check_headers(
             None => mirror.is_extendable(&header.parent_hash)? == Some(true),
         };
         liveness.insert(hash, is_live);
+        mirror.record_header(now, hash, &header);
         missing.push_back((hash, shared_headers.share_value(hash, header)));
     }
     dependencies.sort();

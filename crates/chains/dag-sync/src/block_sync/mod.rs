@@ -129,8 +129,7 @@ impl BlockSync {
         connection: ConnectionId,
         tip: BlockId,
     ) -> StoreResult<()> {
-        if self.offers.add_tip(context.now, mirror, connection, tip)?
-            || context.checkpoints.is_behind()
+        if self.offers.add_tip(context, mirror, connection, tip)? || context.checkpoints.is_behind()
         {
             self.downloader.wakeups.wake_link(connection, Duration::ZERO);
         }
@@ -140,7 +139,7 @@ impl BlockSync {
     pub fn handle_announcement(
         &mut self,
         context: &mut Context,
-        mirror: &Mirror,
+        mirror: &mut Mirror,
         connection: ConnectionId,
         announcement: Arc<Announcement>,
     ) -> StoreResult<()> {

@@ -124,6 +124,8 @@ impl Offer {
 struct OfferHistory {
     /// The newest blocks from this peer that fork below the checkpoint.
     refused_blocks: VecDeque<Hash>,
+    /// The newest tips that this peer has named together with an older checkpoint than this node's.
+    outdated_tips: VecDeque<Hash>,
     /// No offer is fetched before this time, after the peer made this node fetch dead blocks.
     fetchable_at: Duration,
 }
@@ -209,7 +211,7 @@ impl OfferTable {
     /// Takes the tip from a peer's `Status`. Returns whether it is a new offer.
     pub fn add_tip(
         &mut self,
-        now: Duration,
+        context: &Context,
         mirror: &Mirror,
         connection: ConnectionId,
         tip: BlockId,
@@ -219,6 +221,12 @@ impl OfferTable {
         {
             return Ok(false);
         }
+        let own_height = context.checkpoints.get_executed().height;
+        if context.peers.get(connection).is_some_and(|peer| peer.status_height < own_height) {
+            let outdated_tips = &mut self.histories.entry(connection).or_default().outdated_tips;
+            outdated_tips.truncate(MAX_REFUSED_BLOCKS - 1);
+            outdated_tips.push_front(tip.hash);
+        }
         // A peer has one tip, which keeps the time and the position of the open one that it replaces.
         let mut queue = self.queues.get_mut(&connection).into_iter().flatten();
         match queue.find(|offer| offer.header.is_none()) {
@@ -227,7 +235,7 @@ impl OfferTable {
                 previous
                     .map(|it| it.block.hash)
                     .inspect(|hash| self.remove_offer(connection, hash));
-                self.add_offer(connection, Offer::new(tip, now + STATUS_OFFER_DELAY));
+                self.add_offer(connection, Offer::new(tip, context.now + STATUS_OFFER_DELAY));
             }
         }
         Ok(true)
@@ -237,7 +245,7 @@ impl OfferTable {
     pub fn add_announcement(
         &mut self,
         context: &mut Context,
-        mirror: &Mirror,
+        mirror: &mut Mirror,
         shared_headers: &mut SharedTable<Header>,
         connection: ConnectionId,
         announcement: Arc<Announcement>,
@@ -250,6 +258,7 @@ impl OfferTable {
             Ok(()) if !self.is_new(mirror, connection, &block.hash)? => return Ok(false),
             Ok(()) => {
                 let Announcement { header, short_ids } = Arc::unwrap_or_clone(announcement);
+                mirror.record_header(context.now, block.hash, &header);
                 let header = Some(shared_headers.share_value(block.hash, header));
                 let offer =
                     Offer { header, short_ids: Some(short_ids), ..Offer::new(block, context.now) };
@@ -368,12 +377,17 @@ impl OfferTable {
         connection: ConnectionId,
         tip: BlockId,
     ) {
-        let refused_blocks = &mut self.histories.entry(connection).or_default().refused_blocks;
+        let is_announced =
+            self.get_offer(connection, &tip.hash).is_some_and(|it| it.header.is_some());
+        let OfferHistory { refused_blocks, outdated_tips, .. } =
+            self.histories.entry(connection).or_default();
         refused_blocks.truncate(MAX_REFUSED_BLOCKS - 1);
         refused_blocks.push_front(tip.hash);
+        let is_outdated = !is_announced && outdated_tips.contains(&tip.hash);
         self.remove_offer(connection, &tip.hash);
-        // The tip of a peer that is far behind may be a final block that this node has pruned.
-        if tip.height < mirror.dag.get_first_retained_height() {
+        // The tip of a peer that is behind may be its own old fork, or a final block that this node has pruned.
+        // A node that is catching up also gets old offers of side blocks, which later blocks reference.
+        if is_outdated || mirror.is_syncing || tip.height < mirror.dag.get_first_retained_height() {
             return;
         }
         let fork = RefusedFork {

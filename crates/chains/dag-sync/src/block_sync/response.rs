@@ -37,7 +37,7 @@ pub(super) enum Progress {
 
 pub(super) fn check_response(
     now: Duration,
-    mirror: &Mirror,
+    mirror: &mut Mirror,
     shared: &mut SharedTables,
     target: Target,
     stage: Stage,
@@ -107,7 +107,7 @@ pub(super) fn has_body(header: &Header) -> bool {
 
 fn receive_headers(
     now: Duration,
-    mirror: &Mirror,
+    mirror: &mut Mirror,
     shared: &mut SharedTables,
     target: Target,
     above_height: u64,

@@ -81,6 +81,7 @@ fn get_message_name(message: &Message) -> &'static str {
     match message {
         Message::Link(LinkMessage::Status(_)) => "status",
         Message::Chain(DagMessage::Announce(_)) => "announce",
+        Message::Chain(DagMessage::Acknowledge(_)) => "acknowledge",
         Message::Chain(DagMessage::Transactions(_)) => "transactions",
         Message::Chain(DagMessage::TransactionIds(_)) => "transaction_ids",
         Message::Chain(DagMessage::GetTransactions(_)) => "get_transactions",

@@ -212,3 +212,20 @@ fn link_that_delivers_blocks_outlasts_a_flood_of_dials() {
     }
     assert!(get_status(&simulation, 0).finalized_height > status.tip_height);
 }
+
+#[test]
+fn missing_block_that_a_member_has_announced_counts_as_lag() {
+    let mut config = create_config(seconds(3), 0);
+    config.base.nodes.truncate(2);
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    let mut simulation = BitcoinSimulation::new(config.base.into());
+    simulation.run_for(seconds(6));
+    simulation.apply_action(BitcoinAction::Pause { machine: 1, duration: seconds(300) });
+    let tip = simulation.get_node(0, NodeRole::Enforcing).get_tip();
+    let (block, _) = simulation.create_block(tip, Vec::new());
+    let message = BitcoinMessage::Announce { block, parent_hash: tip.hash };
+    simulation.apply_action(BitcoinAction::SendMessage { machine: 0, message });
+    simulation.run_for(seconds(20));
+    let lag_ms = get_status(&simulation, 0).finality_lag_ms;
+    assert!((16_000..=17_000).contains(&lag_ms), "finality_lag_ms is {lag_ms}");
+}

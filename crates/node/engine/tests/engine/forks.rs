@@ -264,15 +264,42 @@ fn consecutive_blocks_of_a_deep_fork_are_refused_with_one_request() {
     assert_eq!(list_refused_heights(&mut network), [1, 197, 198, 199, 200]);
 }
 
-#[test]
-#[ignore = "a miner extends its old tip until it receives a newer certificate"]
-fn open_defect_syncing_miner_causes_no_refused_fork() {
+/// A miner with an empty store and ten times the hash rate reaches its peers `isolation_s` after its start.
+fn expect_no_fork_from_syncing_miner(isolation_s: f64) {
     let mut network = Network::new(2);
     network.link_delay = std::time::Duration::from_millis(100);
     network.run_for(12.0);
+    network.partition_index = 2;
     network.add_node(|config| config.hash_rate = 20.0 * DIFFICULTY as f64);
-    network.run_for(3.0);
+    network.run_for(isolation_s);
+    network.partition_index = 0;
+    network.run_for(8.0);
     for engine in &mut network.engines[..2] {
-        assert_eq!(engine.query(network.now).unwrap().refused_forks, []);
+        assert_eq!(engine.query(network.now).unwrap().refused_forks, [], "{isolation_s} s");
     }
+    let height = network.get_status(0).finalized_height;
+    network.run_for(2.0);
+    assert!(network.get_status(0).finalized_height > height + 15, "the miner does not mine");
+}
+
+#[test]
+fn syncing_miner_causes_no_refused_fork() {
+    [0.0, 2.0, 6.0, 15.0].into_iter().for_each(expect_no_fork_from_syncing_miner);
+}
+
+#[test]
+fn false_claims_to_be_ahead_suspend_a_starting_miner_for_at_most_ten_seconds() {
+    let mut network = Network::new(0);
+    network.signer_count = 0;
+    network.add_node(|config| config.hash_rate = 20.0 * DIFFICULTY as f64);
+    let mut hello = network.create_hello();
+    (hello.status.checkpoint_height, hello.status.tip.height) = (1000, 1_000_000);
+    let mut heights = Vec::new();
+    for _ in 0..4 {
+        network.attach_peer(0, hello.clone());
+        network.run_for(6.0);
+        heights.push(network.get_status(0).tip_height);
+        network.detach_peer(0);
+    }
+    assert!(heights[0] == 0 && heights[1] > 0 && heights[3] > heights[1] + 180, "{heights:?}");
 }
