@@ -1,18 +1,23 @@
-# Open: a syncing miner raises `PawlForkRefused`
+# A syncing miner raised `PawlForkRefused`
 
-**Found by** an independent tester (a model), who started a miner of the built-in chain with an empty directory.
+**Found by** an independent tester (a model), who started a miner of the built-in chain with an empty directory. Another saw refused forks once after a miner was paused for 20 s.
+The simulator reproduces the second: 8 refusals in five pauses.
 
-**Cause.** A miner extends its old tip until it receives a newer certificate. It announces those blocks, which are a real fork from below the checkpoint.
+**Causes.** There were three.
 
-**Attempt.** In a prototype, a miner waited after each start for a lease, or for 5 s, so that an outage of the signers could not stop mining. The test below passed.
+1. A miner extended its old tip until it had its peers' chain, and announced those blocks.
+2. Its `Hello` and `Status` named the fork that it had mined before it had any link.
+3. After a pause, the node itself read old offers of side blocks below its new checkpoint, and reported them as forks.
 
-| The miner reaches its peers after | Refused forks on a peer, 12 s later |
+| Option | Result |
 |---|---|
-| 0 or 2 s | 0 |
-| 6 s | 13 |
+| Wait for a lease after each start, for up to 5 s | A miner that connects after 6 s still caused 13 refusals. It also delays mining after every start without a lease. |
+| Name no tip to a peer that claims a later checkpoint | Rejected by reading. A node that has just executed the newest checkpoint claims the same one, and its tip is still a delay old. A dialer also names its tip before it knows the peer. |
+| Count only longer forks | It would silence an attacker's shorter or lighter fork. |
+| Ignore announcements from peers with an older checkpoint | Every peer's status is up to 2 s old. |
+| Rule S18 | No refusal, with links after 0, 2, 6 or 15 s, and in five pauses |
 
-So it covers only a miner that connects within the timeout. It also delays mining after every start without a lease, which made `certificate_before_its_block_stops_mining_and_is_not_reported` fail. It was not kept.
+S18 waits for the peers' claims instead of a timeout, so a miner without peers still mines. Claims are free, so they cost at most 10 s of mining per start or pause.
+A tip in a `Status` comes with its checkpoint, so that case needs no tolerance.
 
-**Rejected, not built.** In the test, every refused tip is below the node's own, so the alert could count only longer forks. That would also silence an attacker's shorter or lighter fork.
-
-**Test.** `open_defect_syncing_miner_causes_no_refused_fork`.
+A miner that was cut off for longer than the delay, and kept running, still raises the alert. Its fork is real.

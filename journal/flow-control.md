@@ -1,0 +1,82 @@
+# Miners follow what the members store
+
+This replaces the conclusion of [admission-signal.md](admission-signal.md) that one local signal suffices, and closes the open end of [engine-cost.md](engine-cost.md).
+The machine was shared throughout: other compilers and tests ran on all cores, at a load average of 25 to 80. Differences under 20% between runs on processes mean nothing.
+
+## Problem
+
+An independent tester (a model) found two faults with one cause: blocks and admission read only the node's own queue delay.
+
+| Case | Before | Where |
+|---|---|---|
+| Four mining signers in four sites on 8 cores, which hold 35,000 transfers a second, are offered 70,000 | 3,096 final a second, no checkpoint for 46 s, a reorg of 137 blocks | Processes |
+| A miner is offered 10,000 a second, and the signer reads at 1 MiB/s | Deposits waited 75 s | Processes |
+| The miner has 70% and a core, and each signer a tenth of one | 23 refused forks in 25 s | Simulator |
+
+## Invariant
+
+What the committee must download to store a miner's new block is bounded: by a window in transactions, and by 1 s in age. Rule S17 has the terms.
+It mentions only blocks, their size and acknowledgements, so it holds for any way in which bodies travel.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Two constants: 5,000 per block, a backlog of 65,536 | They suit one machine. Our nodes finalize between 1,400 and 70,000 a second. Not run again. |
+| A budget in each certificate | It needs signed estimates, comes a delay late, and 99 seats can lower it. |
+| Two full blocks that no linked member has stored | A constant again: 20 s for slow signers. One fast or lying member would lift it, also in a committee of four. |
+| A window on the miner's own blocks | With 1,700 miners, each has one block in flight, and it limits nothing. |
+| Other miners' references as acknowledgements | A censor withholds them, and a sole miner has none. |
+| A node's own count of missing bodies | A miner without stake can announce headers and withhold bodies. |
+
+**Who counts.** If over 99 seats lack a block, no quorum can certify it, so that threshold is exact and no minority reaches it. But a miner has links to only two members of 300.
+Those are drawn by seats, so they decide as a sample if all of them lack the block. A sample weighted by seats was rejected by calculation: one key with 10 seats would limit 13% of the miners.
+A member that is silent counts as down, not as slow, which is why a pause limits nobody. At first, a partition still refused 230 transfers in the 5 s before that silence counts. Congestion now needs a message from after the block became overdue.
+
+**The window** follows the acknowledged rate, as in TCP, so no constant names a machine. It also needs the age: four miners each see only their own blocks in flight, and GHOST leaves each on its own branch while blocks take several seconds.
+
+## What failed
+
+The hardest case was four mining signers whose downlinks carry 600 kB/s, about 3,000 transfers a second, offered 6,000 by clients that send later nonces after a refusal. All rows are from the simulator, and most are one seed.
+
+| Design | Final per second | Longest gap, s |
+|---|---|---|
+| No flow control | 0 | 11 to 14 |
+| The window and the backlog limit | 0 | 17 |
+| Also a pipeline of gossip requests that backs off | 106 | 13.5 |
+| Also less credit for late blocks, a minimum window of 2,048 instead of 4,096, and the blocked backlog for nonces over 64 beyond a gap | 617 | 12 |
+| The blocked backlog for every nonce beyond a gap | 402 | 8 |
+| Also no pushes from a congested node (kept; six seeds) | 825 to 1,173 | 4.0 to 5.8 |
+| The same without the back-off (two seeds) | 1,037 and 1,314, with twice the lag | 5.5 and 6.5 |
+| Requests of down to 128 transactions, instead of 1,024 (not kept; four variants) | 1,429 to 1,805 | 3.5 to 5 |
+| A minimum age of 2 s in congestion (not kept) | 992 to 2,044 | 4 to 5.3 |
+
+- **Wrong guess: small blocks would be enough.** A count of bytes by message showed that blocks were a tenth of the traffic. Pushed transactions filled the links, and each round trip of a block waited behind them.
+- **The backlog ignored most of what nodes admitted.** After one refusal, a sender's later nonces are blocked, and blocked transactions did not count. Pending transactions grew to 70,000 under a limit of about 10,000.
+  They now count against a transaction that would join them, and not against the one that unblocks them.
+- **Full credit for a late block made a limit cycle:** a block of 9,700 took 5 s, and its acknowledgement allowed the next of that size.
+- **This case keeps only a third of its capacity,** and one seed of six had refused forks at a delay of 6 s. Gossip still competes with blocks on a full link.
+- **The simulator's CPU model alone gave no split among equal miners.** At 2 to 5 times the capacity, gaps stayed at or below 5 s. The split needs an overload that the local signal misses, so the test adds the slow links.
+
+On processes, at 70,000 offered, one run each:
+
+| Timeout | Backlog, in seconds of acknowledgements | Final per second | Longest gap, s | Load average |
+|---|---|---|---|---|
+| 1 s, the first design | 2 | 27,755 | 3.9 | 27 |
+| 0.7 s, the first design | 1 | 24,836 | 2.6 | 33 |
+| 1 s (kept) | 2 | 20,242 | 2.3 | 58 |
+| 1 s | 4 | 18,062 | 2.3 | 62 |
+
+## A client of one saturated node
+
+A node's backlog includes what other nodes admit. So a slow node refused its only client for as long as the network was busy: 69 refusals for 100 transfers in the simulator.
+Refusing 4 transfers a second cannot shorten that backlog. A node now admits its clients while they send at most 32 a second, refused attempts included, so a flooded node is unchanged. A cap bounds the sum over many nodes.
+
+## The reported gap
+
+The report's `max_checkpoint_gap_s` was suspected of omitting a stall at the end of a run. It does not: with votes delayed from second 10 to the end at second 30, it was 19.7 s.
+
+## Open
+
+Load above the capacity of checkpoints is [still accepted](load-above-the-capacity-of-checkpoints.md), since members store it in time.
+The timeout does not allow for latency: beyond 1 s, a miner adds about 2,048 transactions per round trip to its 512 a second. A baseline of the round trip cannot tell new latency from new overload.
