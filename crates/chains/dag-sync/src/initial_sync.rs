@@ -3,7 +3,7 @@
 //! Blocks on an old tip would fork below the checkpoint. Peers' claims are not verified and a lease may
 //! never come, so the suspension is bounded.
 
-use std::{mem, time::Duration};
+use std::time::Duration;
 
 use pawl_certificate::BlockId;
 use pawl_peers::{ConnectionId, LEASE_DURATION};
@@ -51,7 +51,7 @@ impl InitialSync {
     /// Must be called at least once per tick. `is_suspended` is whether rule S6 suspends mining.
     pub fn update_state(&mut self, context: &Context, own_tip: BlockId, is_suspended: bool) {
         let now = context.lease_time;
-        let elapsed_time = now - mem::replace(&mut self.updated_at, Some(now)).unwrap_or(now);
+        let elapsed_time = now - self.updated_at.replace(now).unwrap_or(now);
         if elapsed_time > LEASE_DURATION {
             *self = Self { needs_lease: true, updated_at: Some(now), ..Self::default() };
         } else if self.is_waiting && !is_suspended {

@@ -217,9 +217,13 @@ fn link_that_delivers_blocks_outlasts_a_flood_of_dials() {
 fn missing_block_that_a_member_has_announced_counts_as_lag() {
     let mut config = create_config(seconds(3), 0);
     config.base.nodes.truncate(2);
-    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
     let mut simulation = BitcoinSimulation::new(config.base.into());
-    simulation.run_for(seconds(6));
+    simulation.run_for(seconds(10));
+    for machine in 0..2 {
+        simulation.apply_action(BitcoinAction::SetBlockRate { machine, block_rate: 0.0 });
+    }
+    simulation.run_for(seconds(10));
+    assert_eq!(get_status(&simulation, 0).finality_lag_ms, 0);
     simulation.apply_action(BitcoinAction::Pause { machine: 1, duration: seconds(300) });
     let tip = simulation.get_node(0, NodeRole::Enforcing).get_tip();
     let (block, _) = simulation.create_block(tip, Vec::new());
