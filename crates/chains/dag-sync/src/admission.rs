@@ -92,8 +92,9 @@ impl AdmissionQueue {
         let Mirror { ledger, mempool, verifier, load, flow_control, .. } = mirror;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
         let mut ready_count = mempool.count_ready_transactions() + self.count_queued_transactions();
-        let blocked_count =
-            mempool.count_pending_transactions() - mempool.count_ready_transactions();
+        let blocked_count = flow_control.count_excess_blocked(
+            mempool.count_pending_transactions() - mempool.count_ready_transactions(),
+        );
         let limit = load.compute_backlog_limit().min(flow_control.compute_backlog_limit());
         if source == Source::Client {
             self.client_limit.record_submission(context.now, transactions.len());

@@ -1,4 +1,4 @@
-//! Tells which transactions of a client's batch would wait behind a missing nonce. Rule S11.
+//! Tells which transactions of a client's batch would wait behind a missing nonce. Rule S17.
 
 use std::collections::BTreeMap;
 

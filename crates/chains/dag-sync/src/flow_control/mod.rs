@@ -23,6 +23,8 @@ use crate::{Context, DagMessage, MAX_ACKNOWLEDGED_BLOCKS};
 /// Small blocks carry up to this many transactions per second. They are neither limited nor acknowledged.
 const SMALL_BLOCK_RATE: f64 = 512.0;
 const MIN_SMALL_BLOCK_LENGTH: usize = 16;
+/// This many blocked transactions are no backlog. Clients that retry in any order need them to recover.
+const FREE_BLOCKED_COUNT: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct FlowControl {
@@ -112,6 +114,12 @@ impl FlowControl {
     /// Returns whether the committee has recently lacked an overdue block.
     pub fn is_congested(&self) -> bool {
         self.window.is_congested()
+    }
+
+    /// Returns how many of `blocked_count` transactions are backlog for a further blocked one. Otherwise
+    /// clients that continue after a refusal would keep the links full.
+    pub fn count_excess_blocked(&self, blocked_count: usize) -> usize {
+        if self.is_congested() { blocked_count.saturating_sub(FREE_BLOCKED_COUNT) } else { 0 }
     }
 
     /// Returns the backlog from which clients are refused.
