@@ -104,6 +104,24 @@ fn block_reaches_the_border_node_while_the_enforcing_node_hangs() {
 }
 
 #[test]
+fn chain_of_16_blocks_waits_for_the_enforcing_node_and_a_further_block_is_refused() {
+    let mut simulation = start_network(seconds(18));
+    set_block_rates(&mut simulation, 0.0);
+    let (machine, role, duration) = (POOL, ENFORCING, seconds(3));
+    simulation.apply_action(BitcoinAction::KillNode { machine, role: NodeRole::Border });
+    simulation.apply_action(BitcoinAction::PauseNode { machine, role, duration });
+    let (mut tip, mut results) = (get_tip(&simulation, role), Vec::new());
+    for _ in 0..17 {
+        let block;
+        (tip, block) = simulation.create_block(tip, Vec::new());
+        results.push(submit_block(&mut simulation, block));
+    }
+    assert_eq!(results, [vec![None; 16], vec![Some(MinedBlockResult::QueueFull)]].concat());
+    simulation.run_for(duration);
+    assert_eq!(get_tip(&simulation, role).height, tip.height - 1);
+}
+
+#[test]
 fn block_outlasts_a_crash_of_the_enforcing_node_during_its_submission() {
     let mut simulation = start_network(seconds(3));
     set_block_rates(&mut simulation, 0.0);

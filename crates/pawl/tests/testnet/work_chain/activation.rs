@@ -104,7 +104,7 @@ fn create_deposit_address(cluster: &Cluster) -> String {
     cluster.launcher.chain.get_network().format_address(&script).unwrap()
 }
 
-fn open_customer_wallet(cluster: &Cluster, node: &WorkNode) {
+pub fn open_customer_wallet(cluster: &Cluster, node: &WorkNode) {
     let key = Some(derive_wallet_key(cluster.work_chain.seed));
     RUNTIME.block_on(async { ensure_wallet(&node.create_client(), key).await }).unwrap();
 }

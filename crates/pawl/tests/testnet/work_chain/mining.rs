@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
 use super::{
+    activation::open_customer_wallet,
     cluster::*,
     fixture::*,
     retention::{assert_within_timeout, configure_proxy, start_observing_proxy},
@@ -156,6 +157,24 @@ fn long_polls_end_with_a_new_tip_or_an_outage() {
     assert!(matches!(result, Err(CallError::Refused { code: -10, .. })), "{result:?}");
     let (status, reason) = send_request(node, "GET /ready", &format_credentials(node), "");
     assert!(status == 503 && reason.contains("enforcing node is not connected"), "{reason}");
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn new_transaction_ends_a_long_poll_after_a_minute() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, _signer) = (cluster.start_node(node), cluster.start_pawl(0));
+    open_customer_wallet(&cluster, node);
+    let (old_template, start_time) = (wait_for_template(&cluster, node), Instant::now());
+    let poll = start_template_call(&cluster, node, &old_template["longpollid"]);
+    let hash =
+        call_node(node, "sendtoaddress", json!([call_node(node, "getnewaddress", json!([])), 1]));
+    wait_until("the long poll ends", || poll.is_finished());
+    assert!(start_time.elapsed() >= Duration::from_secs(60));
+    let template = RUNTIME.block_on(poll).unwrap().unwrap();
+    assert_eq!(template["previousblockhash"], old_template["previousblockhash"]);
+    assert_eq!(template["transactions"][0]["txid"], hash);
 }
 
 /// The node alone would answer the long poll with the lower tip.
