@@ -28,6 +28,7 @@ The first five were only calculated.
 - **A forged proof closes no link.** Both ends would redial, and a member's link carries its votes.
 - **Members sign their own height,** and the collector groups the shares. One height chosen by the collector is too low a moment later on a running chain, and one higher is never certified on an idle one.
 - **A collector is passed over for long only if another answered first.** In a partition every answer is overdue, and the members would each settle on another collector.
+- **Only the first 17 members collect.** In the first version one member could ask all to collect, which at 300 members is 750 signatures a second for each. Signatures were also charged to the collector's quota for votes, which those of an honest member with one seat exceed. They now have a rate of their own.
 - **A long path completes no batch.** A faulty hop could otherwise pad the path so that nodes two hops below cannot extend it.
 
 ## Cost
@@ -40,8 +41,15 @@ Measured in the simulator with `lease_figures`, one run each, with its model of 
 | | Signed | 1.5; 2.8; 3.4 s | 0.81 | 7.7; 35 | 9.1 | 1,650 |
 | 100; 1,000; 2 | Unsigned | 1.1; 2.0; 2.9 s | 2.23 | 9.8; 21 | 20.1 | 4,750 |
 | | Signed | 1.5; 2.8; 3.4 s | 2.94 | 15.9; 44 | 22.9 | 5,540 |
+| 300; 2,000; 0 | Unsigned | 1.6; 2.4; 3.1 s | 0.16 | 2.4; 7.6 | 11.1 | 1,050 |
+| | Signed | 1.5; 2.8; 3.4 s | 0.80 | 7.6; 70 | 11.7 | 1,940 |
+| 300; 2,000; 2 | Unsigned | 1.3; 2.2; 2.7 s | 2.24 | 9.8; 22 | 24.5 | 5,560 |
+| | Signed | 1.5; 2.8; 3.4 s | 2.98 | 15.6; 78 | 27.7 | 6,530 |
 
 Frames and bytes are those that a node sends, averaged over all nodes. The maximum of a signer is the collector's.
+
+So a queried relay pays 0.7 ms and 1 KB a second more, and a signer 6 ms. One that only logs its status should pay about 0.3 ms (calculated).
+Neither grew from 1,000 to 2,000 nodes, since batches bound the pairings and signatures. At 10,000 nodes a member should add about 1 ms for its subscribers' frames (extrapolated). Nothing was measured on processes.
 
 ## What remains
 

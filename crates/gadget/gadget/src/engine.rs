@@ -482,7 +482,7 @@ impl<B: ChainBackend> Gadget<B> {
             }
             Message::LeaseProof(message) => {
                 let route = Route::Link(connection);
-                self.lease_proofs.handle_message(context, signing.as_mut(), route, message);
+                self.lease_proofs.handle_message(context, signing.as_ref(), route, message);
             }
             Message::Heartbeat(heartbeat) => {
                 if let (Some(signing), Some(sender)) = (signing, sender)

@@ -1,6 +1,9 @@
 //! A member's part as a signer of the collectors' roots.
 
-use std::collections::VecDeque;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use pawl_certificate::{Hash, PublicKey, Signature};
 use pawl_signer::SignRequest;
@@ -13,6 +16,10 @@ use crate::{
 
 /// Of one collector.
 const MAX_QUEUED_STATEMENTS: usize = 2;
+/// A collector gets one signature per this interval, which is below that of an honest one's rounds.
+const SIGNATURE_INTERVAL: Duration = Duration::from_millis(300);
+/// It may use this much of that time in advance.
+const MAX_DEBT: Duration = Duration::from_millis(600);
 
 /// After it had learned `root`, this node's key had signed no checkpoint above `height`.
 pub(super) struct Statement {
@@ -27,11 +34,19 @@ pub(super) struct Statement {
 pub(super) struct Attester {
     queue: VecDeque<Statement>,
     outstanding: Option<Statement>,
+    /// Each collector has used its signatures until this time.
+    busy_until: BTreeMap<PublicKey, Duration>,
 }
 
 impl Attester {
-    /// Beyond `MAX_QUEUED_STATEMENTS` of its collector, drops that collector's oldest.
-    pub fn push_statement(&mut self, statement: Statement) {
+    /// Ignores a collector that exceeds its rate. Beyond `MAX_QUEUED_STATEMENTS`, drops its oldest.
+    pub fn push_statement(&mut self, now: Duration, statement: Statement) {
+        self.busy_until.retain(|_, time| *time > now);
+        let busy_until = self.busy_until.entry(statement.collector).or_insert(now);
+        if *busy_until > now + MAX_DEBT {
+            return;
+        }
+        *busy_until += SIGNATURE_INTERVAL;
         let is_own = |other: &Statement| other.collector == statement.collector;
         if self.queue.iter().filter(|other| is_own(other)).count() == MAX_QUEUED_STATEMENTS {
             let index = self.queue.iter().position(is_own).expect("the collector has statements");

@@ -45,6 +45,18 @@ impl CollectorChoice {
         self.list_candidates(context, signing).first().copied()
     }
 
+    /// Returns whether an honest member can have a reason to ask this node. A faulty one could otherwise
+    /// make every member a collector, and so cause a number of signatures that is quadratic in the members.
+    pub fn is_eligible<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+    ) -> bool {
+        let Some(signing) = self.prepare_ranking(context, signing) else { return false };
+        let routes = self.ranking.iter().filter_map(|key| find_route(context, signing, key));
+        routes.take(MAX_PENALIZED_COLLECTORS + 1 + HEDGE_COUNT).any(|route| route == Route::Local)
+    }
+
     /// Penalizes the collector `overdue`, and returns further ones to ask.
     pub fn replace_overdue<M: BorshSerialize + Clone>(
         &mut self,
@@ -74,34 +86,47 @@ impl CollectorChoice {
         self.penalties.drain(..self.penalties.len().saturating_sub(MAX_PENALIZED_COLLECTORS));
     }
 
-    /// Returns this node and the members with a recent heartbeat, by rank, the penalized ones last.
-    fn list_candidates<M: BorshSerialize + Clone>(
+    /// Returns `signing` if this node is the active one of a member.
+    fn prepare_ranking<'a, M>(
         &mut self,
-        Context { now, lease_time, checkpoints, peers, .. }: &Context<M>,
-        signing: Option<&Signing>,
-    ) -> Vec<(PublicKey, Route)> {
-        let committee = checkpoints.get_committee();
-        let Some(Signing { voter, heartbeats, .. }) =
-            signing.filter(|Signing { voter, .. }| {
-                !voter.is_standby() && committee.find_member(&voter.get_public_key()).is_some()
-            })
-        else {
-            return Vec::new();
-        };
+        context: &Context<M>,
+        signing: Option<&'a Signing>,
+    ) -> Option<&'a Signing> {
+        let committee = context.checkpoints.get_committee();
+        let signing = signing.filter(|Signing { voter, .. }| {
+            !voter.is_standby() && committee.find_member(&voter.get_public_key()).is_some()
+        })?;
         if self.ranking.is_empty() {
             self.ranking = rank_members(committee);
         }
-        self.penalties.retain(|(_, end)| now < end);
+        Some(signing)
+    }
+
+    /// Returns the first members that have a route, by rank, the penalized ones last.
+    fn list_candidates<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+    ) -> Vec<(PublicKey, Route)> {
+        let Some(signing) = self.prepare_ranking(context, signing) else { return Vec::new() };
+        self.penalties.retain(|(_, end)| context.now < *end);
         let is_penalized = |key: &PublicKey| self.penalties.iter().any(|(other, _)| other == key);
         let preferred = self.ranking.iter().filter(|key| !is_penalized(key));
         let keys = preferred.chain(self.penalties.iter().map(|(key, _)| key));
-        let candidates = keys.filter_map(|key| match *key == voter.get_public_key() {
-            true => Some((*key, Route::Local)),
-            false => {
-                Some((*key, Route::Link(heartbeats.find_active_link(peers, *lease_time, key)?)))
-            }
-        });
+        let candidates = keys.filter_map(|key| Some((*key, find_route(context, signing, key)?)));
         candidates.take(HEDGE_COUNT + 1).collect()
+    }
+}
+
+/// Returns `None` for another member without a valid heartbeat.
+fn find_route<M: BorshSerialize + Clone>(
+    Context { lease_time, peers, .. }: &Context<M>,
+    Signing { voter, heartbeats, .. }: &Signing,
+    member: &PublicKey,
+) -> Option<Route> {
+    match *member == voter.get_public_key() {
+        true => Some(Route::Local),
+        false => heartbeats.find_active_link(peers, *lease_time, member).map(Route::Link),
     }
 }
 

@@ -17,14 +17,11 @@ use attester::{Attester, Statement};
 use borsh::BorshSerialize;
 use collector::{Aggregation, Collector};
 pub use message::{LeaseAnswer, LeaseProofMessage, PathStep};
-use pawl_certificate::{Hash, PublicKey, Signature, SignatureScheme};
+use pawl_certificate::{Hash, Signature, SignatureScheme};
 use pawl_peers::ConnectionId;
 use requester::Requester;
 
 use crate::{Context, Message, signing::Signing, status::find_attested_height};
-
-/// The estimated time of a signature and its frame (rule S9).
-const SHARE_COST: Duration = Duration::from_micros(500);
 
 /// The source or the destination of a message. A member is also its own collector and signer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -118,12 +115,12 @@ impl LeaseProofs {
     pub fn handle_message<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
-        signing: Option<&mut Signing>,
+        signing: Option<&Signing>,
         route: Route,
         message: LeaseProofMessage,
     ) {
         let sender = match route {
-            Route::Local => signing.as_ref().map(|it| it.voter.get_public_key()),
+            Route::Local => signing.map(|it| it.voter.get_public_key()),
             Route::Link(connection) => context.peers.get(connection).and_then(|peer| peer.signer),
         };
         let member = sender.filter(|key| context.checkpoints.is_member(key));
@@ -132,16 +129,22 @@ impl LeaseProofs {
                 self.requester.receive_request(context, connection, hash, hop_count);
             }
             (LeaseProofMessage::Answer(answer), ..) => self.requester.receive_answer(route, answer),
-            (LeaseProofMessage::Collect { hash }, _, Some(_)) => {
+            (LeaseProofMessage::Collect { hash }, _, Some(_))
+                if route == Route::Local
+                    || self.requester.collectors.is_eligible(context, signing) =>
+            {
                 self.collector.queue.push_request(route, hash);
             }
             (LeaseProofMessage::Share { root, height, signature }, _, Some((member, _))) => {
                 self.collector.add_share(&root, member, height, signature);
             }
             (LeaseProofMessage::Sign { root, min_height }, _, Some((collector, signing))) => {
-                if let Some(height) = attest_height(context, signing, route, &collector) {
+                if context.peers.get_leases().is_attesting()
+                    && let Some(height) = find_attested_height(&signing.voter, &context.checkpoints)
+                {
                     let height = height.max(min_height);
-                    self.attester.push_statement(Statement { collector, route, root, height });
+                    self.attester
+                        .push_statement(context.now, Statement { collector, route, root, height });
                 }
             }
             // Only members exchange the other messages.
@@ -172,7 +175,7 @@ impl LeaseProofs {
     pub fn advance<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
-        mut signing: Option<&mut Signing>,
+        signing: Option<&mut Signing>,
     ) {
         let (height, committee) =
             (context.checkpoints.get_executed().height, context.checkpoints.get_committee());
@@ -191,7 +194,7 @@ impl LeaseProofs {
             while let Some((route, message)) = self.outbox.0.pop_front() {
                 match route {
                     Route::Local => {
-                        self.handle_message(context, signing.as_deref_mut(), route, message)
+                        self.handle_message(context, signing.as_deref(), route, message)
                     }
                     Route::Link(link) => context.peers.send(link, Message::LeaseProof(message)),
                 }
@@ -201,19 +204,4 @@ impl LeaseProofs {
             self.attester.request_signature(context, &mut signing.guard_queue);
         }
     }
-}
-
-/// Returns an upper bound on the heights that this node's key has signed, if it may attest one and
-/// `collector` is within its quota.
-fn attest_height<M: BorshSerialize + Clone>(
-    context: &mut Context<M>,
-    signing: &mut Signing,
-    route: Route,
-    collector: &PublicKey,
-) -> Option<u64> {
-    let may_attest = context.peers.get_leases().is_attesting()
-        && route
-            .get_link()
-            .is_none_or(|it| signing.charge_message(context, it, collector, SHARE_COST));
-    find_attested_height(&signing.voter, &context.checkpoints).filter(|_| may_attest)
 }

@@ -82,7 +82,7 @@ pub(super) struct Requester {
     has_new_answer: bool,
     /// Newest first.
     committees: VecDeque<Arc<Committee>>,
-    collectors: CollectorChoice,
+    pub collectors: CollectorChoice,
 }
 
 impl Requester {

@@ -1,11 +1,13 @@
 //! Which lease proofs a node accepts, and how it passes on requests for them (rule R5).
 
+use std::collections::BTreeSet;
+
 use pawl_adversary::FakeScheme;
 use pawl_certificate::{Hash, SignatureScheme, SignerSet, merkle::hash_pair};
 use pawl_engine::*;
 use pawl_signer::compute_lease_hash;
 
-use crate::network::*;
+use crate::{network::*, raw_peers::*};
 
 /// Returns a network of one node, whose only peer is scripted and has a bootstrap address. Each of the
 /// five keys has 60 seats.
@@ -134,4 +136,43 @@ fn relay_answers_a_request_with_a_proof_of_the_members() {
     let committee = network.engines[0].get_checkpoints().get_committee();
     committee.verify_aggregate(&FakeScheme, &proof.signers, &message, &proof.signature).unwrap();
     assert!(committee.count_seats(&proof.signers).unwrap() >= 100 && proof.height >= min_height);
+}
+
+#[test]
+fn one_member_can_cause_only_a_bounded_number_of_signatures() {
+    const SIGNER_COUNT: usize = 29;
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(SIGNER_COUNT + 1);
+    (network.signer_count, network.genesis.parameters.term_length) = (SIGNER_COUNT, 3600);
+    (0..SIGNER_COUNT).for_each(|_| network.add_node(|config| config.hash_rate = 0.0));
+    network.run_for(15.0);
+    let mut peers = RawPeers::new(&mut network);
+    let links = Vec::from_iter(
+        (0..SIGNER_COUNT).map(|node| peers.open_link(&mut network, node, Some(SIGNER_COUNT))),
+    );
+    network.run_for(6.0);
+    let (mut collectors, mut share_count) = (BTreeSet::new(), 0);
+    for step in 0..100 {
+        let hash = Hash([step; 32]);
+        for link in &links {
+            link.send_message(
+                &mut network,
+                Message::LeaseProof(LeaseProofMessage::Collect { hash }),
+            );
+        }
+        let request = LeaseProofMessage::Sign { root: hash, min_height: 0 };
+        links[0].send_message(&mut network, Message::LeaseProof(request));
+        for (link, message) in collect_messages(&mut network, 0.02) {
+            match message {
+                Message::LeaseProof(LeaseProofMessage::Sign { .. }) => {
+                    collectors.insert(link.node_index);
+                }
+                Message::LeaseProof(LeaseProofMessage::Share { .. }) => share_count += 1,
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(collectors.len(), 17);
+    // A burst of three, and then one per 0.3 s.
+    assert!((5..=10).contains(&share_count), "{share_count} shares in 2 s");
 }
