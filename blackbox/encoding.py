@@ -43,7 +43,7 @@ def encode_option(value: Any, encode_value: Callable[[Any], bytes]) -> bytes:
     return b"\0" if value is None else b"\1" + encode_value(value)
 
 
-def encode_parameters(parameters: Json) -> bytes:
+def encode_parameters(parameters: Json, version: int) -> bytes:
     """Rule L1, from version 3. JSON omits the fields of `defense` and `is_test_network` if zero."""
     defense_layout = (
         "lateness_percent:I lateness_block_count:I min_block_count:I late_delay_count:I "
@@ -65,8 +65,8 @@ def encode_parameters(parameters: Json) -> bytes:
         )
         + encode_fields(
             defaultdict(int, parameters),
-            "block_interval_ms:Q defense_window_ms:Q reference_depth:I is_test_network:? "
-            "min_confirmation_count:I",
+            "block_interval_ms:Q defense_window_ms:Q reference_depth:I is_test_network:?"
+            + (" min_confirmation_count:I" if version >= 5 else ""),
         )
     )
 
@@ -76,7 +76,9 @@ def encode_record_extension(record: Json) -> bytes:
     record = {"time_ms": 0, "accumulator_root": "00" * 32, "accumulator_size": 0} | record
     return (
         encode_fields(record, "time_ms:Q")
-        + encode_option(record.get("parameters"), encode_parameters)
+        + encode_option(
+            record.get("parameters"), lambda it: encode_parameters(it, record["version"])
+        )
         + encode_fields(record, "accumulator_root accumulator_size:Q")
     )
 
@@ -90,7 +92,10 @@ def encode_checkpoint_extension(checkpoint: Json) -> bytes:
         )
         + encode_option(
             checkpoint.get("announcement"),
-            lambda it: encode_fields(it, "version:H") + encode_parameters(it["parameters"]),
+            lambda it: (
+                encode_fields(it, "version:H")
+                + encode_parameters(it["parameters"], checkpoint["version"])
+            ),
         )
         + encode_option(checkpoint.get("state_root"), lambda it: encode_fields(it, "height:Q root"))
         + encode_fields({"defense_end_ms": 0} | checkpoint, "defense_end_ms:Q")

@@ -109,6 +109,7 @@ fn attacker_with_20_percent_cannot_select_a_committee_with_102_seats() {
 /// The attacker's 250 keys are in the genesis, or the total has outgrown them. It can compare this many seeds.
 #[test]
 #[ignore = "keys of one size class draw their seats among each other (rule C18)"]
+#[should_panic(expected = "a seed gives 100 seats")]
 fn open_defect_no_seed_gives_100_seats_to_a_quarter_of_1000_equal_keys() {
     const CANDIDATE_COUNT: u64 = 100_000;
     let (parameters, chain_id) = (Parameters::default(), Hash([1; 32]));
@@ -126,5 +127,5 @@ fn open_defect_no_seed_gives_100_seats_to_a_quarter_of_1000_equal_keys() {
         let seed = hash_value("pawl/test-seed", index);
         count_seats(&elect_next_committee(&genesis, &rules, seed, &table), &keys) >= 100
     };
-    assert_eq!((0..CANDIDATE_COUNT).find(is_captured), None);
+    assert_eq!((0..CANDIDATE_COUNT).find(is_captured), None, "a seed gives 100 seats");
 }

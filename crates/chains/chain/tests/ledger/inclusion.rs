@@ -356,7 +356,11 @@ fn expect_deposit_to_outweigh_decoy(deposit_age_s: u32) {
     let decoy = signer.node.extend(base_hash, 1, &[funding, spend]);
     let honest = signer.add_side_block(2, &deposit);
     signer.mine_empty_blocks(1);
-    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(
+        signer.monitor.get_selected_block(),
+        Some(honest),
+        "the honest block is not selected"
+    );
     assert_eq!(signer.check_block(honest, 0), Ok(()));
     assert_eq!(signer.check_block(decoy, 0), Err(Objection::Premature));
 }
@@ -540,11 +544,7 @@ fn decoy_and_block_that_skips_are_neither_selected_nor_accepted() {
 
     let honest = signer.add_side_block(2, &transfers);
     signer.mine_empty_blocks(1);
-    assert_eq!(
-        signer.monitor.get_selected_block(),
-        Some(honest),
-        "the honest block is not selected"
-    );
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
     assert_eq!(signer.check_block(honest, 0), Ok(()));
     let tip = signer.node.dag.get_tip().hash;
     assert_eq!(signer.check_block(tip, 0), Err(Objection::Premature));

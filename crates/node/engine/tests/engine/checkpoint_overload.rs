@@ -42,6 +42,7 @@ fn offer_transfers(rate: u64) -> LoadResult {
 
 #[test]
 #[ignore = "admission counts no transaction that is mined and not final (rule S11)"]
+#[should_panic(expected = "acknowledged transfers are not final")]
 fn open_defect_load_above_the_capacity_of_checkpoints_is_refused_and_the_lag_is_bounded() {
     let LoadResult { refused_count, max_lag } = offer_transfers(2000);
     assert!(refused_count > 0);

@@ -75,6 +75,7 @@ fn invalidated_fork_does_not_displace_an_acknowledged_peg_in() {
 
 #[test]
 #[ignore = "a block merges its MWEB transactions, and only the node's cache can restore them"]
+#[should_panic(expected = "until the payment is relayed")]
 fn open_defect_displaced_mweb_payment_that_pawl_never_saw_unmined_reaches_the_miner() {
     let cluster = Cluster::create_files();
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));

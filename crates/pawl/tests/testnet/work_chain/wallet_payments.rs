@@ -55,6 +55,7 @@ fn list_refused_payments(cluster: &Cluster, node: &WorkNode, hashes: &[Value]) -
 
 #[test]
 #[ignore = "the mempool refuses such a payment as non-final, and only the wallet has it"]
+#[should_panic(expected = "until the signer knows each payment")]
 fn open_defect_payments_that_a_wallet_makes_during_an_invalidation_become_final() {
     // A single invalidation can end without a concurrent payment.
     (0..8).for_each(|_| finalize_payments_during_invalidation());
