@@ -58,9 +58,9 @@ fn archive_catches_up_after_an_outage_that_exceeds_the_retention() {
     simulation.run_for(Duration::from_secs(60));
     simulation.apply_action(Action::Kill { node: 0 });
     let archived_height = simulation.get_final_height();
-    while simulation.get_final_height() < archived_height + 120 {
-        simulation.run_for(Duration::from_secs(10));
-    }
+    let is_done = |it: &mut Simulation| it.get_final_height() >= archived_height + 120;
+    let has_finished = simulation.wait_until(Duration::from_secs(600), is_done);
+    assert!(has_finished, "{:?}", simulation.get_outcome().list_failures());
     for node in 1..5 {
         assert!((2..=archived_height + 1).contains(&get_first_height(&mut simulation, node)));
     }

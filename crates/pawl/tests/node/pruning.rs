@@ -6,7 +6,10 @@ use pawl_certificate::{Amount, encode};
 use pawl_chain::{AccountKey, Action};
 use serde_json::{Value, json};
 
-use crate::fixture::{Fixture, OWNER, wait_until};
+use crate::{
+    fixture::{Fixture, Node, OWNER, wait_until},
+    stored_data::extract_archive,
+};
 
 const PRUNED_CODE: i64 = 1007;
 
@@ -178,4 +181,38 @@ fn node_without_an_archive_deletes_nothing_and_says_so() {
     let output = fixture.run_pawl(&format!("status --rpc-url {}", node.rpc_url));
     assert!(output.contains("Pruning      no archive has confirmed checkpoint 1,"), "{output}");
     assert!(node.get_metrics().lines().any(|line| line.starts_with("pawl_pruning_blocked 1")));
+}
+
+/// Three data directories of one chain, which commit b94fd333 wrote: `archive` has about 70 checkpoints,
+/// `pruned` has deleted over 40 of them with their leaves, and `returning` stopped at about 10.
+const PRUNED_ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/pruned-b94fd333.tar.gz");
+
+fn start_relay<'a>(fixture: &'a Fixture, directory: &str, peer: Option<&Node>) -> Node<'a> {
+    let mut config = format!(
+        "version = 1\ngenesis_file = 'genesis.json'\ndata_directory = '{directory}'\nlog.format = 'json'\n\
+         network.listen_address = '127.0.0.1:0'\nrpc.listen_address = '127.0.0.1:0'\n"
+    );
+    if let Some(Node { peer_address, .. }) = peer {
+        config += &format!(
+            "network.bootstrap_addresses = ['{peer_address}']\n\
+             history = {{ retention = '1ms', require_archive = false }}\n"
+        );
+    }
+    fixture.write_file("node.toml", &config);
+    fixture.start_node()
+}
+
+#[test]
+fn node_that_commit_b94fd333_pruned_fetches_its_leaves_and_proves_a_snapshot() {
+    let fixture = extract_archive(PRUNED_ARCHIVE_PATH);
+    let archive = start_relay(&fixture, "archive", None);
+    let mut pruned = start_relay(&fixture, "pruned", Some(&archive));
+    pruned.process.wait_for_log("fetched the checkpoint hashes of the evidence period");
+    drop(archive);
+    let expected = pruned.get_status();
+    assert!(expected.first_retained_height > 40, "{expected:?}");
+    let returning = start_relay(&fixture, "returning", Some(&pruned));
+    let status = returning.wait_for_checkpoint(expected.checkpoint_height);
+    assert_eq!(status.checkpoint_hash, expected.checkpoint_hash);
 }

@@ -42,7 +42,7 @@ const RECOVERY_ADVICE: &str = "start with an empty data_directory";
 /// A method, its parameters, and the result or the error code.
 type Answer = (&'static str, Value, Value);
 
-fn extract_archive(path: &str) -> Fixture {
+pub fn extract_archive(path: &str) -> Fixture {
     let fixture = Fixture::new();
     fs::remove_dir_all(fixture.get_path("guard")).unwrap();
     assert!(

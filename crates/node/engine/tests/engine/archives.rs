@@ -61,9 +61,10 @@ fn signer_keeps_what_a_disconnected_archive_lacks_and_prunes_after_its_return() 
 }
 
 #[test]
-fn archive_without_a_link_is_dialed_and_released() {
+fn archive_without_a_link_is_dialed() {
     let mut network = create_network(1, |_| {});
-    network.add_node(|config| config.max_inbound_peer_count = 0);
+    // With one outbound link, each node keeps only that to the signer.
+    network.add_node(|config| config.outbound_peer_count = 1);
     network.add_node(|config| {
         set_default_retention(config);
         (config.bootstrap_addresses, config.outbound_peer_count) = (vec![get_address(1)], 1);
@@ -123,17 +124,35 @@ fn bootstrap_peer_that_prunes_or_lacks_the_oldest_checkpoint_is_no_archive() {
 
 #[test]
 fn archive_of_another_history_confirms_nothing() {
-    let mut network = create_network(1, set_default_retention);
-    let store = create_foreign_store(&network, 60);
-    // Its operator has chosen that history, so it neither follows node 0 nor is a conflict for it.
-    let trusted = get_newest_checkpoint(&network);
-    network.open_node(store, |_| {}).unwrap();
-    let index = copy_node(&mut network, 0, |config| {
+    // Such a node identifies its bootstrap peers by their IP address, which the scripted peer has.
+    let mut network = create_network(1, |config| {
         set_default_retention(config);
-        config.trusted_checkpoint = Some(trusted);
+        config.outbound_peer_count = 0;
     });
-    network.run_for(60.0);
-    expect_blocked_pruning(&mut network, index, 1);
+    network.attach_peer(0, network.create_hello());
+    let answer_requests = |network: &mut Network, is_foreign: bool| {
+        for _ in 0..20 {
+            network.run_for(1.0);
+            for message in std::mem::take(&mut network.scripted_inbox) {
+                let Message::History(HistoryMessage::Request(HistoryRequest::ArchivedRange {
+                    height,
+                })) = message
+                else {
+                    continue;
+                };
+                let own = network.engines[0].get_certificates().get_certificate(height).unwrap();
+                let mut last_hash = own.unwrap().checkpoint_hash;
+                last_hash.0[0] ^= u8::from(is_foreign);
+                let range = ArchivedRange { first_height: 1, last_height: height, last_hash };
+                let response = Box::new(HistoryResponse::ArchivedRange(Some(range)));
+                network.send_message(0, Message::History(HistoryMessage::Response(response)));
+            }
+        }
+    };
+    answer_requests(&mut network, true);
+    expect_blocked_pruning(&mut network, 0, 1);
+    answer_requests(&mut network, false);
+    expect_pruning(&mut network, 0);
 }
 
 #[test]
