@@ -395,12 +395,16 @@ impl ChainBackend for DagBackend {
 
     fn create_summary(&self) -> StoreResult<ChainSummary> {
         let dag = &self.mirror.dag;
+        let oldest_hash = dag.get_pivot_hash(dag.get_checkpoint().height + 1)?;
+        let oldest_block = oldest_hash.map(|hash| dag.get_summary(&hash)).transpose()?.flatten();
         Ok(ChainSummary {
             lag_reason: None,
             work_chain: None,
             wait_reason: dag.describe_missing_confirmations()?,
             oldest_pivot_time: dag.get_oldest_pivot_time()?,
             oldest_known_at: self.mirror.header_times.find_first_time(dag, dag.get_checkpoint())?,
+            oldest_pivot_timestamp: oldest_block
+                .map(|block| Duration::from_millis(block.header.timestamp_ms)),
             unfinalized_block_count: dag.count_unfinalized_blocks(),
             pending_transaction_count: self.mirror.mempool.count_pending_transactions(),
         })

@@ -27,6 +27,9 @@ pub enum FinalityState {
 pub struct Status {
     pub finality: FinalityState,
     pub reason: String,
+    /// The Unix time on the node's clock. Zero if the node is of a release that does not report it.
+    #[serde(default)]
+    pub time_ms: u64,
     /// Whether the node has no evidence either that it is current or that it is behind.
     #[serde(default)]
     pub is_partitioned: bool,

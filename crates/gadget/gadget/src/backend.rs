@@ -183,7 +183,9 @@ pub struct ChainSummary {
     pub work_chain: Option<pawl_status::WorkChainStatus>,
     /// The pivot time of the first pivot block above the checkpoint.
     pub oldest_pivot_time: Option<Duration>,
-    /// What the next checkpoint waits for besides that time, such as confirmations or the activation.
+    /// The Unix time that the miner of that block claims. No vote depends on it.
+    pub oldest_pivot_timestamp: Option<Duration>,
+    /// What the next checkpoint waits for besides the pivot time, such as confirmations or the activation.
     pub wait_reason: Option<String>,
     /// When a peer named that block, also if this node still lacks it: [`crate::HeaderTimes::find_first_time`].
     pub oldest_known_at: Option<Duration>,

@@ -25,6 +25,8 @@ pub(crate) struct Finalizer {
     pub started_at: Duration,
     /// When this process last finalized a checkpoint.
     pub finalized_at: Option<Duration>,
+    /// Whether it did so without a valid lease, so that the certificate may be much older.
+    pub has_downloaded_checkpoint: bool,
     pub lag: LagMonitor,
     has_reported_halt: bool,
     /// Executed, and not yet durable.
@@ -47,6 +49,7 @@ impl Finalizer {
             is_due: true,
             started_at,
             finalized_at: None,
+            has_downloaded_checkpoint: false,
             lag: LagMonitor::default(),
             has_reported_halt: false,
             unreported: VecDeque::new(),
@@ -74,6 +77,7 @@ impl Finalizer {
         backend: &mut B,
     ) -> StoreResult<bool> {
         let (mut checkpoint_count, mut block_count, mut receipt_count) = (0, 0, 0);
+        let has_lease = context.peers.get_leases().is_valid(context.lease_time);
         while self.can_execute()
             && block_count < MAX_BLOCKS_PER_STEP
             && receipt_count < MAX_RECEIPTS_PER_STEP
@@ -89,7 +93,7 @@ impl Finalizer {
             checkpoint_count += 1;
             block_count += finalization.certificate.checkpoint.block_count;
             receipt_count += finalization.certificate.checkpoint.receipt_count;
-            self.finalized_at = Some(context.now);
+            (self.finalized_at, self.has_downloaded_checkpoint) = (Some(context.now), !has_lease);
             self.unreported.push_back(finalization);
             if depth > u64::from(MAX_BLOCKS_PER_STEP) {
                 break;

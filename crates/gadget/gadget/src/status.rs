@@ -103,6 +103,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let mut status = Status {
             finality,
             reason,
+            time_ms: checkpoints.wall_time.as_millis() as u64,
             is_partitioned,
             staleness_ms: staleness.map(|age| age.as_millis() as u64),
             finality_lag_ms: finality_lag.as_millis() as u64,
@@ -166,7 +167,16 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         }
     }
 
-    /// A restart resets `checkpoint_age` and the pivot times, but not `reported_age`.
+    /// Returns for how long the oldest unfinalized block has been eligible, if its timestamp is right.
+    /// That may precede the block by one block interval, since a miner sets it in its template.
+    fn estimate_eligible_time(&self) -> Option<Duration> {
+        let checkpoints = &self.context.checkpoints;
+        let interval = checkpoints.get_election().get_context().parameters.get_block_interval();
+        let age = checkpoints.wall_time.checked_sub(self.chain.oldest_pivot_timestamp?)?;
+        age.checked_sub(self.confirmation_delay + interval)
+    }
+
+    /// A restart or a download resets `checkpoint_age` and the pivot times, but not `reported_age`.
     fn describe_progress(
         &self,
         checkpoint_age: Duration,
@@ -179,7 +189,12 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let delay = self.confirmation_delay;
         let oldest_pivot_time = self.chain.oldest_pivot_time;
         let eligible_time = oldest_pivot_time.and_then(|time| time.checked_sub(delay));
-        if let Some(stall) = eligible_time.map(|time| time.min(checkpoint_age))
+        let is_downloaded = self.finalizer.has_downloaded_checkpoint;
+        let (checkpoint_age, estimated_time) = match is_downloaded {
+            true => (reported_age, self.estimate_eligible_time()),
+            false => (checkpoint_age, None),
+        };
+        if let Some(stall) = eligible_time.max(estimated_time).map(|time| time.min(checkpoint_age))
             && stall > PAUSE_THRESHOLD
         {
             let committee = self.context.checkpoints.get_committee();
@@ -195,7 +210,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             return (FinalityState::Paused, reason);
         }
         if self.finalizer.finalized_at.is_some()
-            && (checkpoint_age <= PAUSE_THRESHOLD || eligible_time.is_some())
+            && (checkpoint_age <= PAUSE_THRESHOLD || eligible_time.is_some() && !is_downloaded)
         {
             return (FinalityState::Advancing, "certificates are arriving".into());
         }
@@ -207,7 +222,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
                 )
             }
             Some(_) => "a block has just become eligible".into(),
-            None => "no block has been mined above the checkpoint".into(),
+            None => "this node has no block above the checkpoint".into(),
         };
         (FinalityState::Waiting, reason)
     }

@@ -356,6 +356,7 @@ impl ChainBackend for BitcoinBackend {
 
     fn create_summary(&self) -> StoreResult<ChainSummary> {
         let (tree, activation) = (&self.mirror.tree, &self.activation);
+        let oldest_block = self.get_pivot_block(tree.get_height_range().0 + 1)?;
         Ok(ChainSummary {
             lag_reason: self.find_lag_reason(),
             work_chain: Some(self.create_work_chain_status()),
@@ -364,6 +365,8 @@ impl ChainBackend for BitcoinBackend {
                 .downloader
                 .find_first_header_time(tree)?
                 .filter(|_| activation.is_activated()),
+            oldest_pivot_timestamp: oldest_block
+                .map(|block| Duration::from_secs(block.header.decode().time.into())),
             wait_reason: activation.describe_wait().or(tree.describe_missing_confirmations()?),
             unfinalized_block_count: self.mirror.tree.count_blocks() as u64,
             pending_transaction_count: self.transactions.template.count_transactions(),
