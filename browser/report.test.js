@@ -42,6 +42,7 @@ action = { kind = "lag", delay = "20ms" }
 [expectations]
 block_count = { min = 1 }
 "excess_wait_s.max" = { max = 90 }
+double_spent_count = { max = 0.004 }
 `;
 
 // An absence that lasts until the end leaves deposits uncredited, and their wait is infinite.
@@ -84,8 +85,16 @@ for (const [verdict, duration, absenceDuration] of [
     );
     assert.deepEqual(await page.locator("#expectations strong").allTextContents(), [
       "met",
+      "met",
       report.passed ? "met" : "missed",
     ]);
+    assert.deepEqual(await page.locator('#expectations [data-label="At most"]').allTextContents(), ["", "0.004", "90"]);
+    if (!report.passed) {
+      const uncreditedCount = report.deposit_count - report.credited_count;
+      assert.ok(uncreditedCount > 10, `${uncreditedCount} uncredited deposits, expected more than the list has`);
+      const [, violationCount] = /: (\d+) violations, of which 10 are listed/.exec(violations.join()) ?? [];
+      assert.ok(violationCount >= uncreditedCount, violations.join("\n"));
+    }
     assert.equal(await page.textContent("#figures dd"), `${report.credited_count} of ${report.deposit_count}`);
     assert.doesNotMatch(await page.innerText("body"), /NaN|undefined|null|-0(?![.\d])|\d us\b/);
 

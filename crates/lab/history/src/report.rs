@@ -1,6 +1,9 @@
 //! The checkers' verdict.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +74,10 @@ impl Percentiles {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Report {
+    /// A promise with unlisted violations has a further entry that counts them.
     pub violations: Vec<Violation>,
+    /// The messages of the violations that exceed `MAX_VIOLATIONS_PER_PROMISE`.
+    unlisted_violations: BTreeMap<Promise, BTreeSet<String>>,
     /// The unrecorded events that restarts explain; see [`crate::Event::ProcessStarted`].
     pub omissions: BTreeSet<Omission>,
     pub record_count: u64,
@@ -102,10 +108,27 @@ impl Report {
     }
 
     pub(crate) fn add_violation(&mut self, promise: Promise, message: String) {
-        let listed = self.violations.iter().filter(|violation| violation.promise == promise);
         let violation = Violation { promise, message };
-        if listed.count() < MAX_VIOLATIONS_PER_PROMISE && !self.violations.contains(&violation) {
+        if self.violations.contains(&violation) {
+            return;
+        }
+        if self.count_listed_violations(promise) < MAX_VIOLATIONS_PER_PROMISE {
             self.violations.push(violation);
+        } else {
+            self.unlisted_violations.entry(promise).or_default().insert(violation.message);
+        }
+    }
+
+    fn count_listed_violations(&self, promise: Promise) -> usize {
+        self.violations.iter().filter(|violation| violation.promise == promise).count()
+    }
+
+    pub(crate) fn summarize_unlisted_violations(&mut self) {
+        for (promise, messages) in std::mem::take(&mut self.unlisted_violations) {
+            let listed_count = self.count_listed_violations(promise);
+            let total_count = listed_count + messages.len();
+            let message = format!("{total_count} violations, of which {listed_count} are listed");
+            self.violations.push(Violation { promise, message });
         }
     }
 }

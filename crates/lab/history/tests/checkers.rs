@@ -461,6 +461,18 @@ fn p6_counts_a_deposit_that_no_node_accepted_with_an_infinite_wait() {
 }
 
 #[test]
+fn report_counts_the_violations_that_it_does_not_list() {
+    let report = assert_violations(&[P6], |history| {
+        for index in 0..41 {
+            let submission = Submission { transaction: Id(900 + index), ..create_submission() };
+            history.add_event(1, Event::Submitted(submission));
+        }
+    });
+    assert_eq!(report.violations.len(), 11);
+    assert_eq!(report.violations[10].to_string(), "P6: 41 violations, of which 10 are listed");
+}
+
+#[test]
 fn p6_rejects_a_missing_credit_a_lagging_node_and_a_truncated_history() {
     let report = assert_violations(&[P6], |history| {
         history.remove_events(|event| matches!(event, Event::Credited { .. }))

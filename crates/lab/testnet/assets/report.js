@@ -32,9 +32,13 @@ function createNode(tag, attributes = {}, children = []) {
 
 function formatNumber(value, unit = "") {
   if (value === null) return "infinite";
-  const options = { maximumFractionDigits: Math.abs(value) < 10 ? 2 : 1, signDisplay: "negative" };
-  return value.toLocaleString("en-US", options) + (unit && `\u00a0${unit}`);
+  const digits =
+    Math.abs(value) < 1 ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: Math.abs(value) < 10 ? 2 : 1 };
+  return value.toLocaleString("en-US", { ...digits, signDisplay: "negative" }) + (unit && `\u00a0${unit}`);
 }
+
+const formatExactNumber = (value) =>
+  value?.toLocaleString("en-US", { maximumSignificantDigits: 21, signDisplay: "negative" }) ?? "";
 
 /** Formats a number that cannot be infinite. */
 const formatSample = (value, unit) => (value === null ? "no sample" : formatNumber(value, unit));
@@ -246,7 +250,6 @@ function drawPlots(container) {
   );
 }
 
-const formatBound = (bound) => (bound === null || bound === undefined ? "" : formatNumber(bound));
 const formatWait = (interval, percentile) =>
   interval.deposit_count ? formatNumber(interval.excess_wait_s[percentile], "s") : "no deposit";
 
@@ -274,9 +277,9 @@ document.body.append(
   createSection("plots", series.faults.length ? "Faults and their effects" : "Time series", [plotContainer]),
   ...createTableSection("expectations", "Expectations", report.expectations, {
     "Value in report.json": ({ path }) => path,
-    "At least": ({ min }) => formatBound(min),
-    "At most": ({ max }) => formatBound(max),
-    Actual: ({ actual }) => (actual === null ? "infinite or absent" : formatNumber(actual)),
+    "At least": ({ min }) => formatExactNumber(min),
+    "At most": ({ max }) => formatExactNumber(max),
+    Actual: ({ rounded_actual }) => formatExactNumber(rounded_actual) || "infinite or absent",
     Result: ({ is_met }) => createResult(is_met, is_met ? "met" : "missed"),
   }),
   ...createTableSection("faults", "Faults", faults, {
@@ -286,7 +289,7 @@ document.body.append(
     End: (fault) => formatNumber(fault.end_s, "s"),
     Occurrences: (fault) => formatNumber(fault.occurrence_count),
     Nodes: (fault) => formatNumber(fault.node_count),
-    "Most seats": (fault) => formatBound(fault.seats.max),
+    "Most seats": (fault) => formatExactNumber(fault.seats.max),
     "p99 wait during": (fault) => formatWait(fault.during, "p99"),
     "First certificate after": (fault) => formatRecovery(fault.first_certificate_after_s),
     "Backlog credited after": (fault) => formatRecovery(fault.backlog_credited_after_s),

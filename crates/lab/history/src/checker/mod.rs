@@ -63,6 +63,7 @@ impl Checker {
         for checker in &self.checkers {
             checker.check_history(&self.facts, &mut report);
         }
+        report.summarize_unlisted_violations();
         report
     }
 }

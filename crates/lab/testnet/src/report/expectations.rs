@@ -12,7 +12,23 @@ pub struct Expectation {
     pub bounds: Bounds,
     /// `None` if the report has no number at `path`; an infinite wait and NaN are none either.
     pub actual: Option<f64>,
+    /// `actual` for display. It has enough digits to compare with each bound as `actual` does.
+    pub rounded_actual: Option<f64>,
     pub is_met: bool,
+}
+
+const MIN_SIGNIFICANT_DIGITS: usize = 4;
+
+/// Rounds only the fraction of `actual`.
+fn round_actual(actual: f64, bounds: &Bounds) -> f64 {
+    let compare_with_bounds =
+        |value: f64| [bounds.min, bounds.max].map(|bound| value.partial_cmp(&bound?));
+    let leading_exponent = actual.abs().log10().floor();
+    let min_decimal_count = (MIN_SIGNIFICANT_DIGITS as f64 - 1.0 - leading_exponent) as usize;
+    (min_decimal_count..=f64::DIGITS as usize)
+        .filter_map(|decimal_count| format!("{actual:.decimal_count$}").parse().ok())
+        .find(|rounded| compare_with_bounds(*rounded) == compare_with_bounds(actual))
+        .unwrap_or(actual)
 }
 
 impl Expectation {
@@ -21,14 +37,15 @@ impl Expectation {
         let is_met = actual.is_some_and(|actual| {
             bounds.min.is_none_or(|min| actual >= min) && bounds.max.is_none_or(|max| actual <= max)
         });
-        Self { path: path.into(), bounds: bounds.clone(), actual, is_met }
+        let rounded_actual = actual.map(|actual| round_actual(actual, bounds));
+        Self { path: path.into(), bounds: bounds.clone(), actual, rounded_actual, is_met }
     }
 }
 
 impl std::fmt::Display for Expectation {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self.actual {
-            Some(actual) => write!(formatter, "{} is {}", self.path, (actual * 1e3).round() / 1e3)?,
+        match self.rounded_actual {
+            Some(actual) => write!(formatter, "{} is {actual}", self.path)?,
             None => write!(
                 formatter,
                 "{} is infinite, has no sample or is not in the report",
@@ -55,5 +72,20 @@ mod tests {
         let paths = ["wait.low", "wait.p50", "wait.p99", "wait.max", "wait.typo", "wait"];
         let results = paths.map(|path| Expectation::evaluate(&report, path, &bounds).is_met);
         assert_eq!(results, [false, true, false, false, false, false]);
+    }
+
+    #[test]
+    fn rounding_never_hides_on_which_side_of_a_bound_a_value_is() {
+        for (actual, max, expected) in [
+            (0.000_412_345, 0.0001, "value is 0.0004123, expected at most 0.0001"),
+            (5.000_012_3, 5.0, "value is 5.00001, expected at most 5"),
+            (4.999_987_6, 5.0, "value is 4.99999, expected at most 5"),
+            (123_456.7, 5.0, "value is 123457, expected at most 5"),
+            (0.0, 5.0, "value is 0, expected at most 5"),
+        ] {
+            let bounds = Bounds { min: None, max: Some(max) };
+            let expectation = Expectation::evaluate(&json!({"value": actual}), "value", &bounds);
+            assert_eq!(expectation.to_string(), expected);
+        }
     }
 }
