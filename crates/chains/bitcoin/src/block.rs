@@ -225,7 +225,7 @@ impl RawTransaction {
     }
 
     /// Returns the fields outside MWEB, and the bytes of the MWEB part if there is one.
-    pub(crate) fn decode_parts(&self) -> Option<(Transaction, Option<&[u8]>)> {
+    pub fn decode_parts(&self) -> Option<(Transaction, Option<&[u8]>)> {
         let (mut reader, lock_time) = self.0.split_last_chunk()?;
         let (body, flags) = decode_transaction_prefix(&mut reader).ok()?;
         let mweb_part = reader.strip_prefix(EXTENSION_PREFIX).filter(|_| flags & MWEB_FLAG != 0);

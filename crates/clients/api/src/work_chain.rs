@@ -1,7 +1,7 @@
 //! Blocks and stake of a Bitcoin-family chain, as the RPC returns them. A hash has the digits that
 //! the chain's own node shows.
 
-use pawl_certificate::{Amount, BitcoinHeader, Hash, PublicKey, RawHeader, Seats};
+use pawl_certificate::{Address, Amount, BitcoinHeader, Hash, PublicKey, RawHeader, Seats};
 use pawl_status::{BorderState, OutboxEntry, RefusedFork};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,11 @@ define_methods! {
         /// Returns the node's own view even if it may be behind.
         pub allow_stale: Option<bool>,
     } -> LinearChainView;
+
+    /// Returns a transaction's outputs with their addresses, for display. It is no proof of finality.
+    "pawl_getTransactionContent" GetLinearTransactionContent {
+        pub transaction_hash: Hash,
+    } -> LinearTransactionContent | NotFound | UnknownOutcome;
 
     /// Returns the final stake outputs of a signing key, or null.
     "pawl_getLockedStake" GetLockedStake { pub public_key: PublicKey } -> Option<LockedStake>;
@@ -119,6 +124,25 @@ pub struct LinearChainView {
     pub refused_forks: Vec<RefusedFork>,
     /// The newest checkpoint, for which this answer holds.
     pub checkpoint_height: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LinearTransactionContent {
+    /// The first 1,000 of those that get a receipt.
+    pub outputs: Vec<PaymentOutput>,
+    pub is_coinbase: bool,
+    /// Null while it is pending.
+    pub block_hash: Option<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct PaymentOutput {
+    pub output_index: u32,
+    /// As in its receipt: the SHA-256 hash of its script.
+    pub recipient: Address,
+    /// In Base58Check or Bech32. Null if the script has no such form.
+    pub address: Option<String>,
+    pub unconfirmed_amount: Amount,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

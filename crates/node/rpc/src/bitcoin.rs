@@ -14,6 +14,7 @@ use pawl_store::Store;
 use crate::{
     RpcConfig, RpcServer, ServedEngine,
     address_format::AddressFormat,
+    bitcoin_content::ContentReader,
     bitcoin_transactions::{
         TransactionMethods, forget_transaction, get_deposit_proof, get_transaction,
         send_transaction,
@@ -80,6 +81,8 @@ impl RpcServer<BitcoinGadget> {
             add_node_method(builder, &node, |node, handle, it: GetTransaction| async move {
                 get_transaction(&node, &handle, it.transaction_hash).await
             });
+            let reader = Arc::new(ContentReader::new(node.clone(), network));
+            builder.add_method(move |handle, it| reader.clone().get_content(handle, it));
             add_node_method(builder, &node, get_deposit_proof);
             add_node_method(builder, &node, send_transaction);
             add_node_method(builder, &node, forget_transaction);

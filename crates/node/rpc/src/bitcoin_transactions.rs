@@ -63,6 +63,21 @@ impl TransactionMethods {
         Self { client: client.with_timeout(NODE_TIMEOUT), permits, requests, allows_forget }
     }
 
+    /// Reads the transaction from the block `block_hash`, or else from the mempool.
+    pub(crate) async fn find_raw_transaction(
+        &self,
+        hash: Hash,
+        block_hash: Option<Hash>,
+    ) -> Result<Option<RawTransaction>, CallError> {
+        let _permit = self.permits.acquire().await;
+        let parameters = (NodeHash(hash), 0, block_hash.map(NodeHash));
+        match self.client.call::<String>("getrawtransaction", parameters).await {
+            Ok(digits) => Ok(const_hex::decode(digits).ok().map(|it| RawTransaction(it.into()))),
+            Err(CallError::Refused { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Returns whether the mempool has the transaction, and a tip that is not older than that answer.
     async fn search_mempool(&self, hash: Hash) -> Result<(bool, BlockId), CallError> {
         let _permit = self.permits.acquire().await;

@@ -19,6 +19,7 @@
 mod address_format;
 mod balances;
 mod bitcoin;
+mod bitcoin_content;
 mod bitcoin_transactions;
 mod blocks;
 mod chain_id_preimage;
