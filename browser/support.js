@@ -8,6 +8,7 @@ import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 export const TEST_OPTIONS = { timeout: 600_000 };
+export const WAIT_TIMEOUT_MS = 120_000;
 /** Would add an element and run a script if it were parsed as HTML. */
 export const MARKUP = `</script><img id="injected" src="x" onerror="alert(1)">`;
 
@@ -44,7 +45,7 @@ export async function openPage(context, url) {
   const browser = await chromium.launch({ executablePath, args: CHROMIUM_FLAGS });
   context.after(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
-  page.setDefaultTimeout(120_000);
+  page.setDefaultTimeout(WAIT_TIMEOUT_MS);
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("dialog", (dialog) => problems.push(dialog.message()) && dialog.dismiss());

@@ -29,11 +29,16 @@ function addSigners(height, signers) {
   for (const index of signers) signatures.get(height).set(record.members[index].public_key, true);
 }
 
-async function fetchSignatures(newestHeight) {
+async function fetchSignatures({ checkpoint_height: newestHeight, first_retained_height }) {
+  // The node has restarted from an older disk.
+  if (newestHeight < fetchedHeight) {
+    signatures.clear();
+    fetchedHeight = 0;
+  }
   for (const height of [Math.max(newestHeight, 1), newestHeight + 1]) {
     if (!findRecord(height)) records = [await callRpc("pawl_getCommittee", { height }), ...records.slice(0, 1)];
   }
-  const height = Math.max(fetchedHeight, newestHeight - HISTORY_LENGTH) + 1;
+  const height = Math.max(fetchedHeight, newestHeight - HISTORY_LENGTH, first_retained_height - 1) + 1;
   if (height > newestHeight) return;
   // A certificate needs only a quorum. Other signers may appear in the `participation` of a later checkpoint.
   for (const { checkpoint, signers } of await callRpc("pawl_getCertificates", {
@@ -108,17 +113,20 @@ function describeSigner(signer) {
   if (!signer) return "This node does not sign.";
   const state = signer.state.replace("_", " ") + (signer.reason ? ` (${signer.reason})` : "");
   const text = `This node's signer: ${state}, ${signer.seats} seats, round ${signer.round}; ${signer.reachable_seats} seats reachable.`;
-  const isWorking = ["active", "standby"].includes(signer.state);
+  const isWorking = signer.is_ready || signer.state === "standby";
   return isWorking ? text : createElement("strong", { class: "unfinalized" }, text);
 }
 
 /** `isOutdated` means that the newest signatures say nothing about the present. */
 export async function updateCommittee(status, isOutdated) {
   getElement("committee").classList.toggle("outdated", isOutdated);
-  await fetchSignatures(status.checkpoint_height);
+  await fetchSignatures(status);
   const record = findRecord(status.checkpoint_height + 1);
   const heights = `checkpoints ${formatInteger(record.first_height)} to ${formatInteger(record.last_height)}`;
-  setChildren("term", `term ${formatInteger(record.term)} · ${heights} · ${record.members.length} members`);
+  setChildren(
+    "term",
+    `term ${formatInteger(record.term)} · ${heights} · ${record.members.length} ${record.members.length === 1 ? "member" : "members"}`,
+  );
   setChildren("signer", describeSigner(status.signer));
   renderSeats(findRecord(Math.max(status.checkpoint_height, 1)), status, isOutdated);
   renderMembers(record, status.signer?.public_key);

@@ -1,4 +1,5 @@
 // Lists the transfers to an address, from the newest checkpoint back to the oldest.
+import { formatAmount, network } from "./chain.js";
 import { describeCreditTime } from "./credit-time.js";
 import {
   createCode,
@@ -10,14 +11,28 @@ import {
   formatInteger,
 } from "./dom.js";
 import { createStatusBadge } from "./lookup-transaction.js";
-import { callRpc, findItem } from "./rpc.js";
+import { callRpc } from "./rpc.js";
 
-export const DEPOSITS_PER_PAGE = 20;
+const ROWS_PER_PAGE = 20;
+/** The greatest `limit` of `pawl_getUnfinalizedTransfers`. */
+const MAX_UNFINALIZED_COUNT = 1000;
 /** The search pauses after this long, so that its progress is shown. */
 const SEARCH_STEP_MS = 500;
 
 /** `deposits` are all from `newestHeight` back to the position `next`, which is null at the end. */
-export const createSearch = () => ({ deposits: [], newestHeight: 0, next: null, limit: DEPOSITS_PER_PAGE });
+export const createSearch = () => ({
+  deposits: [],
+  newestHeight: 0,
+  next: null,
+  limits: { final: ROWS_PER_PAGE, unfinalized: ROWS_PER_PAGE },
+});
+
+/** `list` is the `data-list` of the button that asks for more rows. */
+export function extendSearch(search, list) {
+  search.limits[list] += ROWS_PER_PAGE;
+}
+
+const createMoreButton = (list, text) => createParagraph(createElement("button", { "data-list": list }, text));
 
 const getNextPosition = (result) =>
   result.next_height === null ? null : { height: result.next_height, end_index: result.next_end_index };
@@ -31,7 +46,7 @@ async function addNewDeposits(search, address) {
 }
 
 const hasOlderHistory = (search, status) => search.next?.height >= status.first_retained_height;
-const isSearching = (search, status) => hasOlderHistory(search, status) && search.deposits.length < search.limit;
+const isSearching = (search, status) => hasOlderHistory(search, status) && search.deposits.length < search.limits.final;
 
 async function addOldDeposits(search, address, status) {
   for (const endMs = performance.now() + SEARCH_STEP_MS; isSearching(search, status) && performance.now() < endMs;) {
@@ -44,8 +59,8 @@ async function addOldDeposits(search, address, status) {
 async function describeCoverage(search, status) {
   if (isSearching(search, status))
     return createNote(`Searching checkpoint ${formatInteger(search.next.height)} and older ones…`);
-  if (hasOlderHistory(search, status) || search.deposits.length > search.limit)
-    return createParagraph(createElement("button", { id: "older-deposits" }, "Show older deposits"));
+  if (hasOlderHistory(search, status) || search.deposits.length > search.limits.final)
+    return createMoreButton("final", "Show older deposits");
   const { links } = await callRpc("pawl_getRecovery");
   const chainStart = links.length ? "the recovery of this chain. Look up an earlier one by its hash" : "genesis";
   const start = search.next
@@ -54,49 +69,51 @@ async function describeCoverage(search, status) {
   return createNote(`${search.deposits.length ? "No older" : "No final"} deposit since ${start}.`);
 }
 
-async function createTransferTable(status, amountHeading, transfers) {
-  const describeTime = ({ checkpoint_height, certified_time_ms }) =>
-    certified_time_ms
-      ? describeCreditTime(status, checkpoint_height, certified_time_ms)
-      : checkpoint_height
-        ? `checkpoint ${checkpoint_height}`
-        : "not yet";
-  const createRow = async (transfer) => [
+/** Beside a Bitcoin-family chain, a memo is not written by the payer. */
+function createTransferTable(amountHeading, transfers, times) {
+  const createRow = (transfer, index) => [
     createStatusBadge(transfer.status ?? "final"),
-    formatInteger(transfer.amount ?? transfer.unconfirmed_amount),
-    await describeTime(transfer),
+    formatAmount(transfer.amount ?? transfer.unconfirmed_amount),
+    times?.[index] ?? "not yet",
     createCode(transfer.transaction_hash),
-    createMemo(transfer.memo),
+    ...(network ? [] : [createMemo(transfer.memo)]),
   ];
-  const headings = ["Status", amountHeading, "Creditable no later than", "Transaction", "Memo"];
-  const rows = [];
-  for (const transfer of transfers) rows.push(await createRow(transfer));
-  return rows.length ? [createTable(headings, rows)] : [];
+  const headings = ["Status", amountHeading, "Creditable since", "Transaction", ...(network ? [] : ["Memo"])];
+  return transfers.length ? [createTable(headings, transfers.map(createRow))] : [];
+}
+
+async function describeDeposits(search) {
+  const deposits = search.deposits.slice(0, search.limits.final);
+  const times = [];
+  for (const { checkpoint_height: height, certified_time_ms: timeMs } of deposits)
+    times.push(timeMs ? await describeCreditTime(height, timeMs) : `checkpoint ${formatInteger(height)}`);
+  return createTransferTable("Amount", deposits, times);
+}
+
+/** `transfers` precede the final deposits of `search`, so some of them can be among those. */
+function describeUnfinalized(search, transfers) {
+  const finalHashes = new Set(search.deposits.map((deposit) => deposit.transaction_hash));
+  const limit = search.limits.unfinalized;
+  const rows = transfers.slice(0, limit).filter((transfer) => !finalHashes.has(transfer.transaction_hash));
+  const table = createTransferTable("Unconfirmed amount", rows);
+  if (transfers.length > limit) return [...table, createMoreButton("unfinalized", "Show more unfinalized transfers")];
+  const note = `Unfinalized transfers found: ${formatInteger(rows.length)}. That search is bounded; look up a missing one by its hash.`;
+  return [...table, createNote(note)];
 }
 
 /** Advances `search`, and returns the elements that show it. */
 export async function describeAddress(status, address, search) {
-  const transfers = (await findItem("pawl_getUnfinalizedTransfers", { address, limit: DEPOSITS_PER_PAGE })) ?? [];
+  const limit = Math.min(search.limits.unfinalized + 1, MAX_UNFINALIZED_COUNT);
+  const transfers = await callRpc("pawl_getUnfinalizedTransfers", { address, limit });
   await addNewDeposits(search, address);
   await addOldDeposits(search, address, status);
-  const account = await findItem("pawl_getAccount", { address, block: "finalized" });
-  const finalHashes = new Set(search.deposits.map((deposit) => deposit.transaction_hash));
-  const introduction = [
-    address.startsWith("0x") && "This node has no transaction with this hash.",
-    account
-      ? `As an address, its final balance is ${formatInteger(account.balance)}.`
-      : "A payment to an address is listed once it is mined, but not a coinbase output that is final and immature.",
-  ]
-    .filter(Boolean)
-    .join(" ");
+  const introduction = network
+    ? "A payment to an address is listed once it is mined, but not a coinbase output that is final and immature."
+    : `As an address, its final balance is ${formatAmount((await callRpc("pawl_getAccount", { address })).balance)}.`;
   return [
     createParagraph(introduction),
-    ...(await createTransferTable(
-      status,
-      "Unconfirmed amount",
-      transfers.filter((transfer) => !finalHashes.has(transfer.transaction_hash)),
-    )),
-    ...(await createTransferTable(status, "Amount", search.deposits.slice(0, search.limit))),
+    ...describeUnfinalized(search, transfers),
+    ...(await describeDeposits(search)),
     await describeCoverage(search, status),
   ];
 }

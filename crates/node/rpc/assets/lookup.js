@@ -1,4 +1,5 @@
 // Looks up a transaction, an address or a signer's key, and repeats that with each status.
+import { formatAmount, network, resetState } from "./chain.js";
 import { summarizeMember } from "./committee.js";
 import {
   createBadge,
@@ -9,16 +10,22 @@ import {
   getElement,
   setChildren,
 } from "./dom.js";
-import { createSearch, DEPOSITS_PER_PAGE, describeAddress } from "./lookup-address.js";
+import { createSearch, describeAddress, extendSearch } from "./lookup-address.js";
 import { describeTransaction } from "./lookup-transaction.js";
 import { findItem } from "./rpc.js";
 
-const PRUNED_CODE = 1007;
+/** By error code, why the node cannot tell whether a hash is that of a transaction. */
+const UNKNOWN_HASH_REASONS = {
+  1007: "it may be in history that this node has pruned",
+  1014: "it may be in history from before a recovery, which this node lacks",
+  1015: "it may be in a block that this node has yet to read",
+};
 const INVALID_PARAMETER_CODE = -32602;
 const KEY_DIGIT_COUNT = 96;
 /** Base58Check or Bech32. Only the node knows the formats of its chain. */
 const WORK_CHAIN_ADDRESS = /^(?!0x|[0-9a-f]*$)[0-9a-z]{26,130}$/i;
 const EXPECTATION = "Expected a transaction hash or an address (64 hexadecimal digits), or a signer's key (96).";
+const CONFLICT_TEXT = " The node has seen conflicting certificates. Credit nothing, whatever another node says.";
 /** What a paste from a log, a spreadsheet or a chat adds. */
 const STRAY_CHARACTERS = /[\s\p{Cf}\p{Pi}\p{Pf}"'`„<>()[\],;.]/gu;
 
@@ -37,7 +44,7 @@ async function describeSigner(public_key) {
   return [
     createParagraph("This is a signer's key."),
     createFields({
-      Stake: formatInteger(stake.amount),
+      Stake: formatAmount(stake.amount),
       Seats: [formatInteger(stake.seats), stake.seats && summarizeMember(public_key)].filter(Boolean).join(", "),
       State: conditions.find(Boolean) ?? "Locked",
       Owner: stake.owner && createCode(stake.owner),
@@ -54,28 +61,33 @@ function describeAddressOrError({ address, search }) {
   );
 }
 
-async function describeWorkChainAddress(current) {
-  if (!(await findItem("pawl_getWorkChain"))) return [createParagraph(EXPECTATION)];
-  return describeAddressOrError(current);
+async function describeHash(current) {
+  let transaction;
+  try {
+    transaction = await findItem("pawl_getTransaction", { transaction_hash: current.hex });
+  } catch (error) {
+    const reason = UNKNOWN_HASH_REASONS[error.code];
+    if (!reason) throw error;
+    const note = createParagraph(createBadge("", "unknown"), ` As a transaction, ${reason}.`);
+    return [note, ...(await describeAddressOrError(current))];
+  }
+  if (!transaction)
+    return [
+      createParagraph("This node has no transaction with this hash."),
+      ...(await describeAddressOrError(current)),
+    ];
+  if (transaction.status !== "final") return describeTransaction(status, transaction);
+  // The proofs are fetched once, and shown only while the node repeats its answer.
+  const key = JSON.stringify(transaction);
+  if (current.final?.key !== key) current.final = { key, content: await describeTransaction(status, transaction) };
+  return current.final.content;
 }
 
 async function describeLookup(current) {
   if (!status) throw new Error("the node does not answer");
-  if (status.finality === "conflict") throw new Error("the node has seen conflicting certificates");
-  if (current.finalContent) return current.finalContent;
-  if (!current.hex) return describeWorkChainAddress(current);
-  if (current.hex.length === KEY_DIGIT_COUNT + 2) return describeSigner(current.hex);
-  let pruningNotes = [];
-  const transaction = await findItem("pawl_getTransaction", { transaction_hash: current.hex }).catch((error) => {
-    if (error.code !== PRUNED_CODE) throw error;
-    pruningNotes = [
-      createParagraph(createBadge("", "unknown"), " As a transaction, it may be in history that this node has pruned."),
-    ];
-  });
-  if (!transaction) return [...pruningNotes, ...(await describeAddressOrError(current))];
-  const content = await describeTransaction(status, transaction);
-  if (transaction.status === "final") current.finalContent = content;
-  return content;
+  if (status.finality === "conflict") return [createParagraph(createBadge("", "unknown"), CONFLICT_TEXT)];
+  if (!current.hex) return network ? describeAddressOrError(current) : [createParagraph(EXPECTATION)];
+  return current.hex.length === KEY_DIGIT_COUNT + 2 ? describeSigner(current.hex) : describeHash(current);
 }
 
 /** Repeats the current lookup, if there is one. `newestStatus` is null if the node has not answered. */
@@ -101,13 +113,12 @@ getElement("query").addEventListener("input", () => {
 });
 
 getElement("lookup-result").addEventListener("click", ({ target }) => {
-  if (target.id !== "older-deposits") return;
-  lookup.search.limit += DEPOSITS_PER_PAGE;
+  if (!target.dataset.list) return;
+  extendSearch(lookup.search, target.dataset.list);
   updateLookup(status);
 });
 
-getElement("lookup").addEventListener("submit", (event) => {
-  event.preventDefault();
+function startLookup() {
   const text = getElement("query").value.replace(STRAY_CHARACTERS, "");
   const digits = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{96})$/i.exec(text)?.[1];
   // The case of an address's letters is its checksum.
@@ -116,5 +127,15 @@ getElement("lookup").addEventListener("submit", (event) => {
     : WORK_CHAIN_ADDRESS.test(text) && { address: text };
   lookup = subject ? { ...subject, search: createSearch() } : null;
   setChildren("lookup-result", createParagraph(lookup ? "Looking up…" : EXPECTATION));
+}
+
+getElement("lookup").addEventListener("submit", (event) => {
+  event.preventDefault();
+  startLookup();
   updateLookup(status);
 });
+
+if (resetState?.query) {
+  getElement("query").value = resetState.query;
+  startLookup();
+}

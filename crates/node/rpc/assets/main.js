@@ -1,25 +1,24 @@
 // Polls the node and shows its status. A hidden page polls only the status, for its title.
+// No view reads the browser's wall clock: the present is the `time_ms` of the newest status.
+import { checkChain, network } from "./chain.js";
 import { updateCommittee } from "./committee.js";
+import { recordStatus } from "./credit-time.js";
 import { updateDag } from "./dag.js";
 import { createElement, createShortHex, formatDuration, formatInteger, getElement, setChildren } from "./dom.js";
 import { assessHealth, isHealthy } from "./health.js";
 import { updateLookup } from "./lookup.js";
-import { callRpc, findItem } from "./rpc.js";
+import { renderNotices } from "./notices.js";
+import { callRpc } from "./rpc.js";
 import { updateWait } from "./wait.js";
+import { renderWorkNodes } from "./work-nodes.js";
 
 const POLL_INTERVAL_MS = 1000;
 const HIDDEN_POLL_INTERVAL_MS = 5000;
 /** The poll interval grows with the blocks in view, so that a very large epoch costs the node little more. */
 const MAX_BLOCKS_PER_INTERVAL = 200;
 
-const DEFENSE_TEXT =
-  "Defense is on: a miner has been leaving out transactions, so the committee selects among forks. " +
-  "Mined blocks are replaced more often. Final deposits are unaffected.";
-
 /** The blocks in view. */
 let blocks = [];
-/** Null once the node has answered that it runs the built-in chain. */
-let workChain;
 let pollTimer = null;
 
 function renderState(state, reason) {
@@ -34,8 +33,9 @@ function renderState(state, reason) {
 function renderStatus(status, { state, reason, lagMs }) {
   const { checkpoint_height, checkpoint_age_ms } = status;
   renderState(state, reason);
-  setChildren("defense", ...(status.is_defending ? [DEFENSE_TEXT] : []));
-  setChildren("chain", "chain ", createShortHex(status.chain_id));
+  renderNotices(status);
+  renderWorkNodes(status.work_chain);
+  setChildren("chain", network ? `${network} · chain ` : "chain ", createShortHex(status.chain_id));
   const figures = [
     [
       "Checkpoint",
@@ -48,7 +48,7 @@ function renderStatus(status, { state, reason, lagMs }) {
     [
       "Unfinalized blocks",
       formatInteger(status.unfinalized_block_count),
-      `confirmation delay ${formatDuration(status.confirmation_delay_ms)}`,
+      `delay ${formatDuration(status.confirmation_delay_ms)}`,
     ],
     ["Pending transactions", formatInteger(status.pending_transaction_count), "not yet mined"],
     ["Peers", formatInteger(status.peer_count), "connected"],
@@ -63,21 +63,24 @@ function renderStatus(status, { state, reason, lagMs }) {
   setChildren("figures", ...figures.map(createFigure));
 }
 
-async function updateViews(status, statusTimeMs, { state }) {
+async function updateViews(status, { state }) {
   const isOutdated = !isHealthy(state) && !(state === "late" && status.finality === "advancing");
   [blocks] = await Promise.all([updateDag(status), updateCommittee(status, isOutdated)]);
-  updateWait(status, statusTimeMs, blocks);
+  updateWait(status, blocks);
 }
 
 async function pollNode() {
   pollTimer = null;
   let status = null;
   try {
-    status = await callRpc("pawl_getStatus");
-    if (workChain !== null) workChain = await findItem("pawl_getWorkChain");
-    const health = assessHealth(status, blocks, workChain);
+    const result = await callRpc("pawl_getStatus");
+    if (!(await checkChain(result))) return;
+    status = result;
+    recordStatus(status);
+    const health = assessHealth(status, blocks);
     renderStatus(status, health);
-    if (!document.hidden) await updateViews(status, Date.now(), health);
+    // In a conflict, the node's view of what is final may be the abandoned one.
+    if (!document.hidden && status.finality !== "conflict") await updateViews(status, health);
   } catch (error) {
     // An error with a code is an answer of the node, to the call for one view.
     const state = status && error.code ? "incomplete" : "unreachable";

@@ -9,6 +9,8 @@ export async function callRpc(method, params = {}) {
     headers: { "content-type": "application/json" },
     body: JSON.stringify({ jsonrpc: "2.0", id: 1, method, params }),
     signal: AbortSignal.timeout(TIMEOUT_MS),
+  }).catch((error) => {
+    throw error.name === "TimeoutError" ? new Error(`no answer to ${method} within ${TIMEOUT_MS / 1000} s`) : error;
   });
   if (!response.ok) throw new Error(`HTTP status ${response.status}`);
   const { result, error } = await response.json();

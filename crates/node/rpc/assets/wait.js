@@ -11,7 +11,7 @@ let previousCheckpointHeight;
 /** How long the oldest unfinalized block had waited at the last status that was not `syncing`. */
 let unfinalizedWaitMs = null;
 
-function addSample(status, statusTimeMs, blocks) {
+function addSample(status, blocks) {
   if (status.finality === "syncing") return;
   const isFinal = status.checkpoint_height > previousCheckpointHeight;
   previousCheckpointHeight = status.checkpoint_height;
@@ -22,9 +22,9 @@ function addSample(status, statusTimeMs, blocks) {
   // Both are lower bounds on the longest wait. The checkpoint's time can precede a pause, and its pivot can follow one.
   const finalWaitsMs = [
     unfinalizedWaitMs,
-    computeWaitMs(status.finalized_height, statusTimeMs - status.checkpoint_age_ms),
+    computeWaitMs(status.finalized_height, status.time_ms - status.checkpoint_age_ms),
   ];
-  unfinalizedWaitMs = computeWaitMs(status.finalized_height + 1, statusTimeMs);
+  unfinalizedWaitMs = computeWaitMs(status.finalized_height + 1, status.time_ms);
   const waitsMs = (isFinal ? finalWaitsMs : [unfinalizedWaitMs]).filter((waitMs) => waitMs !== null);
   if (!waitsMs.length || (!isFinal && status.finality !== "paused")) return;
   const waitMs = Math.max(...waitsMs);
@@ -43,8 +43,8 @@ function summarizeSamples() {
   return `median ${formatDuration(waits[waits.length >> 1])} · maximum ${formatDuration(waits.at(-1))}`;
 }
 
-export function updateWait(status, statusTimeMs, blocks) {
-  addSample(status, statusTimeMs, blocks);
+export function updateWait(status, blocks) {
+  addSample(status, blocks);
   const width = getElement("wait").clientWidth;
   // After a resize, this scales the plot until the next poll redraws it.
   getElement("wait").setAttribute("viewBox", `0 0 ${width} ${PLOT_BOTTOM + 20}`);

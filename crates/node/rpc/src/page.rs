@@ -13,6 +13,7 @@ pub(crate) fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
         "/" => ("text/html; charset=utf-8", include_str!("../assets/index.html")),
         "/style.css" => ("text/css; charset=utf-8", include_str!("../assets/style.css")),
         "/main.js" => (SCRIPT_TYPE, include_str!("../assets/main.js")),
+        "/chain.js" => (SCRIPT_TYPE, include_str!("../assets/chain.js")),
         "/committee.js" => (SCRIPT_TYPE, include_str!("../assets/committee.js")),
         "/credit-time.js" => (SCRIPT_TYPE, include_str!("../assets/credit-time.js")),
         "/dag.js" => (SCRIPT_TYPE, include_str!("../assets/dag.js")),
@@ -22,8 +23,11 @@ pub(crate) fn find_asset(path: &str) -> Option<(&'static str, &'static str)> {
         "/lookup.js" => (SCRIPT_TYPE, include_str!("../assets/lookup.js")),
         "/lookup-address.js" => (SCRIPT_TYPE, include_str!("../assets/lookup-address.js")),
         "/lookup-transaction.js" => (SCRIPT_TYPE, include_str!("../assets/lookup-transaction.js")),
+        "/notices.js" => (SCRIPT_TYPE, include_str!("../assets/notices.js")),
+        "/proofs.js" => (SCRIPT_TYPE, include_str!("../assets/proofs.js")),
         "/rpc.js" => (SCRIPT_TYPE, include_str!("../assets/rpc.js")),
         "/wait.js" => (SCRIPT_TYPE, include_str!("../assets/wait.js")),
+        "/work-nodes.js" => (SCRIPT_TYPE, include_str!("../assets/work-nodes.js")),
         _ => return None,
     })
 }
