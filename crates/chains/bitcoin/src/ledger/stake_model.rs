@@ -294,3 +294,18 @@ fn excluded_key_leaves_a_table_that_is_read_again() {
     network.end_day();
     assert_eq!(network.compute_share(|index| index == 1), 0.0);
 }
+
+/// The large lock stops counting on day 17. Version 4 then leaves the seats with their holders.
+#[test]
+fn upgrade_from_version_4_gives_no_seats_to_a_trivial_stake() {
+    for upgrade_day in [10, 20] {
+        let mut network = Network::new(4, &[(0, 1_000_000, 30), (FIRST_ATTACKER_KEY, 1000, 1000)]);
+        network.run_until(upgrade_day);
+        (network.genesis.version, network.stakes.version, network.handoff.version) = (5, 5, 5);
+        network.run_until(upgrade_day + 9 * PERIOD_DAYS);
+        assert!(compute_attacker_share(&network) < 0.001, "upgrade on day {upgrade_day}");
+        // A lock that version 4 has retired does not return, and so counts as withdrawn.
+        network.run_until(upgrade_day + 12 * PERIOD_DAYS);
+        assert_eq!(compute_attacker_share(&network) == 1.0, upgrade_day == 20);
+    }
+}
