@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::{FileExt, PermissionsExt},
+    os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -227,7 +227,8 @@ impl GuardStore for SqliteGuardStore {
     fn probe_disk(&mut self) -> StoreResult<()> {
         let sync_probe_file = || {
             let path = self.directory.join(PROBE_NAME);
-            let file = File::options().write(true).create(true).truncate(false).open(path)?;
+            let file =
+                File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
             file.write_all_at(&[0], 0)?;
             file.sync_data()
         };

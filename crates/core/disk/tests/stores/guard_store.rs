@@ -35,6 +35,7 @@ fn guard_is_missing_until_the_first_save_and_private() {
     let mut store = SqliteGuardStore::open(&path).unwrap();
     store.save_record(b"first").unwrap();
     store.save_record(b"second").unwrap();
+    store.probe_disk().unwrap();
     assert_eq!(store.load_record().unwrap().unwrap(), b"second");
     let files = fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path());
     for file in files.chain([path]) {
@@ -166,4 +167,19 @@ fn guard_written_by_626f18d_opens() {
     let bytes = load_record(copy_directory(&fixture).path()).unwrap().unwrap();
     let record = GuardRecord::from_bytes(&bytes, &PUBLIC_KEY.parse().unwrap()).unwrap();
     assert_eq!(record.get_last_signed_height(), 2);
+}
+
+#[test]
+fn failed_probe_names_the_directory_and_does_not_affect_the_record() {
+    let (directory, _) = create_guards();
+    let mut store = SqliteGuardStore::open(directory.path()).unwrap();
+    let probe_path = directory.path().join("guard.probe");
+    fs::create_dir(&probe_path).unwrap();
+    let error = store.probe_disk().unwrap_err().to_string();
+    assert!(error.contains("guard_directory"), "{error}");
+    store.save_record(b"after the probe").unwrap();
+    fs::remove_dir(&probe_path).unwrap();
+    store.probe_disk().unwrap();
+    drop(store);
+    assert_eq!(load_record(directory.path()).unwrap().unwrap(), b"after the probe");
 }
