@@ -125,7 +125,7 @@ struct Model {
     /// The addresses that have had the role `deposit` by the operator's mistake.
     mistaken_addresses: BTreeSet<Address>,
     backup_count: u64,
-    /// The credits that were absent until a restore brought them back with their old ids. Only the
+    /// The credits whose rows were lost until a restore brought them back with their old ids. Only the
     /// comparison finds one that the accounting has passed meanwhile.
     returned_keys: BTreeSet<TransferKey>,
     has_pruned_nodes: bool,
@@ -326,9 +326,13 @@ impl Model {
         self.set_first_retained_height(0);
         let index =
             self.random.random_range(self.backup_count.saturating_sub(3)..self.backup_count);
-        let previous_keys = self.read_keys("pawl_credits");
+        let query =
+            "SELECT CAST(id AS text), transaction_hash || ':' || output_index FROM pawl_credits";
+        let previous_rows = self.database.query_rows(query);
         restore_backup(&self.database, index);
-        self.returned_keys.extend(&self.read_keys("pawl_credits") - &previous_keys);
+        let rows =
+            self.database.query_rows(query).into_iter().filter(|row| !previous_rows.contains(row));
+        self.returned_keys.extend(rows.map(|row| parse_transfer_key(&row[1]).unwrap()));
     }
 
     fn back_up_database(&mut self) {
@@ -418,13 +422,17 @@ impl Model {
             4..7 => self.back_up_database(),
             7 | 8 => self.restore_database(),
             9 => {
+                // No pending backfill may do the repair's work.
+                self.run_instances(true);
                 let tables = ["pawl_credits", "pawl_internal_transfers", "pawl_address_changes"];
-                for table in tables.sample(&mut self.random, 2) {
+                let table_count = self.random.random_range(1..3);
+                for table in tables.sample(&mut self.random, table_count) {
                     let column = if *table == tables[2] { "address" } else { "transaction_hash" };
                     let digit = self.random.random_range(1..8);
                     self.database
                         .execute_sql(&format!("DELETE FROM {table} WHERE {column} < '0x{digit}'"));
                 }
+                self.run_instances(true);
             }
             10 => self.set_first_retained_height(self.read_cursor().1),
             11 => self.set_first_retained_height(0),

@@ -50,21 +50,25 @@ fn outdated_file_hides_no_deposit(database: TestDatabase) {
     assert_all_credited(&setup, &database, 9);
 }
 
-/// The backup also lacks the role of the hot wallet 3, which the first file has listed.
+/// The backup also lacks the role of the hot wallet 3, which the first file has listed. The restore leaves
+/// the cursor as it is, and the next checkpoint pays that wallet.
 fn restore_while_running_loses_no_listed_address(database: TestDatabase) {
     let setup = create_setup(9, &[2, 3]);
-    setup.run_until(&database, 1).unwrap();
+    setup.node.set_final_height(6);
+    setup.run_until(&database, 6).unwrap();
     create_backup(&database, 0);
     setup.watch_recipients(&[0, 1]);
     setup.list_own_addresses(&[3]);
+    // The backfill takes two commits.
     let restore_once = |commit_count| {
-        if commit_count == 1 {
+        if commit_count == 2 {
             restore_backup(&database, 0);
+            setup.node.set_final_height(9);
         }
     };
     run_with(setup.create_config(&database, 9), restore_once).unwrap();
     let mut expected = setup.list_receipts(9);
-    expected.retain(|receipt| receipt.recipient != Address([3; 32]));
+    expected.retain(|receipt| *receipt != create_receipt(71));
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
 }
 
