@@ -29,6 +29,8 @@ These were rejected in a Python model, before any Rust (failing seeds of 1,000):
 
 ## The oracle on the real service
 
+The registry's size is in `address-registry.md`.
+
 `tests/service/model.rs` ports that model: real databases, certificates and streams, two instances, a node that lags and omits receipts.
 
 The binary of b94fd333 got the model's workload on SQLite, for one chain and with no fault but late listing, since it has no commands for the others.
@@ -41,7 +43,16 @@ Its one list had the deposit and own addresses. Measured on processes, with 50 s
 | Bitcoin family | In time | 41 | 0 | 9 |
 | Bitcoin family | Late | 37 | 9 | 4 |
 
-The new service passes the seeds that the test runs, with all faults, on both databases.
+With all faults, the new service passed 212 seeds on SQLite and 8 on PostgreSQL. Planted faults failed these of 12 seeds: counted ids 7, no backfill after
+a registration 12, own addresses credited 12, no scan after a wrong row count 0. That last one was hidden by backfills that were pending anyway; the model
+now drains them before it deletes rows, and 6 seeds fail.
+
+On processes, two scripts of independent testers (models) passed, each once. Beside Litecoin, with automatic change, 10 bumped withdrawals, 32 sweeps of which 15 came
+out of MWEB, and 15 kills, 12,287 outputs had one credit each and the 42 own payments none. On the built-in chain, with 69 faults of the services and PostgreSQL
+and 14 of nodes, six instances agreed with the ledger on 6,937 transfers, and 427 withdrawals were each paid once.
+
+The crate's `src` went from 6,596 to 6,173 lines in that commit, with six new commands. The estimate had been 1,800 fewer, and had counted neither those
+commands nor the migration.
 
 ## Where the code departs from the model
 
@@ -77,3 +88,14 @@ The service writes nothing in that history, so no choice of ids helps.
 - The progress of a large file's registration was first meant to be in memory. A restore between two steps would then have recorded the file
   as complete without its first addresses. The progress is in the state, so it is restored with the rows.
 - While `--own-addresses` was invalid, the deposit file was not read, and a scan waited for that file after a restore: a stop by one bad line, again.
+
+An independent tester (a model) and the older reproductions then found these in the first version:
+
+| Find | Remedy |
+|---|---|
+| A migrated database waited for a proof of the chain's origin, which nodes of the previous release cannot give. | Only an unused database waits. |
+| A held transfer that a recovery had lost could be resolved as a credit. | The move marks it. |
+| A file's line and `set-role` kept the late start of `--unused`. | A line equals `register` without it, as in the Python model. I had dropped that to spare a backfill. |
+| `--rescan` silently omitted a halted chain whose start release 0.2.0 had not stored. | It asks for `--rescan-from`. "Not guessed" must not mean "not mentioned". |
+| The new views make `pg_restore --clean` of an older dump duplicate rows. The service then refuses to start. | The manual restores into an empty database. Views over SQL functions would have no dependency, but must name their schema, and would silently read the old one after a copy. |
+| A restore loses `set-role own`, and own coins are credited before it is repeated. | No code can tell. The manual repeats it before the start, and lists the address in `--own-addresses`. |

@@ -154,6 +154,9 @@ impl Additions {
                     changed_addresses.push(*address);
                     Entry { role, ..entry }
                 }
+                Some(entry) if entry.role == role => {
+                    Entry { first_position: Position::MIN, ..entry }
+                }
                 entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
             })
         })?;

@@ -125,24 +125,31 @@ impl LiveStream {
         self.stream.get_cursor().checkpoint_height - self.pending.len() as u64
     }
 
+    /// Returns whether the pending checkpoints wait for a node's proof of the chain's origin.
+    pub fn is_awaiting_origin(&self, state: &State) -> bool {
+        state.is_unused()
+            && self.origin_request.as_ref().is_some_and(|it| it.get_origin().is_none())
+    }
+
     /// Returns how many of the pending checkpoints the cursor may pass now. The others wait, and the
     /// worker asks again within a second, while the backfill and the address files continue.
     ///
     /// Every condition on the cursor's advance belongs here. It runs outside the database's lock.
     pub fn count_admitted_checkpoints(&mut self, state: &State, nodes: &Nodes) -> Result<usize> {
-        if !self.pending.is_empty() && may_lack_history(state) {
+        if may_lack_history(state) && (self.origin_request.is_some() || !self.pending.is_empty()) {
+            // Nodes of earlier releases cannot prove the origin, so a database that is in use does not wait.
+            let should_wait = self.origin_request.is_none() || state.is_unused();
             let request = self
                 .origin_request
                 .get_or_insert_with(|| nodes.request_origin(state.cursor.chain_id));
-            let Some(ChainOrigin { recovery_point, .. }) = nodes.poll_origin(request) else {
-                return Ok(0);
-            };
-            if let Some(point) = recovery_point {
-                bail!(
+            match if should_wait { nodes.poll_origin(request) } else { request.get_origin() } {
+                Some(ChainOrigin { recovery_point: Some(point), .. }) => bail!(
                     "this chain continues the halted chain {}, which the database has not read; \
                      add --recovery-history to credit its deposits too, or --start-height 1 to skip them",
                     point.chain_id
-                );
+                ),
+                None if state.is_unused() => return Ok(0),
+                _ => {}
             }
         }
         Ok(self.pending.len())
@@ -186,7 +193,8 @@ impl LiveStream {
                 cursor.min_confirmation_delay_ms.map(|own_ms| own_ms.max(minimum_ms)).or(stored_ms);
         }
         // The chain id has proven that no chain precedes it.
-        if may_lack_history(state) && self.origin_request.is_some() {
+        let origin = self.origin_request.as_ref().and_then(OriginRequest::get_origin);
+        if may_lack_history(state) && origin.is_some_and(|it| it.recovery_point.is_none()) {
             state.first_position = Position { height: 1, ..start };
         }
         state.add_unscanned(start..Position::MAX);

@@ -42,6 +42,12 @@ pub(crate) struct OriginRequest {
     _task: JoinSet<()>,
 }
 
+impl OriginRequest {
+    pub fn get_origin(&self) -> Option<ChainOrigin> {
+        *self.origin.borrow()
+    }
+}
+
 /// Follows the handoffs from the term that `trusted` starts. Returns the start of the last term up to
 /// that of `height` that `client` proves, and whether it is the term of `height`.
 async fn follow_handoffs(
@@ -142,7 +148,7 @@ impl Nodes {
         let wait =
             async { _ = timeout(RETRY_INTERVAL, request.origin.wait_for(Option::is_some)).await };
         self.runtime.block_on(wait);
-        *request.origin.borrow()
+        request.get_origin()
     }
 
     pub fn start_enforcing_node_check(&self) -> EnforcingNodeCheck {

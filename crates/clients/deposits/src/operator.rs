@@ -12,6 +12,7 @@ use crate::{
         Entry, REGISTRATION_CHUNK_SIZE, load_entries, pause_registration, sort_addresses,
         update_entries,
     },
+    schema::LOST_REVIEW_VALUE,
     state::{State, count_checkpoints},
     store::Store,
     watchdog::Watchdog,
@@ -111,6 +112,8 @@ RegistrationStart::From(name) => state.find_position(name)?,
         self.store.update_state(|store, state| {
             check_addresses(&addresses, state)?;
             update_entries(store, state, &addresses, |_, entry| {
+                // The position of a foreign address has excluded no transfer.
+                let entry = entry.filter(|it| it.role != Role::Foreign);
                 Ok(Entry {
                     role,
                     is_explicit: true,
@@ -147,6 +150,12 @@ RegistrationStart::From(name) => state.find_position(name)?,
             }
             let row = find_row(store, INTERNAL_TRANSFERS_TABLE, key)?
                 .context("the transfer has no row")?;
+            let query =
+                format!("SELECT is_reviewed FROM pawl_internal_transfers WHERE id = {}", row.id);
+            ensure!(
+                !should_credit || store.scan_number(&query)? != Some(LOST_REVIEW_VALUE),
+                "a recovery has lost the transfer, so the chain does not have its money"
+            );
             let role =
                 load_entries(store, state, [row.recipient])?.get(&row.recipient).map(|it| it.role);
             let statement = format!(

@@ -16,7 +16,8 @@ use crate::{
     position::Position,
     previous_history::open_previous_history,
     registry::clear_first_positions,
-    row_audit::count_rows,
+    row_audit::{RowCounts, count_rows},
+    schema::LOST_REVIEW_VALUE,
     state::{HaltedChain, State},
     store::Store,
 };
@@ -122,7 +123,9 @@ pub(crate) fn move_to_recovered_chain(
         Err(error @ RecoveryError::CursorNotOnHistory(_)) => {
             store.disable_idle_timeout()?;
             let count = print_lost_transfers(history, store, state)?;
-            let [credits, internal_transfers, _] = count_rows(store)?.tables;
+            let RowCounts { tables: [credits, internal_transfers, _], held_count } =
+                count_rows(store)?;
+            state.held_count = held_count;
             let is_complete =
                 [credits, internal_transfers] == [state.credits, state.internal_transfers];
             let advice = match is_complete && state.count_missing_rows() == 0 {
@@ -197,6 +200,7 @@ fn move_cursor(
 }
 
 /// Prints each row since the last recovery whose transaction `history` lacks, and returns their number.
+/// Marks the internal ones, so that none is held or can become a credit.
 fn print_lost_transfers(
     history: &RecoveryHistory,
     store: &mut Store,
@@ -219,6 +223,9 @@ fn print_lost_transfers(
                     // would split a line that takes several writes.
                     io::stderr().write_all(line.as_bytes())?;
                     lost_count += 1;
+                    if table != CREDITS_TABLE {
+                        store.query_rows(&format!("UPDATE {table} SET is_reviewed = {LOST_REVIEW_VALUE} WHERE id = {id}"), &[])?;
+                    }
                 }
             }
         }

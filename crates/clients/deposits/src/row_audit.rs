@@ -28,7 +28,7 @@ const AUDIT_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct RowCounts {
     pub tables: [TableSummary; 3],
-    held_count: u64,
+    pub held_count: u64,
 }
 
 impl RowCounts {

@@ -14,6 +14,9 @@ pub(crate) const ROLES_QUERY: &str = "
         SELECT 1 FROM pawl_address_changes AS later
         WHERE later.address = change.address AND later.id > change.id)";
 
+/// The value of `is_reviewed` for a transfer that a recovery has lost.
+pub(crate) const LOST_REVIEW_VALUE: u64 = 2;
+
 /// The table, name and type of each column that schema version 5 adds, in new and in migrated tables.
 const VERSION_5_COLUMNS: [[&str; 3]; 3] = [
     ["pawl_address_changes", "role", "text NOT NULL DEFAULT 'deposit'"],
@@ -72,6 +75,11 @@ pub(crate) fn complete_schema(store: &mut Store) -> Result<()> {
             _ => {}
         }
     }
-    (statements.iter().try_for_each(|statement| store.scan_rows(statement).map(drop)))
-        .context("cannot change the tables; start once as the role that owns them")
+    statements.iter().try_for_each(|statement| {
+        let advice = match statement.starts_with("CREATE UNIQUE") {
+            true => "start once as the role that owns them, or if a key has two rows, restore a backup into an empty database",
+            false => "start once as the role that owns them",
+        };
+        store.scan_rows(statement).map(drop).with_context(|| format!("cannot change the tables; {advice}"))
+    })
 }

@@ -424,6 +424,9 @@ impl Worker {
             let health = self.enforcing_node_check.mark_disconnected_nodes(health);
             problems.push(format!("crediting has stalled: {health}"));
         }
+        if self.live.is_awaiting_origin(&self.state.borrow()) {
+            problems.push("crediting has stalled: no node has proven the chain's genesis; a new database needs a node of release 0.4.0".into());
+        }
         problems.extend(self.metrics.find_abnormal_hold());
         problems.iter().for_each(|problem| tracing::warn!("{problem}"));
         !problems.is_empty()

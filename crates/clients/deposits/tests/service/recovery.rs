@@ -182,7 +182,12 @@ fn a_lost_internal_transfer_is_counted(database: TestDatabase) {
     });
     setup.previous.run_until(&database, 7).unwrap();
     assert_error(setup.run_recovery(&database, Some(0)), "--accept-lost-credits 1");
+    assert_eq!(database.read_transfers("pawl_held_transfers").len(), 1);
     setup.run_recovery(&database, Some(1)).unwrap();
+    assert_eq!(database.read_transfers("pawl_held_transfers"), []);
+    assert_eq!(read_state(&database)["held_count"], 0);
+    let key = get_transfer_key(&create_receipt(70));
+    assert_error(open_operator(&database).resolve_transfer(key, true), "a recovery has lost");
     setup.assert_credits(&database, RECOVERY_HEIGHT);
 }
 
@@ -315,9 +320,15 @@ fn a_recovery_that_a_node_has_denied_is_credited_later(database: TestDatabase) {
     .unwrap();
     edit_state(&database, |state| state["first_position"]["chain_index"] = i64::MIN.into());
     edit_state(&database, |state| state["first_position"]["height"] = 0.into());
+    edit_state(&database, |state| state["min_confirmation_delay_ms"] = 0.into());
     let mut chain = setup.next.chain.clone();
     chain.append_checkpoint(Vec::new());
-    assert_error(Setup::new(chain).run_until(&database, 2), "continues the halted chain");
+    // A node that cannot prove the origin, as one of an earlier release, does not stop a used database.
+    let chain_id_preimage = std::mem::take(&mut chain.chain_id_preimage);
+    Setup::new(chain.clone()).run_until(&database, 2).unwrap();
+    chain.chain_id_preimage = chain_id_preimage;
+    chain.append_checkpoint(Vec::new());
+    assert_error(Setup::new(chain).run_until(&database, 4), "continues the halted chain");
     setup.run_recovery(&database, None).unwrap();
     let expected = [setup.next.list_receipts(1), setup.previous.list_receipts(RECOVERY_HEIGHT)];
     assert_eq!(database.read_credits(), expected.concat());

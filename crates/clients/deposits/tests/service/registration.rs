@@ -143,6 +143,18 @@ fn unused_address_needs_no_backfill_and_a_start_bounds_one(database: TestDatabas
     }
 }
 
+#[test]
+fn file_and_set_role_cover_the_deposits_before_a_registration_as_unused() {
+    let (setup, database) = (create_setup(6, &[0, 1]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 6).unwrap();
+    register(&database, 2, Role::Deposit, RegistrationStart::Unused).unwrap();
+    register(&database, 3, Role::Foreign, RegistrationStart::Unused).unwrap();
+    setup.watch_recipients(&[2]);
+    set_role(&database, 3, Role::Deposit);
+    setup.run_until(&database, 6).unwrap();
+    assert_all_credited(&setup, &database, 6);
+}
+
 fn pruned_checkpoints_stay_unscanned_until_a_node_has_them_or_they_are_skipped(
     database: TestDatabase,
 ) {
