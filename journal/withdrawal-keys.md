@@ -24,7 +24,7 @@ With `--committee` it needs a verified receipt proof of that hash.
 ## What went wrong
 
 - A retry with `--nonce` alone first printed its new random key in its advice. If the first attempt then won, the advised command exited 6, "has no effect", for a paid withdrawal. Found by reading a script's output. Such a command now prints no key.
-- I assumed that a transfer of 0 units is always admitted. The mempool refuses it from an account without a balance, since transfers have no fee. The manual says so.
+- I assumed that a transfer of 0 units is always admitted. The mempool refuses it from an account without a balance, since transfers have no fee. `cancellation-without-a-balance.md` has the remedy.
 - The model failed 22 of 100 seeds with one honest node beside liars. All had a recovery during a command: the honest node then serves another chain, and is ignored. That is the stated limit without `--committee`, so that variant ends its commands at a recovery. The other two variants do not.
 
 ## The model
@@ -65,6 +65,7 @@ All are in `crates/pawl/tests/node`.
 | Simultaneous and consecutive retries without salts; stale absence and markers | `equal_payments_with_one_nonce_have_one_success_unless_they_have_one_key` |
 | Retries after a recovery or with an unknown salt; failed, stale and pruned lookups | `retries_after_a_recovery_find_the_halted_chains_outcomes_or_pay_once` |
 | One nonce accepted through two nodes; a stalled payment and its successor | `stored_nonces_are_all_paid_although_the_first_command_stalls_and_its_node_is_isolated`. Without `--nonce`, two commands can still take one nonce, and the loser gets a true status. |
+| A send that is answered with 1007 or 1014 | `retry_is_unresolved_on_a_node_that_lacks_the_history_of_its_nonce` |
 | A false `final` | `payment_that_one_node_falsely_reports_as_final_does_not_succeed`, with `--committee` |
 | Failures of the salt log and the markers; the lock and the unsalted transactions of 0.3.0 | None, since those files and that code are gone. The first test above runs without a writable home directory. |
 | A deferred command with `--nonce` keeps its turn | None: a command with `--nonce` takes no lock. |

@@ -146,7 +146,9 @@ impl<'a, C: Transport> NodePoller<'a, C> {
         // The node may have lost its disk, or be one of several behind a load balancer.
         self.is_stored = false;
         Ok(match send_error {
-            Some(error) if is_refusal(&error) => Report::Refused(error),
+            Some(error) if is_refusal(&error) && !self.awaits_counterpart(chain_id).await => {
+                Report::Refused(error)
+            }
             None if subject.transaction.is_some() && lacks_history(&lookup_error) => {
                 Report::Unavailable { reason: lookup_error.to_string(), has_answered: true }
             }
@@ -154,6 +156,18 @@ impl<'a, C: Transport> NodePoller<'a, C> {
             _ if lacks_history(&lookup_error) => Report::Inconclusive(lookup_error.to_string()),
             _ => Report::Unknown(lookup_error.to_string()),
         })
+    }
+
+    /// Returns whether the node has the payment's other transaction, whose finality decides the command.
+    async fn awaits_counterpart(&self, chain_id: Hash) -> bool {
+        let Tracker { subject, level, .. } = self.tracker;
+        let Some(payment) = subject.payment.filter(|_| *level == WaitLevel::Final) else {
+            return false;
+        };
+        let intent = if subject.intent == Intent::Pay { Intent::Cancel } else { Intent::Pay };
+        let transaction_hash = payment.sign_transaction(intent, &chain_id).get_hash();
+        let result = self.call(GetTransaction { transaction_hash }).await;
+        result.is_ok_and(|info| info.status != TransactionStatus::Failed)
     }
 
     /// Sends the transaction if the node may lack it, and the retry delay has passed.

@@ -134,8 +134,13 @@ impl<'a> Sender<'a> {
             (Some(_), None) => EarlierAttempts::Unknown,
         };
         let mut retry_advice = format!("repeat the command with `--nonce {nonce}`");
-        if earlier_attempts != EarlierAttempts::Unknown {
-            retry_advice += &format!(" and `--idempotency-key {idempotency_key}`");
+        match earlier_attempts {
+            EarlierAttempts::None => {
+                retry_advice += &format!(" and `--idempotency-key {idempotency_key}`")
+            }
+            // A shell would split or expand the caller's key.
+            EarlierAttempts::Known => retry_advice += " and the same idempotency key",
+            EarlierAttempts::Unknown => {}
         }
         if let Action::UnlockStake { public_key } = &action {
             retry_advice += &format!(" and `--public-key {public_key}`");
@@ -273,7 +278,9 @@ impl<'a> Sender<'a> {
             };
         let state = match kind {
             FailureKind::Refused => return Err(Failure { kind, message }),
-            FailureKind::Failed => "failed and has no effect",
+            FailureKind::Failed => {
+                "failed and has no effect, but another transaction may have made its payment"
+            }
             FailureKind::Unresolved => "may have taken effect",
             _ => "may still take effect",
         };

@@ -184,6 +184,64 @@ fn cancellation_and_payment_exclude_each_other_and_each_reports_the_other() {
 }
 
 #[test]
+fn withdrawal_of_an_emptied_account_can_be_cancelled() {
+    let fixture = Fixture::new();
+    let node = start_network(&fixture);
+    let (url, address) = (&node.rpc_url, fixture.run_pawl("wallet address --test-account 3"));
+    fixture.run_pawl(&format_send(url).replace(OWNER, address.trim()));
+    let select_account = |command: String| command.replace("--test-account 0", "--test-account 3");
+    fixture.run_pawl(&select_account(format_withdrawal(url, 0, "a")));
+    let payment = select_account(format_withdrawal(url, 1, "$(b)"));
+    fixture.expect_exit_code(&payment, 4, "`--nonce 1` and the same idempotency key: ");
+    let hash = fixture.run_pawl(&(select_account(format_cancellation(url, 1, "$(b)")) + COMMITTEE));
+    fixture.expect_exit_code(&payment, 5, hash.trim());
+}
+
+#[test]
+fn command_waits_for_the_pending_transaction_that_excludes_its_own() {
+    let fixture = Fixture::new();
+    let node = start_network(&fixture);
+    let url = &node.rpc_url;
+    // Both stay pending while nonce 0 is unused.
+    fixture.run_pawl(&(format_withdrawal(url, 1, "b") + " --wait=accepted"));
+    fixture.run_pawl(&(format_cancellation(url, 2, "c") + " --wait=accepted"));
+    fixture.expect_exit_code(&format_cancellation(url, 1, "other"), 4, "is pending");
+    let mut processes = [format_cancellation(url, 1, "b"), format_withdrawal(url, 2, "c")]
+        .map(|command| fixture.spawn_pawl(&command));
+    for process in &mut processes {
+        wait_until("the refusal", || process.read_log().contains("is pending").then_some(()));
+    }
+    fixture.run_pawl(&format_withdrawal(url, 0, "a"));
+    assert_eq!(processes.map(|mut it| it.wait_for_exit().code()), [Some(8), Some(5)]);
+    assert_eq!(count_payments(&fixture, &node), 2);
+}
+
+#[test]
+fn track_of_a_failed_cancellation_does_not_deny_the_payment() {
+    let fixture = Fixture::new();
+    let node = start_network(&fixture);
+    let url = start_proxy(&node, "pawl_getTransaction", |_| {
+        Some(json!({ "result": { "transaction_hash": OWNER, "status": "failed" } }))
+    });
+    let track = format!("wallet track {OWNER} --rpc-url {url}");
+    fixture.expect_exit_code(&track, 6, "another transaction may have made its payment");
+}
+
+#[test]
+fn retry_is_unresolved_on_a_node_that_lacks_the_history_of_its_nonce() {
+    let fixture = Fixture::new();
+    let node = start_network(&fixture);
+    fixture.run_pawl(&format_withdrawal(&node.rpc_url, 0, "a"));
+    for code in [1007, 1014] {
+        let url = start_request_proxy(&node, move |method, forward| match method {
+            SEND | "pawl_getTransaction" => create_error_response(code),
+            _ => Some(forward()),
+        });
+        fixture.expect_exit_code(&format_withdrawal(&url, 0, "a"), 7, "is unresolved");
+    }
+}
+
+#[test]
 fn retries_after_a_recovery_find_the_halted_chains_outcomes_or_pay_once() {
     let fixture = Fixture::new();
     let node = start_network(&fixture);

@@ -186,7 +186,10 @@ pub(super) fn check_admission(
         let balance = Amount(available as u64);
         return refuse(SkipReason::InsufficientBalance { amount, balance });
     }
-    if funds == 0 && body.action.is_transfer() {
+    // A key that never had funds could otherwise send without limit, since transfers have no fee.
+    let is_cancellation = account.nonce > 0
+        && matches!(body.action, Action::Transfer { recipient, .. } if recipient == body.sender);
+    if funds == 0 && body.action.is_transfer() && !is_cancellation {
         return refuse("the sender's balance is 0");
     }
     let priority = sender.compute_priority(ledger, body, projection.next_nonce, is_retained);

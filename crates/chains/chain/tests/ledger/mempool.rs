@@ -119,6 +119,19 @@ fn payment_may_spend_a_pending_or_mined_transfer() {
 }
 
 #[test]
+fn emptied_account_may_only_cancel_its_nonces() {
+    let mut node = create_node();
+    node.submit(&node.sign_transfer(1, 0, 2, BALANCE)).unwrap();
+    assert_eq!(node.mine().len(), 1);
+    assert_refused(node.submit(&node.sign_transfer(1, 1, 2, 0)), "balance is 0");
+    assert_refused(node.submit(&node.sign_transfer(1, 1, 1, 1)), "available balance 0");
+    assert_refused(node.submit(&node.sign_transfer(50, 0, 50, 0)), "balance is 0");
+    let cancellations = [1, 2].map(|nonce| node.sign_transfer(1, nonce, 1, 0));
+    cancellations.iter().rev().for_each(|it| _ = node.submit(it).unwrap());
+    assert_eq!(node.mine(), cancellations);
+}
+
+#[test]
 fn refusals_name_their_cause() {
     let mut node = create_node();
     node.submit(&node.sign_transfer(1, 0, 2, 600)).unwrap();
