@@ -143,6 +143,9 @@ pub(crate) fn update_entries(
         if old == Some(entry) {
             continue;
         }
+        if old.is_some_and(|it| it.role == Role::Foreign) && role != Role::Foreign {
+            state.add_unscanned(first_position..Position::MAX);
+        }
         let old = old.unwrap_or(Entry::new(Role::Foreign, Position::MAX));
         if entry.get_first_covered() < old.get_first_covered() {
             first_unscanned = first_unscanned.min(first_position);
@@ -167,7 +170,10 @@ pub(crate) fn update_entries(
     }
     state.address_changes.row_count += rows.len() as u64;
     [state.address_changes.last_id] = store.find_last_ids(["pawl_address_changes"])?;
-    state.add_unscanned(first_unscanned..Position::MAX);
+    // Under the wildcard, every recipient but a foreign one already has its rows.
+    for range in Vec::from_iter(state.wildcard_ranges.gaps(&(first_unscanned..Position::MAX))) {
+        state.add_unscanned(range);
+    }
     if state.internal_transfers.row_count > 0 {
         let query = "SELECT recipient FROM pawl_internal_transfers WHERE recipient = $1 AND is_reviewed = 0";
         let [released, held] = changed_addresses.map(|it| store.query_each(query, it));

@@ -160,6 +160,23 @@ fn all_addresses_applies_until_set_role_ends_it(database: TestDatabase) {
     }
 }
 
+#[test]
+fn under_the_wildcard_only_a_formerly_foreign_address_needs_a_backfill() {
+    let ((setup, [first, skipped, internal]), database) =
+        (create_transfers([(9, 1), (9, 2), (9, 1)]), TestDatabase::create_sqlite());
+    let run_until = |height, should_defer_indexes| {
+        let config = enable_wildcard(setup.create_config(&database, height));
+        run_with(ServiceConfig { should_defer_indexes, ..config }, |_| {}).unwrap()
+    };
+    assert_eq!(run_until(1, true), [first]);
+    setup.list_own_addresses(&[1]);
+    set_role(&database, 2, Role::Foreign);
+    assert_eq!(run_until(3, true), []);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), [internal]);
+    set_role(&database, 2, Role::Deposit);
+    assert_eq!(run_until(3, false), [skipped]);
+}
+
 fn create_output_setup(texts: &[&str]) -> Setup {
     let mut chain = TestChain::create_sample(0);
     chain.append_checkpoint(Vec::new());
