@@ -73,12 +73,11 @@ def encode_parameters(parameters: Json, version: int) -> bytes:
 
 def encode_record_extension(record: Json) -> bytes:
     """Encode the fields that version 2 adds to a record. JSON omits those that are zero."""
+    version: int = record["version"]
     record = {"time_ms": 0, "accumulator_root": "00" * 32, "accumulator_size": 0} | record
     return (
         encode_fields(record, "time_ms:Q")
-        + encode_option(
-            record.get("parameters"), lambda it: encode_parameters(it, record["version"])
-        )
+        + encode_option(record.get("parameters"), lambda it: encode_parameters(it, version))
         + encode_fields(record, "accumulator_root accumulator_size:Q")
     )
 
