@@ -15,7 +15,7 @@ A seeded test checks that against an oracle, with two crashing instances, late a
 | Question | Chosen | Rejected |
 |---|---|---|
 | Where | In the transaction that scans, for the live stream and the backfill | Only a gate on the cursor, as designed. With a limit of 0 the cursor passes checkpoints that have no deposit *yet*, and a late address would then be credited without any limit. A gate outside the lock also lets each instance spend the whole limit. |
-| What counts | Every receipt to a deposit address | The rows of `pawl_credits`. A held transfer can be credited later by `resolve`, which has no stock node. |
+| What counts | Every receipt to a deposit address | The rows of `pawl_credits`. The rule that holds a transfer runs after the limit is checked. |
 | The sum | A short list in the stored state, one entry per checkpoint, which a rescan only raises | `SELECT sum(...)`, which needs an index by height on every credit. Beyond 256 entries the oldest merge into a later one, which only delays their release. |
 | A confirmation that a reorg takes back | Stays confirmed | Counting it again. An exchange that counts confirmations has credited it too. |
 | Asking the node | A task, with a binary search over the waiting blocks | A call in the worker: a node that hangs would delay credits that the limit allows |
@@ -23,6 +23,16 @@ A seeded test checks that against an oracle, with two crashing instances, late a
 | The alert | Fires if the limit holds *and* the node is down, lacks the block, or has released nothing for 4 hours | Firing whenever it holds. With a limit of 0 that is the normal state. `/ready` does fail then. |
 
 The crediting crate may not depend on the driver, so it takes the node as a trait, which the command line implements with the driver's client.
+
+## What an independent tester (a model) broke
+
+Each was shown on processes beside `litecoind`, and the seeded test had no action for it.
+
+| Events | Result | Cause | Now |
+|---|---|---|---|
+| A payment to an `own` address, `set-role deposit`, `resolve credit` | 50 coins with a limit of 0 and no confirmation | Counting held transfers at the scan assumed that roles do not change. | Every checkpoint that may have a row gets an entry, and `resolve` waits until it is gone. Counting transfers to own addresses instead would let each sweep use up the limit. |
+| A restore, while the service runs, to before the option | 50 coins with `--max-unconfirmed-amount 0` | Only a start read the option. | Each transaction fails if the stored limit is weaker than the options. Storing them again instead would silently undo another instance's `unlimited` during an attack. |
+| The stock node is down, a restart, one added address | A deposit of 1 coin waited with a limit of 10 | The confirmed height was in memory, so the backfill counted old credits. | It is in the stored state. |
 
 ## Limits
 

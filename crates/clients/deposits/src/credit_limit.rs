@@ -3,16 +3,19 @@
 //! A checkpoint is *confirmed* once its pivot block, or that of a later one, has had the required
 //! confirmations on that node. Invariant: no transaction raises the sum of the deposits in unconfirmed
 //! checkpoints above the limit. So credits exceed those of counting confirmations by at most the limit.
-//! Both the live stream and the backfill pass here, under the database's lock.
+//! The live stream, the backfill and `resolve` pass here, under the database's lock.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use anyhow::{Result, bail, ensure};
 use pawl_bitcoin_types::Network;
 use pawl_certificate::{BlockId, Receipt};
 use serde::{Deserialize, Serialize};
 
-use crate::{Role, ServiceConfig, registry::load_entries, state::State, store::Store};
+use crate::{
+    Role, ServiceConfig, failure::TemporaryFailure, registry::load_entries, state::State,
+    store::Store,
+};
 
 /// Bounds the stored state in a long split. Beyond it, two checkpoints share the later one's entry.
 const MAX_ENTRY_COUNT: usize = 256;
@@ -51,20 +54,24 @@ pub(crate) enum CreditLimit {
 pub(crate) struct Exposure {
     pub max_amount: u64,
     pub min_confirmation_count: u32,
-    /// The scanned checkpoints that have deposits and were unconfirmed at the last transaction, oldest first.
+    /// The most that any instance's stock node has shown. It outlasts a restart while that node is down.
+    confirmed: ConfirmedPrefix,
+    /// The scanned checkpoints above `confirmed` that may have rows, oldest first.
     entries: Vec<Entry>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Entry {
     pivot: BlockId,
     amount: u64,
     /// That of earlier checkpoints, whose entries this one has replaced.
     merged_amount: u64,
+    /// The heights of this checkpoint and those earlier ones.
+    checkpoint_heights: RangeInclusive<u64>,
 }
 
 /// What the stock node has shown: the pivot blocks up to `height` have had `confirmation_count`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ConfirmedPrefix {
     pub height: u64,
     pub confirmation_count: u32,
@@ -103,8 +110,8 @@ impl CreditLimit {
                 "--max-unconfirmed-amount {max_amount} needs a --min-confirmation-count of at least 1"
             );
         };
-        let entries = stored.map(|it| it.entries).unwrap_or_default();
-        *self = Self::Limited(Exposure { max_amount, min_confirmation_count, entries });
+        let (confirmed, entries) = stored.map(|it| (it.confirmed, it.entries)).unwrap_or_default();
+        *self = Self::Limited(Exposure { max_amount, min_confirmation_count, confirmed, entries });
         Ok(())
     }
 
@@ -125,12 +132,46 @@ impl CreditLimit {
         Ok(())
     }
 
-    /// Fails if this instance cannot apply the stored limit.
+    /// Returns whether the options of `config` ask for more than this limit ensures.
+    fn is_weaker_than(&self, config: &ServiceConfig) -> bool {
+        match (config.max_unconfirmed_amount, self.get_exposure()) {
+            (Some(MaxUnconfirmedAmount::Unlimited), _) => false,
+            (_, None) => config.stock_node.is_some(),
+            (amount, Some(stored)) => {
+                matches!(amount, Some(MaxUnconfirmedAmount::Amount(it)) if it < stored.max_amount)
+                    || config.min_confirmation_count > Some(stored.min_confirmation_count)
+            }
+        }
+    }
+
+    /// Fails if this instance cannot apply the stored limit, or would credit more than its options allow.
     pub fn check_settings(&self, config: &ServiceConfig) -> Result<()> {
+        ensure!(
+            !self.is_weaker_than(config),
+            "a restore or another instance has left the database with a weaker credit limit than this \
+             instance's; start it with the --max-unconfirmed-amount and --min-confirmation-count that should apply"
+        );
         let Some(exposure) = self.get_exposure() else { return Ok(()) };
         ensure!(
             config.stock_node.is_some(),
             "the database has {exposure}; pass --stock-node-url, or --max-unconfirmed-amount unlimited"
+        );
+        Ok(())
+    }
+
+    /// Fails while the checkpoint of the row `id` of `pawl_internal_transfers` is unconfirmed. The row does
+    /// not count against the limit if its recipient had the role `own` at the scan.
+    pub fn require_confirmed_transfer(&self, store: &mut Store, id: i64) -> Result<()> {
+        let Some(exposure) = self.get_exposure() else { return Ok(()) };
+        let query =
+            format!("SELECT checkpoint_height FROM pawl_internal_transfers WHERE id = {id}");
+        let height = store.scan_number(&query)?.unwrap_or(0);
+        ensure!(
+            !exposure.entries.iter().any(|entry| entry.checkpoint_heights.contains(&height)),
+            TemporaryFailure(format!(
+                "the database has {exposure}, and the stock node has yet to confirm checkpoint {height}; \
+                 repeat the command afterwards"
+            ))
         );
         Ok(())
     }
@@ -162,46 +203,63 @@ impl Exposure {
         entries.map(|entry| entry.amount + entry.merged_amount).sum()
     }
 
-    /// Records that the unconfirmed checkpoint of `pivot` has deposits of `amount` in all, unless that
+    /// Adds `observed` to the confirmed prefix, and removes the entries that it covers.
+    fn extend_confirmed(&mut self, observed: ConfirmedPrefix) {
+        let confirmation_count = self.min_confirmation_count;
+        let height = self
+            .confirmed
+            .get_height(confirmation_count)
+            .max(observed.get_height(confirmation_count));
+        self.confirmed = ConfirmedPrefix { height, confirmation_count };
+        self.entries.retain(|entry| entry.pivot.height > height);
+    }
+
+    /// Records that the unconfirmed checkpoint at `height` has deposits of `amount` in all, unless that
     /// would exceed the limit. Returns whether it did.
-    fn add_checkpoint(&mut self, pivot: BlockId, amount: u64) -> bool {
+    fn add_checkpoint(&mut self, height: u64, pivot: BlockId, amount: u64) -> bool {
         let index = self.entries.binary_search_by_key(&pivot, |entry| entry.pivot);
         let increase = amount.saturating_sub(index.map_or(0, |index| self.entries[index].amount));
-        if increase == 0 {
-            return true;
-        }
         if increase > self.max_amount.saturating_sub(self.sum_unconfirmed(Default::default())) {
             return false;
         }
         match index {
-            Ok(index) => self.entries[index].amount = amount,
-            Err(index) => self.entries.insert(index, Entry { pivot, amount, merged_amount: 0 }),
+            Ok(index) => self.entries[index].amount += increase,
+            Err(index) => {
+                let checkpoint_heights = height..=height;
+                self.entries
+                    .insert(index, Entry { pivot, amount, merged_amount: 0, checkpoint_heights })
+            }
         }
         if self.entries.len() > MAX_ENTRY_COUNT {
-            let oldest = self.entries.remove(0);
-            self.entries[0].merged_amount += oldest.amount + oldest.merged_amount;
+            let (oldest, next) = (self.entries.remove(0), &mut self.entries[0]);
+            next.merged_amount += oldest.amount + oldest.merged_amount;
+            // The heights start again after `--previous-chain`.
+            let [left, right] = [&oldest.checkpoint_heights, &next.checkpoint_heights];
+            next.checkpoint_heights =
+                *left.start().min(right.start())..=*left.end().max(right.end());
         }
         true
     }
 }
 
-/// Returns how many of `checkpoints`, each a pivot block with its receipts, may be scanned in this
-/// transaction, and counts their deposits against the limit.
+/// Returns how many of the consecutive `checkpoints` from `first_height`, each a pivot block with its
+/// receipts, may be scanned in this transaction, and counts their deposits against the limit.
 pub(crate) fn admit_checkpoints<'a>(
     store: &mut Store,
     state: &mut State,
     confirmed: ConfirmedPrefix,
+    first_height: u64,
     checkpoints: impl ExactSizeIterator<Item = (BlockId, impl Iterator<Item = &'a Receipt> + Clone)>,
 ) -> Result<usize> {
     let Some(mut exposure) = state.credit_limit.get_exposure().cloned() else {
         return Ok(checkpoints.len());
     };
-    let confirmed_height = confirmed.get_height(exposure.min_confirmation_count);
-    exposure.entries.retain(|entry| entry.pivot.height > confirmed_height);
+    exposure.extend_confirmed(confirmed);
     let mut count = 0;
-    for (pivot, receipts) in checkpoints {
-        if pivot.height > confirmed_height
-            && !exposure.add_checkpoint(pivot, sum_deposits(store, state, receipts)?)
+    for (height, (pivot, receipts)) in (first_height..).zip(checkpoints) {
+        if pivot.height > exposure.confirmed.height
+            && let Some(amount) = sum_deposits(store, state, receipts)?
+            && !exposure.add_checkpoint(height, pivot, amount)
         {
             break;
         }
@@ -211,18 +269,23 @@ pub(crate) fn admit_checkpoints<'a>(
     Ok(count)
 }
 
-/// Returns an upper bound on what a scan credits. It includes held transfers, which `resolve` can credit.
+/// Returns an upper bound on what a scan credits, or `None` if it writes no row.
 fn sum_deposits<'a>(
     store: &mut Store,
     state: &State,
     receipts: impl Iterator<Item = &'a Receipt> + Clone,
-) -> Result<u64> {
+) -> Result<Option<u64>> {
     let entries = load_entries(store, state, receipts.clone().map(|it| it.recipient))?;
-    let is_deposit = |receipt: &&Receipt| match entries.get(&receipt.recipient) {
-        Some(entry) => entry.role == Role::Deposit,
-        None => !state.wildcard_ranges.is_empty(),
+    let default_role = if state.wildcard_ranges.is_empty() { Role::Foreign } else { Role::Deposit };
+    let get_amount = |receipt: &Receipt| match entries
+        .get(&receipt.recipient)
+        .map_or(default_role, |entry| entry.role)
+    {
+        Role::Deposit => Some(receipt.amount.0),
+        Role::Own => Some(0),
+        Role::Foreign => None,
     };
-    Ok(receipts.filter(is_deposit).fold(0, |sum, receipt| sum.saturating_add(receipt.amount.0)))
+    Ok(receipts.filter_map(get_amount).reduce(u64::saturating_add))
 }
 
 #[cfg(test)]
@@ -234,12 +297,15 @@ mod tests {
     #[test]
     fn merged_entries_still_count_and_hide_no_increase() {
         let create_pivot = |height| BlockId { height, hash: Hash::ZERO };
+        let (confirmed, entries) = Default::default();
         let mut exposure =
-            Exposure { max_amount: 1001, min_confirmation_count: 1, entries: Vec::new() };
-        assert!((1..=1000).all(|height| exposure.add_checkpoint(create_pivot(height), 1)));
+            Exposure { max_amount: 1001, min_confirmation_count: 1, confirmed, entries };
+        assert!((1..=1000).all(|height| exposure.add_checkpoint(height, create_pivot(height), 1)));
         assert_eq!(exposure.entries.len(), MAX_ENTRY_COUNT);
         let oldest = exposure.entries[0].pivot;
-        assert!(!exposure.add_checkpoint(oldest, 3) && exposure.add_checkpoint(oldest, 2));
+        assert_eq!(exposure.entries[0].checkpoint_heights, 1..=oldest.height);
+        assert!(!exposure.add_checkpoint(oldest.height, oldest, 3));
+        assert!(exposure.add_checkpoint(oldest.height, oldest, 2));
         assert_eq!(exposure.sum_unconfirmed(ConfirmedPrefix::default()), 1001);
         let confirmed = ConfirmedPrefix { height: 990, confirmation_count: 1 };
         assert_eq!(exposure.sum_unconfirmed(confirmed), 10);

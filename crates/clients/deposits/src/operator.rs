@@ -176,6 +176,7 @@ RegistrationStart::From(name) => state.find_position(name)?,
                 return Ok(row);
             }
             store.require_no_conflict()?;
+            state.credit_limit.require_confirmed_transfer(store, row.id)?;
             store.move_to_credits(row.id, state)?;
             find_row(store, CREDITS_TABLE, key)?.context("the new credit has no row")
         };

@@ -291,8 +291,8 @@ impl Worker {
             let receipts =
                 batch.transfers.iter().map(|it| it.iter().map(|deposit| &deposit.receipt));
             let checkpoints = batch.pivots.iter().copied().zip(receipts);
-            held_count =
-                batch.pivots.len() - admit_checkpoints(store, state, confirmed, checkpoints)?;
+            held_count = batch.pivots.len()
+                - admit_checkpoints(store, state, confirmed, batch.first_height, checkpoints)?;
             let count = batch.transfers.len() - held_count;
             Ok((count > 0).then(|| batch.take_prefix(count)))
         })?;
@@ -326,8 +326,9 @@ impl Worker {
             let checkpoints = live.pending[..count].iter();
             let checkpoints =
                 checkpoints.map(|it| (it.certificate.checkpoint.get_pivot(), it.receipts.iter()));
+            let height = live.get_passed_height() + 1;
             let admitted =
-                &live.pending[..admit_checkpoints(store, state, confirmed, checkpoints)?];
+                &live.pending[..admit_checkpoints(store, state, confirmed, height, checkpoints)?];
             is_held = admitted.len() < count;
             last_checkpoint = admitted.last().map(|it| it.certificate.checkpoint.clone());
             match admitted.len() {

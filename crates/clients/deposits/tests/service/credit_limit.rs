@@ -19,6 +19,9 @@ test_on_each_database!(
     late_registration_does_not_bypass_the_limit,
     new_database_on_a_public_network_must_choose,
     limit_stays_until_an_option_changes_it,
+    transfer_is_resolved_only_after_its_confirmation,
+    restore_does_not_weaken_the_limit_of_a_running_instance,
+    backfill_of_confirmed_checkpoints_does_not_count_while_the_stock_node_is_down,
 );
 
 const MIN_CONFIRMATION_COUNT: u32 = 5;
@@ -203,4 +206,65 @@ fn limit_stays_until_an_option_changes_it(database: TestDatabase) {
     let config = ServiceConfig { max_unconfirmed_amount: unlimited, ..plain.clone() };
     assert_eq!(run_with(config, |_| {}).unwrap(), setup.list_receipts(3));
     run_with(plain, |_| {}).unwrap();
+}
+
+/// Recipient 0 is an own address by mistake, so its transfer passes a limit of 0.
+fn transfer_is_resolved_only_after_its_confirmation(database: TestDatabase) {
+    let (setup, [transfer, _]) = roles::create_transfers([(9, 0), (9, 1)]);
+    let node = MockStockNode::new(&setup.chain);
+    let run_until =
+        |height| run_with(add_limit(setup.create_config(&database, height), &node, 0), |_| {});
+    setup.list_own_addresses(&[0]);
+    run_until(1).unwrap();
+    assert_eq!(set_role(&database, 0, Role::Deposit).len(), 1);
+    let resolve = || open_operator(&database).resolve_transfer(get_transfer_key(&transfer), true);
+    assert!(pawl_deposits::is_temporary_failure(&resolve().unwrap_err()));
+    assert_eq!(database.read_credits(), []);
+    assert_eq!(read_state(&database)["held_count"], 1);
+    node.confirm_all_blocks();
+    run_until(2).unwrap();
+    resolve().unwrap();
+    assert!(database.read_credits().contains(&transfer));
+}
+
+/// The backups have no limit, a greater amount, and a lower count.
+fn restore_does_not_weaken_the_limit_of_a_running_instance(database: TestDatabase) {
+    let (setup, _) = roles::create_transfers([(9, 9), (9, 1)]);
+    let node = MockStockNode::new(&setup.chain);
+    let unlimited = setup.create_config(&database, 0);
+    let weaker_configs = [
+        unlimited.clone(),
+        add_limit(unlimited.clone(), &node, u64::MAX),
+        ServiceConfig { min_confirmation_count: Some(1), ..add_limit(unlimited, &node, 0) },
+    ];
+    for (index, config) in (0..).zip(weaker_configs) {
+        run_with(config, |_| {}).unwrap();
+        create_backup(&database, index);
+    }
+    for index in 0..3 {
+        setup.node.set_final_height(1);
+        let result = run_with(add_limit(setup.create_config(&database, 2), &node, 0), |_| {
+            restore_backup(&database, index);
+            setup.node.set_final_height(2);
+        });
+        assert_error(result, "a weaker credit limit");
+        assert_eq!(database.read_credits(), []);
+    }
+}
+
+fn backfill_of_confirmed_checkpoints_does_not_count_while_the_stock_node_is_down(
+    database: TestDatabase,
+) {
+    let (setup, receipts) = roles::create_transfers([(9, 1), (9, 2), (9, 1)]);
+    let node = MockStockNode::new(&setup.chain);
+    setup.watch_recipients(&[2]);
+    node.confirm_all_blocks();
+    run_with(add_limit(setup.create_config(&database, 2), &node, 0), |_| {}).unwrap();
+    node.chain.lock().unwrap().is_down = true;
+    setup.watch_recipients(&[1, 2]);
+    let config = add_limit(setup.create_config(&database, 3), &node, receipts[2].amount.0);
+    let (sender, result) = std::sync::mpsc::channel();
+    thread::spawn(move || sender.send(run_with(config, |_| {})));
+    result.recv_timeout(Duration::from_secs(60)).expect("the limit holds a checkpoint").unwrap();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(receipts.to_vec()));
 }
