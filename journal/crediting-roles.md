@@ -97,5 +97,5 @@ An independent tester (a model) and the older reproductions then found these in 
 | A held transfer that a recovery had lost could be resolved as a credit. | The move marks it. |
 | A file's line and `set-role` kept the late start of `--unused`. | A line equals `register` without it, as in the Python model. I had dropped that to spare a backfill. |
 | `--rescan` silently omitted a halted chain whose start release 0.2.0 had not stored. | It asks for `--rescan-from`. "Not guessed" must not mean "not mentioned". |
-| The new views make `pg_restore --clean` of an older dump duplicate rows. The service then refuses to start. | The manual restores into an empty database. Views over SQL functions would have no dependency, but must name their schema, and would silently read the old one after a copy. |
-| A restore loses `set-role own`, and own coins are credited before it is repeated. | No code can tell. The manual repeats it before the start, and lists the address in `--own-addresses`. |
+| The new views make `pg_restore --clean` of an older dump duplicate rows. The service then refuses to start. | On PostgreSQL each view selects from a SQL function, whose body is no dependency and is inlined. The body names its schema, so each start checks it. |
+| A restore loses `set-role own`, and own coins are credited before it is repeated. | The service cannot tell, but `compare` exited 0 too. It now takes the keys that are not reversed, and reports invalid and lost credits, so the model's books need nothing else. `--own-addresses` prevents the credit. |

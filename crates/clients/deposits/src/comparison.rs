@@ -1,4 +1,4 @@
-//! Compares the keys that the exchange's accounting has booked with `pawl_credits`.
+//! Compares the keys that the exchange's accounting has booked, and not reversed, with `pawl_credits`.
 
 use std::{collections::HashSet, io::BufRead, path::Path};
 
@@ -8,8 +8,9 @@ use pawl_text_file::open_text_file;
 use serde::Serialize;
 
 use crate::{
-    Operator, TransferKey,
+    Operator, Role, TransferKey,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    registry::load_entries,
     state::count_checkpoints,
     store::{CHUNK_ROW_COUNT, parse_key},
 };
@@ -17,10 +18,12 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DifferenceKind {
-    /// The accounting lacks this credit.
+    /// The accounting lacks this valid credit.
     Unbooked,
     /// The accounting has the key more than once.
     Repeated,
+    /// The accounting has a credit that a recovery has lost, or whose recipient is now `own` or `foreign`.
+    Invalid,
     /// The accounting has a key that is in `pawl_internal_transfers`.
     Internal,
     /// The accounting has a key that is in neither table.
@@ -80,9 +83,15 @@ impl Operator {
             let (state, mut page_id) = (store.load_state()?, 0);
             while let rows @ [.., last] = &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..] {
                 page_id = last.id;
+                let entries = load_entries(store, &state, rows.iter().map(|row| row.recipient))?;
                 for row in rows {
-                    if !unmatched.remove(&row.get_key()) && last_id.is_none_or(|id| row.id <= id) {
-                        add_difference(DifferenceKind::Unbooked, row.get_key());
+                    let is_valid = !state.lost_credit_ids.contains(&row.id)
+                        && entries.get(&row.recipient).is_none_or(|it| it.role == Role::Deposit);
+                    let is_due = last_id.is_none_or(|id| row.id <= id);
+                    match (unmatched.remove(&row.get_key()), is_valid) {
+                        (true, false) => add_difference(DifferenceKind::Invalid, row.get_key()),
+                        (false, true) if is_due => add_difference(DifferenceKind::Unbooked, row.get_key()),
+                        _ => {}
                     }
                 }
             }

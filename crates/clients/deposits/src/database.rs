@@ -87,6 +87,19 @@ pub(crate) trait Database {
 
     fn has_relation(&mut self, name: &str) -> Result<bool>;
 
+    /// Returns the statements that make `name` a view of `query`, unless it is one. `columns` has the
+    /// names and PostgreSQL types of its result.
+    fn list_view_statements(
+        &mut self,
+        name: &str,
+        _columns: &str,
+        query: &str,
+    ) -> Result<Vec<String>> {
+        Ok(Vec::from_iter(
+            (!self.has_relation(name)?).then(|| format!("CREATE VIEW {name} AS {query}")),
+        ))
+    }
+
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool>;
 }
 

@@ -335,6 +335,30 @@ impl Database for PostgresDatabase {
         Ok(!self.query_rows(query, &[name])?.is_empty())
     }
 
+    /// A view of the tables themselves would keep `pg_restore --clean` of an earlier dump from dropping
+    /// them, and it would then add every row again. A function's body is no dependency, and is inlined.
+    fn list_view_statements(
+        &mut self,
+        name: &str,
+        columns: &str,
+        query: &str,
+    ) -> Result<Vec<String>> {
+        let schema =
+            self.query_rows("SELECT quote_ident(current_schema())", &[])?.concat().concat();
+        let body = query.replace("FROM pawl_", &format!("FROM {schema}.pawl_"));
+        let function = format!("{schema}.{name}_rows()");
+        let select_statement = format!(
+            "SELECT format('CREATE OR REPLACE FUNCTION %s RETURNS TABLE ({columns}) LANGUAGE sql STABLE AS %L', $1, $2)
+             WHERE NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure($1) AND prosrc = $2)"
+        );
+        let mut statements = self.query_rows(&select_statement, &[&function, &body])?.concat();
+        statements.extend(
+            (!self.has_relation(name)?)
+                .then(|| format!("CREATE VIEW {name} AS SELECT * FROM {function}")),
+        );
+        Ok(statements)
+    }
+
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {
         let query =
             "SELECT attname::text FROM pg_attribute WHERE attrelid = $1::regclass AND attname = $2";

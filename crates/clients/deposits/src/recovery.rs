@@ -200,22 +200,25 @@ fn move_cursor(
 }
 
 /// Prints each row since the last recovery whose transaction `history` lacks, and returns their number.
-/// Marks the internal ones, so that none is held or can become a credit.
+/// Marks them, so that none is held, can become a credit, or counts as a valid one.
 fn print_lost_transfers(
     history: &RecoveryHistory,
     store: &mut Store,
-    state: &State,
+    state: &mut State,
 ) -> Result<u64> {
     let mut lost_count = 0;
     for (table, mut last_id) in TRANSFER_TABLES.into_iter().zip(state.recovery_ids) {
         let kind = if table == CREDITS_TABLE { "credit" } else { "internal transfer" };
+        let mut first_lost_id = None;
         while let rows @ [.., last] = &store.load_page(table, last_id, PAGE_ROW_COUNT)?[..] {
             last_id = last.id;
             let hashes = rows.iter().map(|row| row.transaction_hash).collect();
             let lost_hashes =
                 history.find_lost_transactions(hashes).context("--recovery-history")?;
             for TransferRow { id, transaction_hash, output_index, recipient, amount } in rows {
-                if lost_hashes.contains(transaction_hash) {
+                first_lost_id =
+                    lost_hashes.contains(transaction_hash).then(|| first_lost_id.unwrap_or(*id));
+                if let Some(first_id) = first_lost_id {
                     let line = format!(
                         "lost {kind}: id={id} transaction_hash={transaction_hash} recipient={recipient} amount={amount} output_index={output_index}\n"
                     );
@@ -223,7 +226,9 @@ fn print_lost_transfers(
                     // would split a line that takes several writes.
                     io::stderr().write_all(line.as_bytes())?;
                     lost_count += 1;
-                    if table != CREDITS_TABLE {
+                    if table == CREDITS_TABLE {
+                        state.lost_credit_ids.insert(first_id..id + 1);
+                    } else {
                         store.query_rows(&format!("UPDATE {table} SET is_reviewed = {LOST_REVIEW_VALUE} WHERE id = {id}"), &[])?;
                     }
                 }

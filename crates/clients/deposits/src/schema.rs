@@ -14,6 +14,10 @@ pub(crate) const ROLES_QUERY: &str = "
         SELECT 1 FROM pawl_address_changes AS later
         WHERE later.address = change.address AND later.id > change.id)";
 
+/// `INSERTED_COLUMNS`, with their types in PostgreSQL.
+const TYPED_TRANSFER_COLUMNS: &str = "id bigint, transaction_hash text, checkpoint_height bigint, receipt_index bigint, \
+    sender text, recipient text, amount numeric, memo bytea, output_index bigint, certified_at timestamptz";
+
 /// The value of `is_reviewed` for a transfer that a recovery has lost.
 pub(crate) const LOST_REVIEW_VALUE: u64 = 2;
 
@@ -49,15 +53,15 @@ pub(crate) fn complete_schema(store: &mut Store) -> Result<()> {
     // The index has every column, so that a lookup reads one leaf page.
     let index =
         "ON pawl_address_changes (address, id, action, role, first_chain_index, first_height)";
-    for (kind, name, definition) in [
-        ("INDEX", "pawl_address_changes_address", index.into()),
-        ("VIEW", "pawl_address_roles", format!("AS {ROLES_QUERY}")),
-        ("VIEW", "pawl_held_transfers", format!("AS {}", format_held_query())),
-        ("VIEW", "pawl_invalid_credits", format!("AS {invalid_query}")),
+    if !store.has_relation("pawl_address_changes_address")? {
+        statements.push(format!("CREATE INDEX pawl_address_changes_address {index}"));
+    }
+    for (name, columns, query) in [
+        ("pawl_address_roles", "address text, role text", ROLES_QUERY.into()),
+        ("pawl_held_transfers", TYPED_TRANSFER_COLUMNS, format_held_query()),
+        ("pawl_invalid_credits", TYPED_TRANSFER_COLUMNS, invalid_query),
     ] {
-        if !store.has_relation(name)? {
-            statements.push(format!("CREATE {kind} {name} {definition}"));
-        }
+        statements.extend(store.list_view_statements(name, columns, &query)?);
     }
     for table in TRANSFER_TABLES {
         let (key_index, recipient_index) =

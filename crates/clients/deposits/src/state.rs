@@ -62,6 +62,9 @@ pub(crate) struct State {
     pub missing_change_count: u64,
     /// The last id of each table of transfers at the newest recovery.
     pub recovery_ids: [i64; 2],
+    /// The ids of the credits that a recovery has lost. A range also covers the gaps between them.
+    #[serde(default)]
+    pub lost_credit_ids: RangeSet<i64>,
     /// Whether `--previous-chain` has moved the database, so that a key may be certified twice.
     pub has_previous_network: bool,
     /// The mean time between blocks in the term of the cursor, or 0 if its record has none.
@@ -135,6 +138,7 @@ impl State {
             missing_transfers: (0, 0),
             missing_change_count: 0,
             recovery_ids: [0; 2],
+            lost_credit_ids: RangeSet::new(),
             has_previous_network: false,
             block_interval_ms: 0,
             credit_limit: CreditLimit::Unlimited,

@@ -146,6 +146,16 @@ impl Store {
         self.call_database(|database| database.has_relation(name))
     }
 
+    /// See `Database::list_view_statements`.
+    pub fn list_view_statements(
+        &mut self,
+        name: &str,
+        columns: &str,
+        query: &str,
+    ) -> Result<Vec<String>> {
+        self.call_database(|database| database.list_view_statements(name, columns, query))
+    }
+
     pub fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {
         self.call_database(|database| database.has_column(table, name))
     }

@@ -92,7 +92,7 @@ pub enum Command {
         #[command(flatten)]
         database: DatabaseArguments,
     },
-    /// Compare the keys that your accounting has booked with pawl_credits, and print each difference
+    /// Compare the keys that your accounting has booked and not reversed with pawl_credits, and print each difference
     #[command(
         after_help = "Exit status: 0 no difference, 3 differences, 75 try again, 1 or 2 an error."
     )]

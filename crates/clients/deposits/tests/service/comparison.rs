@@ -8,7 +8,10 @@ use tempfile::NamedTempFile;
 
 use crate::{roles::create_transfers, *};
 
-test_on_each_database!(each_kind_of_difference_is_reported);
+test_on_each_database!(
+    each_kind_of_difference_is_reported,
+    credit_that_a_restored_role_has_caused_is_invalid_until_it_is_reversed
+);
 
 fn each_kind_of_difference_is_reported(database: TestDatabase) {
     let (setup, receipts) = create_transfers([(9, 0), (9, 0), (0, 1), (9, 0), (9, 0), (9, 9)]);
@@ -29,6 +32,27 @@ fn each_kind_of_difference_is_reported(database: TestDatabase) {
         ),
         [(Unbooked, unbooked), (Repeated, repeated), (Internal, held), (Absent, foreign)]
     );
+}
+
+/// The backup precedes the correction of the cold wallet's role.
+fn credit_that_a_restored_role_has_caused_is_invalid_until_it_is_reversed(database: TestDatabase) {
+    let (setup, [sweep]) = create_transfers([(9, 0)]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    set_role(&database, 0, Role::Own);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), []);
+    restore_backup(&database, 0);
+    setup.run_until(&database, 1).unwrap();
+    set_role(&database, 0, Role::Own);
+    let differences =
+        open_operator(&database).compare_keys(&[get_transfer_key(&sweep)], None).unwrap();
+    assert_eq!(Vec::from_iter(differences.iter().map(|it| it.difference)), [Invalid]);
+    assert_eq!(open_operator(&database).compare_keys(&[], None).unwrap(), []);
+
+    // With the wallet in the file of own addresses, the restore causes no credit.
+    restore_backup(&database, 0);
+    setup.list_own_addresses(&[0]);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), []);
 }
 
 #[test]

@@ -192,3 +192,45 @@ fn moved_database_covers_the_halted_chain_from_its_start() {
         assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected), "{version}");
     }
 }
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn dump_from_before_the_migration_can_replace_the_tables() {
+    let (setup, database) = (create_setup(), TestDatabase::create_postgres());
+    let dump = NamedTempFile::new().unwrap();
+    let run_tool = |name: &str, options: &[&str]| {
+        let program = format!("{}/{name}", std::env::var("PAWL_TEST_POSTGRES_BIN").unwrap());
+        let mut command = std::process::Command::new(program);
+        let output = command
+            .args(["-d", &database.location])
+            .args(options)
+            .arg(dump.path())
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    restore_fixture(&database, "2");
+    run_tool("pg_dump", &["--format=custom", "--file"]);
+    setup.run_until(&database, 7).unwrap();
+    run_tool("pg_restore", &["--clean", "--if-exists"]);
+    setup.run_until(&database, 7).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(7));
+
+    // A lookup in a view uses the index, also after the schema is renamed.
+    database.execute_sql("ALTER SCHEMA public RENAME TO \"New's\"");
+    let mut config = setup.create_config(&database, 7);
+    config.database.schema = Some("New's".into());
+    run_with(config, |_| {}).unwrap();
+    let query = format!(
+        "SELECT role FROM \"New's\".pawl_address_roles WHERE address = '{}'",
+        Address([1; 32])
+    );
+    assert_eq!(database.query_rows(&query), [["deposit"]]);
+    assert!(
+        !database
+            .query_rows(&format!("EXPLAIN {query}"))
+            .concat()
+            .concat()
+            .contains("Function Scan")
+    );
+}

@@ -482,12 +482,7 @@ impl Model {
                 _ => self.books.keys.remove(&key),
             };
         }
-        // The service prints these at the move.
-        let lost_receipts = self.chains.previous.list_receipts(CHAIN_LENGTH as usize);
-        let lost_keys =
-            lost_receipts.iter().map(get_transfer_key).filter(|key| !keys.contains(key));
-        let reversed_keys = &self.read_keys("pawl_invalid_credits") | &lost_keys.collect();
-        assert_eq!(&self.books.keys - &reversed_keys, expected, "the books are wrong");
+        assert_eq!(self.books.keys, expected, "the books are wrong");
     }
 
     fn run_steps(&mut self) {

@@ -203,12 +203,17 @@ fn rows_from_before_a_recovery_are_missing_until_the_history_restores_them(datab
     setup.run_recovery(&database, None).unwrap();
     let mut expected = [setup.previous.list_receipts(7), setup.next.list_receipts(1)].concat();
     let booked_keys = Vec::from_iter(expected.iter().map(get_transfer_key));
-    let lost_receipt = expected.remove(9);
+    expected.remove(9);
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
     let differences = open_operator(&database).compare_keys(&booked_keys, None).unwrap();
+    let find_difference = |id| {
+        let hash = create_receipt(id).transaction_hash;
+        differences.iter().find(|it| it.transaction_hash == hash).map(|it| it.difference)
+    };
+    use pawl_deposits::DifferenceKind::{Absent, Invalid};
     assert_eq!(
-        Vec::from_iter(differences.iter().map(|it| it.transaction_hash)),
-        [lost_receipt.transaction_hash]
+        ([70, 71, 72].map(find_difference), differences.len()),
+        ([Absent, Invalid, Invalid].map(Some), 3)
     );
 }
 
