@@ -66,7 +66,7 @@ The machine was shared, with a load of 40 to 90 on 32 cores, and each figure is 
 | The tester's burst (N4) | 20,000 of 20,000 reach the next node in 34 s. |
 | The tester's cancellation (N5) | The control passes. The cancellation itself is no longer promised. |
 | The tester's random faults, seeds 7101 to 7103, 120 s each | All pass, with 1,464 payments. |
-| `pawl simulate --bitcoin`, 1,250 seeds from 6000000 | All promises held. |
+| `pawl simulate --bitcoin`, 2,000 seeds from 6000000 | All promises held. |
 | Three planted bugs in the outbox | `Delivery` finds each within two seeds. |
 | A planted acknowledgement before the sync | 100 seeds miss it, and a scripted power loss finds it. |
 
