@@ -1,7 +1,7 @@
 # Miners follow what the members store
 
 This replaces the conclusion of [admission-signal.md](admission-signal.md) that one local signal suffices, and closes the open end of [engine-cost.md](engine-cost.md).
-The machine was shared throughout: other compilers and tests ran on all cores, at a load average of 25 to 80. Differences under 20% between runs on processes mean nothing.
+Unless stated, the machine was shared: other compilers and tests ran on all cores, at a load average of 25 to 80. Differences under 20% between runs on processes mean nothing.
 
 ## Problem
 
@@ -46,7 +46,7 @@ The hardest case was four mining signers whose downlinks carry 600 kB/s, about 3
 | Also a pipeline of gossip requests that backs off | 106 | 13.5 |
 | Also less credit for late blocks, a minimum window of 2,048 instead of 4,096, and the blocked backlog for nonces over 64 beyond a gap | 617 | 12 |
 | The blocked backlog for every nonce beyond a gap | 402 | 8 |
-| Also no pushes from a congested node (kept; six seeds) | 825 to 1,173 | 4.0 to 5.8 |
+| Also no pushes from a congested node (six seeds) | 825 to 1,173 | 4.0 to 5.8 |
 | The same without the back-off (two seeds) | 1,037 and 1,314, with twice the lag | 5.5 and 6.5 |
 | Requests of down to 128 transactions, instead of 1,024 (not kept; four variants) | 1,429 to 1,805 | 3.5 to 5 |
 | A minimum age of 2 s in congestion (not kept) | 992 to 2,044 | 4 to 5.3 |
@@ -66,6 +66,41 @@ On processes, at 70,000 offered, one run each:
 | 0.7 s, the first design | 1 | 24,836 | 2.6 | 33 |
 | 1 s (kept) | 2 | 20,242 | 2.3 | 58 |
 | 1 s | 4 | 18,062 | 2.3 | 62 |
+
+## Blocked transactions: a trade-off
+
+Counting every blocked transaction broke the test of the 15-fold burst. Its clients retry each nonce at a random time, so a busy sender advanced by one nonce per retry while the nodes were idle.
+Each cell is one or two seeds in the simulator.
+
+| Blocked transactions count | Burst: normal waits from second | Slow links: longest gap, s |
+|---|---|---|
+| Never | 48 | 9 to 17, with earlier variants |
+| Under any limit | 57 | 4 to 6 |
+| In congestion | 52 | Not run |
+| In congestion, beyond 8,192 (kept) | 50 | 5 and 5.5, at 776 and 1,013 final a second |
+| Beyond 12,288 | Not measured | 9.25 |
+| Beyond 16,384 | 47 and 48 | 7.75 and 10 |
+
+## Results
+
+On an idle machine with 32 cores, the five nodes were offered 100,000 a second, about twice the 48,000 that b94fd333 holds. The builds alternated, on processes. The new one is e10774e6, which has other changes too.
+
+| Build | Final per second | Longest gap, s | Deepest reorg |
+|---|---|---|---|
+| b94fd333 | 35,069; 43,035; 30,050 | 7.1; 4.6; 17.7 | 61; 38; 49 |
+| With flow control | 60,284; 60,452; 62,134 | 2.9; 2.4; 3.0 | 18; 13; 19 |
+
+The other rows ran on the shared machine.
+
+| Case | Before | After |
+|---|---|---|
+| The signer that reads at 1 MiB/s: longest wait, on processes | 75 s | 4.1 and 5.2 s |
+| The 70% miner: refused forks, in the simulator | 23 | 0, and 0 in six seeds before the last change |
+| 30,000 a second on 8 cores, one run each, before the last change: wait p99; transfers refused at first | 7.3 s; 0.2% | 5.4 s; **1.8%** |
+| `overload-rate`, three runs each: final per second; longest gap | 951 to 1,095; 1.3 to 4.2 s | 810 to 1,392; 1.9 to 3.5 s |
+| The 15-fold burst, 8 seeds in the simulator: normal waits from second | 46 to 49 | **48 to 50** |
+
+Near its capacity, a network now refuses some transfers once that it used to queue: at 35,000 a second, an early design refused 9% at first, against 0.3%. The held rate was not compared on an idle machine.
 
 ## A client of one saturated node
 
