@@ -39,8 +39,9 @@ pub(crate) struct CertifiedBlocks {
     /// The blocks from the child of the base to one of `pivots`.
     path: VecDeque<BlockId>,
     pub bodies: CertifiedBodies,
-    /// Set while this node may lack certificates that the network has.
-    catch_up_deadline: Option<Duration>,
+    /// Whether this node may lack certificates that the network has.
+    is_catching_up: bool,
+    catch_up_start_time: Duration,
     last_lease_time: Duration,
 }
 
@@ -51,7 +52,8 @@ impl CertifiedBlocks {
             conflicting_hashes: BTreeSet::new(),
             path: VecDeque::new(),
             bodies: CertifiedBodies::default(),
-            catch_up_deadline: Some(now + CATCH_UP_TIMEOUT),
+            is_catching_up: true,
+            catch_up_start_time: now,
             last_lease_time: now,
         }
     }
@@ -87,29 +89,35 @@ impl CertifiedBlocks {
             > std::mem::replace(&mut self.last_lease_time, *lease_time) + CATCH_UP_TIMEOUT;
         if was_paused || checkpoints.count_unexecuted() > MAX_NORMAL_LAG && !checkpoints.is_halted()
         {
-            self.catch_up_deadline = Some(*now + CATCH_UP_TIMEOUT);
+            (self.is_catching_up, self.catch_up_start_time) = (true, *now);
         }
         let height = checkpoints.get_certified_height();
-        self.catch_up_deadline.take_if(|deadline| {
-            *now >= *deadline
-                || !was_paused
-                    && peers.get_leases().is_valid(*lease_time)
-                    && !checkpoints.is_behind()
-                    && peers
-                        .iter()
-                        .all(|(id, it)| it.certified_height <= height || !peers.is_trusted(id))
-        });
+        let is_current = || {
+            peers.get_leases().is_valid(*lease_time)
+                && !checkpoints.is_behind()
+                && peers
+                    .iter()
+                    .all(|(id, it)| it.certified_height <= height || !peers.is_trusted(id))
+        };
+        self.is_catching_up = self.is_catching_up
+            && *now < self.catch_up_start_time + CATCH_UP_TIMEOUT
+            && (was_paused || !is_current());
     }
 
     /// Returns whether this node may lack certificates, after a start, a pause or a lag.
     pub fn is_catching_up(&self) -> bool {
-        self.catch_up_deadline.is_some()
+        self.is_catching_up
+    }
+
+    /// Returns the time of the newest start, pause or lag.
+    pub fn get_catch_up_start_time(&self) -> Duration {
+        self.catch_up_start_time
     }
 
     /// Returns whether the enforcing node may receive blocks that no certificate covers (rule B3).
     pub fn admits_uncertified(&self, context: &Context) -> bool {
         let checkpoints = &context.checkpoints;
-        self.catch_up_deadline.is_none()
+        !self.is_catching_up
             && (checkpoints.is_halted()
                 || !checkpoints.is_behind() && !checkpoints.is_below_trusted_checkpoint())
     }

@@ -129,7 +129,7 @@ impl BitcoinBackend {
                 kernel_backfill: KernelBackfill::open(&*store)?,
                 stall_detector: StallDetector::default(),
                 monitors: NodeMonitors::open(&*store, &config.optional_roles, now)?,
-                miner_admission: MinerAdmission::new(now),
+                miner_admission: MinerAdmission::new(),
                 mined_blocks: MinedBlocks::default(),
                 certified: CertifiedBlocks::new(now),
                 candidates: Candidates::default(),

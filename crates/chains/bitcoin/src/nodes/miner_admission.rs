@@ -1,6 +1,6 @@
 //! Decides when miners may get a template, and on which block (rules B19 and B21).
 
-use std::{mem, time::Duration};
+use std::time::Duration;
 
 use pawl_certificate::BlockId;
 
@@ -39,15 +39,15 @@ pub enum TemplateRefusal {
 
 pub(crate) struct MinerAdmission {
     is_admitted: bool,
-    /// Until this time, admission requires a lease.
-    lease_deadline: Duration,
+    /// Whether a trusted peer has claimed a later checkpoint since the history has expired.
+    is_history_outdated: bool,
     grant: Result<TemplateGrant, TemplateRefusal>,
 }
 
 impl MinerAdmission {
-    pub fn new(now: Duration) -> Self {
+    pub fn new() -> Self {
         let grant = Err(TemplateRefusal::NodeNotSynchronized);
-        Self { is_admitted: false, lease_deadline: now + LEASE_TIMEOUT, grant }
+        Self { is_admitted: false, is_history_outdated: false, grant }
     }
 
     /// Unlike a grant, an admission lasts while the node switches to a new tip.
@@ -83,9 +83,13 @@ impl MinerAdmission {
     ) -> Result<TemplateGrant, TemplateRefusal> {
         let (checkpoints, peers) = (&context.checkpoints, &context.peers);
         // After a pause, pawl knows as little as after a start.
-        if certified.is_catching_up() && mem::take(&mut self.is_admitted) {
-            self.lease_deadline = context.now + LEASE_TIMEOUT;
-        }
+        self.is_admitted &= !certified.is_catching_up();
+        let height = checkpoints.get_certified_height();
+        let is_peer_ahead =
+            || peers.iter().any(|(id, it)| it.status_height > height && peers.is_trusted(id));
+        // Rule U6. Such a node accepts no certificate, and would follow any fork.
+        let is_expired = checkpoints.get_certificates().get_expiry().is_some();
+        self.is_history_outdated = is_expired && (self.is_history_outdated || is_peer_ahead());
         if certified.get_max_height() > Some(mirror.tree.get_base().height) {
             self.is_admitted = false;
             return Err(TemplateRefusal::MissingCertifiedBlock);
@@ -94,13 +98,7 @@ impl MinerAdmission {
             self.is_admitted = false;
             return Err(TemplateRefusal::BehindBorderNode);
         }
-        let is_peer_ahead = || {
-            let height = checkpoints.get_certified_height();
-            peers.iter().any(|(id, it)| it.status_height > height && peers.is_trusted(id))
-        };
-        // Rule U6. Such a node accepts no certificate, and would follow any fork.
-        let is_expired = checkpoints.get_certificates().get_expiry().is_some();
-        if is_expired && is_peer_ahead() {
+        if self.is_history_outdated {
             self.is_admitted = false;
             return Err(TemplateRefusal::ExpiredHistory);
         }
@@ -109,11 +107,10 @@ impl MinerAdmission {
         }
         let has_lease = peers.get_leases().is_valid(context.lease_time);
         if !self.is_admitted && certified.admits_uncertified(context) {
-            let height = checkpoints.get_certified_height();
             self.is_admitted = checkpoints.is_halted()
                 || has_lease
                 || !activation.may_be_activated()
-                || context.now >= self.lease_deadline
+                || context.now >= certified.get_catch_up_start_time() + LEASE_TIMEOUT
                     && !peers
                         .iter()
                         .any(|(id, it)| it.certified_height > height && peers.is_trusted(id));

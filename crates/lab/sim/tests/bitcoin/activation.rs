@@ -228,6 +228,13 @@ fn pool_with_only_the_expired_genesis_of_an_activated_network_gets_no_template()
         assert_eq!(simulation.request_template(4), None);
     }
     assert!(get_status(&simulation, 4).reason.contains("trusted_checkpoint"));
+    // The network stays activated after the links to those peers have closed.
+    simulation.apply_action(BitcoinAction::SetPartition(Some(Partition::isolate_group(5, &[4]))));
+    for _ in 0..100 {
+        simulation.run_for(seconds(1));
+        assert_eq!(simulation.request_template(4), None);
+    }
+    assert_eq!(get_status(&simulation, 4).peer_count, 0);
 }
 
 #[test]

@@ -196,8 +196,26 @@ fn first_template_after_a_pause_extends_the_newest_checkpoint() {
 
 #[test]
 fn pause_restarts_the_wait_for_a_lease() {
+    check_wait_for_lease_after_pause(false);
+}
+
+#[test]
+fn pause_restarts_the_wait_for_a_lease_also_if_miners_were_not_admitted() {
+    check_wait_for_lease_after_pause(true);
+}
+
+/// With `is_node_down`, the enforcing node is down when the pause starts.
+fn check_wait_for_lease_after_pause(is_node_down: bool) {
     let mut simulation = start_network(seconds(18));
+    if is_node_down {
+        simulation.apply_action(BitcoinAction::KillNode { machine: POOL, role: ENFORCING });
+        simulation.run_for(SHORT_WAIT);
+    }
     simulation.apply_action(BitcoinAction::Pause { machine: POOL, duration: seconds(10) });
+    if is_node_down {
+        let disk = NodeDisk::Flushed;
+        simulation.apply_action(BitcoinAction::StartNode { machine: POOL, role: ENFORCING, disk });
+    }
     let partition = Partition::isolate_group(SIGNER_COUNT + 1, &[POOL]);
     simulation.apply_action(BitcoinAction::SetPartition(Some(partition)));
     simulation.run_for(seconds(10));
