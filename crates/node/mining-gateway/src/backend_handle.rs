@@ -1,7 +1,10 @@
 //! The server's end of the channels to the event loop.
 
 use pawl_bitcoin::{MinedBlockResult, RawBlock, TemplateGrant, TemplateRefusal};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{
+    mpsc::{self, error::TrySendError},
+    oneshot, watch,
+};
 
 use crate::{GatewayRequest, json_rpc::RpcError};
 
@@ -14,17 +17,23 @@ pub(crate) enum Operation {
 
 #[derive(Clone)]
 pub(crate) struct BackendHandle {
-    requests: mpsc::Sender<GatewayRequest>,
+    grant_requests: mpsc::Sender<GatewayRequest>,
+    /// Unanswered requests for grants take no capacity from blocks.
+    submissions: mpsc::Sender<GatewayRequest>,
     last_grant: watch::Receiver<Grant>,
 }
 
 impl BackendHandle {
-    pub fn new(requests: mpsc::Sender<GatewayRequest>, last_grant: watch::Receiver<Grant>) -> Self {
-        Self { requests, last_grant }
+    pub fn new(
+        grant_requests: mpsc::Sender<GatewayRequest>,
+        submissions: mpsc::Sender<GatewayRequest>,
+        last_grant: watch::Receiver<Grant>,
+    ) -> Self {
+        Self { grant_requests, submissions, last_grant }
     }
 
     pub async fn wait_until_closed(&self) {
-        self.requests.closed().await
+        self.grant_requests.closed().await
     }
 
     /// Returns the grant that the event loop has published. It is stale while that loop hangs.
@@ -39,20 +48,23 @@ impl BackendHandle {
     }
 
     pub async fn decide_grant(&self) -> Result<TemplateGrant, RpcError> {
-        self.call_backend(Operation::DecideGrant).await?.map_err(RpcError::unavailable)
-    }
-
-    pub async fn submit_block(&self, block: RawBlock) -> Result<MinedBlockResult, RpcError> {
-        self.call_backend(|reply| Operation::SubmitBlock(block, reply)).await
-    }
-
-    async fn call_backend<T>(
-        &self,
-        create_operation: impl FnOnce(oneshot::Sender<T>) -> Operation,
-    ) -> Result<T, RpcError> {
         let (reply, receiver) = oneshot::channel();
-        // A request that is not sent drops `reply`.
-        drop(self.requests.send(GatewayRequest(create_operation(reply))).await);
-        receiver.await.map_err(|_| RpcError::unavailable("pawl is stopping"))
+        drop(self.grant_requests.send(GatewayRequest(Operation::DecideGrant(reply))).await);
+        wait_for_reply(receiver).await?.map_err(RpcError::unavailable)
     }
+
+    /// Queues or refuses `block` without waiting, so a timeout of this call does not drop it.
+    pub async fn submit_block(&self, block: RawBlock) -> Result<MinedBlockResult, RpcError> {
+        let (reply, receiver) = oneshot::channel();
+        let request = GatewayRequest(Operation::SubmitBlock(block, reply));
+        if let Err(TrySendError::Full(_)) = self.submissions.try_send(request) {
+            return Ok(MinedBlockResult::QueueFull);
+        }
+        wait_for_reply(receiver).await
+    }
+}
+
+/// A request that is not sent drops the sender of its reply.
+async fn wait_for_reply<T>(receiver: oneshot::Receiver<T>) -> Result<T, RpcError> {
+    receiver.await.map_err(|_| RpcError::unavailable("pawl is stopping"))
 }

@@ -1,7 +1,6 @@
 //! HTTP with basic authentication, for every path.
 
 use std::{
-    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -21,6 +20,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use pawl_certificate::{Hash, hash_value};
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::watch,
     task::AbortHandle,
     time::{sleep, timeout},
 };
@@ -109,10 +109,12 @@ impl HttpServer {
         drop(stream.set_nodelay(true));
         let service = service_fn(|request| async {
             if !self.has_credentials(&request) {
-                return Ok::<_, Infallible>(refuse_credentials().await);
+                return Ok(refuse_credentials().await);
             }
             is_authenticated.store(true, Ordering::Relaxed);
-            Ok(self.handle_request(request).await)
+            // A disconnection drops this future, even before it has read a body that has fully arrived.
+            let (_sender, connection) = watch::channel(());
+            tokio::spawn(self.clone().handle_request(request, connection)).await
         });
         let mut builder = http1::Builder::new();
         // Some pool software compares header names by case.
@@ -128,12 +130,16 @@ impl HttpServer {
         credentials.is_some_and(|it| hash_credentials(&it) == self.credentials_hash)
     }
 
-    async fn handle_request(&self, request: Request<Incoming>) -> Response {
+    async fn handle_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        connection: watch::Receiver<()>,
+    ) -> Response {
         match (request.method(), request.uri().path()) {
             (&Method::POST, _) => match read_body(request.into_body()).await {
                 Ok(body) => {
-                    let (status, reply) =
-                        answer_request(&body, |call| self.methods.execute_call(call)).await;
+                    let execute_call = |call| self.methods.execute_call(call, connection.clone());
+                    let (status, reply) = answer_request(&body, execute_call).await;
                     create_response(status, "application/json", reply)
                 }
                 Err((status, reason)) => create_text_response(status, reason),

@@ -20,7 +20,7 @@ use pawl_bitcoin_driver::RpcClient;
 use pawl_gadget::{EngineError, Gadget};
 use tokio::sync::{mpsc, oneshot, watch};
 
-/// A connection has at most one request in the queue, and waits for room.
+/// For each of the two queues to the event loop.
 const MAX_QUEUED_REQUESTS: usize = 16;
 
 pub struct GatewayConfig {
@@ -37,16 +37,18 @@ pub struct GatewayRequest(Operation);
 
 /// The event loop's end of the gateway. Dropping it stops the server.
 pub struct MiningGateway {
-    requests: mpsc::Receiver<GatewayRequest>,
+    grant_requests: mpsc::Receiver<GatewayRequest>,
+    submissions: mpsc::Receiver<GatewayRequest>,
     grant: watch::Sender<Grant>,
     pending_submissions: BTreeMap<SubmissionId, oneshot::Sender<MinedBlockResult>>,
 }
 
 impl MiningGateway {
     pub fn start(config: GatewayConfig) -> io::Result<Self> {
-        let (request_sender, requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (request_sender, grant_requests) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        let (submission_sender, submissions) = mpsc::channel(MAX_QUEUED_REQUESTS);
         let (grant, grant_receiver) = watch::channel(Err(TemplateRefusal::NodeNotSynchronized));
-        let backend = BackendHandle::new(request_sender, grant_receiver);
+        let backend = BackendHandle::new(request_sender, submission_sender, grant_receiver);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         config.listener.set_nonblocking(true)?;
         let listener = {
@@ -63,12 +65,16 @@ impl MiningGateway {
                 }
             })
         })?;
-        Ok(Self { requests, grant, pending_submissions: BTreeMap::new() })
+        Ok(Self { grant_requests, submissions, grant, pending_submissions: BTreeMap::new() })
     }
 
     /// Cancel-safe.
     pub async fn wait_for_request(&mut self) -> GatewayRequest {
-        self.requests.recv().await.expect("the server runs until this receiver is dropped")
+        let request = tokio::select! {
+            request = self.submissions.recv() => request,
+            request = self.grant_requests.recv() => request,
+        };
+        request.expect("the server runs until these receivers are dropped")
     }
 
     pub fn handle_request(
@@ -101,3 +107,6 @@ impl MiningGateway {
         self.grant.send_if_modified(|last| std::mem::replace(last, grant) != grant);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,10 @@ use std::time::Duration;
 use pawl_bitcoin::{MinedBlockResult, RawBlock};
 use pawl_bitcoin_driver::RpcClient;
 use serde_json::{Value, json};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
 use tracing::{debug, warn};
 
 use crate::{
@@ -54,7 +57,22 @@ impl Methods {
         Self { backend, node_client, forwarding_permits, templates }
     }
 
-    pub async fn execute_call(&self, mut call: Call) -> RpcResult {
+    /// The sender of `connection` is dropped when the client disconnects. That ends every call but `submitblock`.
+    pub async fn execute_call(
+        &self,
+        mut call: Call,
+        mut connection: watch::Receiver<()>,
+    ) -> RpcResult {
+        if call.method == "submitblock" {
+            return self.submit_block(call.take_first_parameter("hexdata")).await;
+        }
+        tokio::select! {
+            result = self.execute_query(call) => result,
+            _ = connection.changed() => Err(RpcError::unavailable("the client has disconnected")),
+        }
+    }
+
+    async fn execute_query(&self, mut call: Call) -> RpcResult {
         match call.method.as_str() {
             "getblocktemplate" => match call.take_first_parameter("template_request") {
                 // A proposal is only validated, and the node does not store it.
@@ -63,7 +81,6 @@ impl Methods {
                 }
                 request => self.templates.get_template(request.unwrap_or_default()).await,
             },
-            "submitblock" => self.submit_block(call.take_first_parameter("hexdata")).await,
             method if READ_ONLY_METHODS.contains(&method) => {
                 self.forward_call(method, call.params).await
             }
