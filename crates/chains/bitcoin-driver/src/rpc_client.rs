@@ -27,7 +27,7 @@ use url::{Position, Url};
 
 use crate::{
     connector::QuickAckConnector,
-    supervision::{Activity, HEARTBEAT_TIMEOUT, supervise_connection},
+    supervision::{Activity, HEARTBEAT_TIMEOUT, is_node_locked, supervise_connection},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -316,10 +316,12 @@ impl RpcClient {
                 _ => return Ok(true),
             };
         let max_duration = (start_time.elapsed() + DURATION_TOLERANCE).as_micros() as i64;
-        Ok(result
-            .active_commands
-            .iter()
-            .any(|it| methods.contains(&*it.method) && it.duration <= max_duration))
+        let mut commands = result.active_commands.iter();
+        match commands.find(|it| methods.contains(&*it.method) && it.duration <= max_duration) {
+            // It may be a pool's long poll, which lasts for minutes. A template is built under the lock.
+            Some(command) if command.method == "getblocktemplate" => is_node_locked(self).await,
+            command => Ok(command.is_some()),
+        }
     }
 
     async fn send_request(

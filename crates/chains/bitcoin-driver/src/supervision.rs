@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep};
 
@@ -58,19 +59,23 @@ pub(crate) async fn supervise_connection<T, F: Future<Output = Result<bool, Call
     }
 }
 
+/// Returns whether the node holds its validation lock. The future is boxed, because its call is supervised too.
+pub(crate) fn is_node_locked(client: &RpcClient) -> BoxFuture<'_, Result<bool, CallError>> {
+    Box::pin(async {
+        let start_time = Instant::now();
+        client.call::<IgnoredAny>("getblockcount", ()).await?;
+        Ok(start_time.elapsed() > CHECK_INTERVAL / 4)
+    })
+}
+
 /// As [`supervise_connection`], for the peer port of the node of `client`. A loss is an I/O error.
 pub(crate) async fn supervise_peer<T>(
     operation: impl Future<Output = io::Result<T>>,
     activity: &Activity,
     client: &RpcClient,
 ) -> Result<io::Result<T>, CallError> {
-    // This call waits for the validation lock, like the node's answer to a ping.
-    let is_node_locked = || async {
-        let start_time = Instant::now();
-        client.call::<IgnoredAny>("getblockcount", ()).await?;
-        Ok(start_time.elapsed() > CHECK_INTERVAL / 4)
-    };
-    let result = supervise_connection(operation, activity, is_node_locked).await?;
+    // The node's answer to a ping waits for the validation lock.
+    let result = supervise_connection(operation, activity, || is_node_locked(client)).await?;
     Ok(result.unwrap_or_else(|| Err(io::Error::other("the node is idle, and answers no ping"))))
 }
 

@@ -1,13 +1,24 @@
 //! Nodes that fail or are configured differently are named, and only the enforcing node can stop a signer.
 
-use std::{collections::BTreeSet, fs, net::SocketAddr, path::Path, thread, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::Write,
+    net::{SocketAddr, TcpStream},
+    path::Path,
+    thread,
+    time::Duration,
+};
 
+use base64::prelude::*;
 use pawl_api::{
     BorderState, FinalityState, WorkNodeRole, WorkNodeState, WorkNodeStatus,
     work_chain::GetWorkChain,
 };
 use pawl_bitcoin::NodeRole;
-use pawl_bitcoin_driver::{CallError, PeerConnection, RPC_METHODS, RpcClient, iter_rpc_methods};
+use pawl_bitcoin_driver::{
+    CallError, PeerConnection, RPC_METHODS, RpcClient, get_template_rules, iter_rpc_methods,
+};
 use pawl_testnet::{
     process::{Process, stop_processes},
     work_chain::{
@@ -157,6 +168,42 @@ fn long_call_completes_and_a_lost_one_fails_before_its_timeout() {
         assert_eq!(long_result.unwrap()["height"], cluster.work_chain.anchor_height);
         assert!(lost_result.unwrap_err().to_string().contains("the connection is lost"));
     });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn long_poll_of_a_pool_does_not_hide_a_lost_call_for_a_template() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    wait_until("the node gives a template", || cluster.get_template(node).is_some());
+    let rules = get_template_rules(cluster.launcher.chain.get_network());
+    let long_poll_id = cluster.get_template(node).unwrap()["longpollid"].take();
+    let proxy = LossyProxy::start(node.get_rpc_address());
+    let url =
+        node.get_rpc_url().replace(&node.get_rpc_address().to_string(), &proxy.address.to_string());
+    // An `RpcClient` makes no long polls, so the pool uses a plain connection.
+    let request = json!({ "rules": rules, "longpollid": long_poll_id });
+    let body = json!({ "method": "getblocktemplate", "params": [request] }).to_string();
+    let credentials = BASE64_STANDARD.encode(format!("pawl:{}", node.rpc_password));
+    let head = format!(
+        "POST / HTTP/1.1\r\nAuthorization: Basic {credentials}\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut pool = TcpStream::connect(node.get_rpc_address()).unwrap();
+    RUNTIME.block_on(async {
+        let client = RpcClient::new(&url, None).unwrap().with_timeout(Duration::from_secs(60));
+        client.call::<Value>("getblockcount", ()).await.unwrap();
+        proxy.lose_connections();
+        let start_long_poll = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            pool.write_all((head + &body).as_bytes()).unwrap();
+        };
+        let lost_call = client.call::<Value>("getblocktemplate", [json!({ "rules": rules })]);
+        let error = tokio::join!(lost_call, start_long_poll).0.unwrap_err().to_string();
+        assert!(error.contains("the connection is lost"), "{error}");
+    });
+    assert!(call_node(node, "getrpcinfo", json!([])).to_string().contains("getblocktemplate"));
 }
 
 #[test]
