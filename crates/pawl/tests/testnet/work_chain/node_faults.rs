@@ -176,6 +176,8 @@ fn long_poll_of_a_pool_does_not_hide_a_lost_call_for_a_template() {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    // A node holds no long poll before its first new block.
+    mine_blocks(node, 1);
     wait_until("the node gives a template", || cluster.get_template(node).is_some());
     let rules = get_template_rules(cluster.launcher.chain.get_network());
     let long_poll_id = cluster.get_template(node).unwrap()["longpollid"].take();
