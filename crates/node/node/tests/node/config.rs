@@ -33,7 +33,7 @@ fn listeners_default_to_loopback() {
 
 #[test]
 fn documented_example_has_every_role_and_survives_a_round_trip() {
-    let reference = include_str!("../../../../docs/configuration.md");
+    let reference = include_str!("../../../../../docs/configuration.md");
     let example = reference.split_once("```toml").unwrap().1.split_once("```").unwrap().0;
     let directory = tempdir().unwrap();
     let config = load_text(directory.path(), example).unwrap();
@@ -47,7 +47,7 @@ fn documented_example_has_every_role_and_survives_a_round_trip() {
 
 #[test]
 fn documented_defaults_are_the_engines() {
-    let reference = include_str!("../../../../docs/configuration.md");
+    let reference = include_str!("../../../../../docs/configuration.md");
     let engine = EngineConfig::new(NodeId([0; 32]), DEFAULT_RPC_ADDRESS, [0; 32]);
     let format_duration = |duration: Duration| format!("`\"{duration:?}\"`");
     for (field, default) in [

@@ -1,0 +1,4 @@
+//! The driver beside mock nodes.
+
+mod failed_flush;
+mod node_limits;

@@ -1,0 +1,4 @@
+//! Streams and subscriptions beside mock nodes.
+
+mod stream;
+mod subscription;

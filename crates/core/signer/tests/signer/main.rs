@@ -1,0 +1,4 @@
+//! Keys and the signing guard.
+
+mod bls_vectors;
+mod guard;

@@ -1,0 +1,24 @@
+//! Scripted and random runs on the built-in chain.
+
+mod accountability;
+mod attacks;
+mod attestation_window;
+mod defense;
+mod defense_evasion;
+mod defense_limits;
+mod defense_load;
+mod flow_control;
+mod gossip;
+mod lease_proofs;
+mod lost_guards;
+mod lost_required_block;
+mod overload;
+mod parameters;
+mod rare_honest_blocks;
+mod remote_guard;
+mod retention;
+mod seed_grinding;
+mod seeds;
+mod signer_faults;
+mod start_in_pause;
+mod status;

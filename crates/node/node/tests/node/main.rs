@@ -1,0 +1,5 @@
+//! Config files, keystores and output.
+
+mod config;
+mod keystore;
+mod line_writer;
