@@ -1,5 +1,7 @@
 # One local signal bounds the backlog and the blocks
 
+> Partly replaced by [Miners follow what the members store](flow-control.md).
+
 ## Problem
 
 Admission read three signals: the node's queue delay, its peers' reports, and late checkpoints. Two peers without stake could cut admission to one transfer a second,

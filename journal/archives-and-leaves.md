@@ -1,7 +1,7 @@
 # Pruning deletes nothing that is still needed
 
-This replaces the conclusions of [the gap](gap-in-all-histories.md) ("prevention needs a new setting"), of [the returning node](returning-node-in-its-trusted-term.md) ("what no fix can cover") and of
-[the snapshot over another history](snapshot-over-another-history.md) ("what cannot be checked"). The rules are N8, N10 and N11.
+This replaces the conclusions of [the gap](bugs/gap-in-all-histories.md) ("prevention needs a new setting"), of [the returning node](bugs/returning-node-in-its-trusted-term.md) ("what no fix can cover") and of
+[the snapshot over another history](bugs/snapshot-over-another-history.md) ("what cannot be checked"). The rules are N8, N10 and N11.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # The chain store on SQLite
 
+> Replaced by [The chain store: a log with sorted runs](chain-store.md).
+
 [chain-store.md](chain-store.md) records what replaced this design.
 
 Figures are from `store_benchmark` (in `pawl-storage/examples`) and from real processes, on a shared 32-vCPU virtual

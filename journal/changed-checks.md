@@ -21,7 +21,7 @@ In 100000380 and 100000441 a signer repeats a request that had passed it.
 | 3f6eb71: idle links | Fails in 40 of 40 | Wrong: its setup receives a frame where it expects a connection. The assertions are unchanged. |
 | 3f6eb71: with 150 s blocks, defense starts within 4.5 hours | Passes; fails in 2 of seeds 1 to 12, with 5.9 and 8.9 hours | A known issue |
 | 0e796ad, 4488f5b: no deposit waits 5,000 s before defense | Passes, also in those 12 seeds | The count of blocks hides nothing in these seeds. |
-| d65a029: a p99 below 3,600 s in defense | Passes; fails in 2 of those 12, with up to 3,794 s | [Wrong](cancelled-payment-paid.md): both seeds are within 300 s of the wait for an honest block. |
+| d65a029: a p99 below 3,600 s in defense | Passes; fails in 2 of those 12, with up to 3,794 s | [Wrong](bugs/cancelled-payment-paid.md): both seeds are within 300 s of the wait for an honest block. |
 | ab6dc77: no limit at 4,000 transactions a second | Passes | |
 | 4055ec9: the simulator's distant node | Passes | |
 | 0d1247c, cb619fe: two pruning nodes have equal rows | Both fail, by 1 and 2 rows of receipts | Wrong: each node prunes from its own durable checkpoint (rule N1). The replacement still demands equality. |

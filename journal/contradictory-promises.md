@@ -5,19 +5,19 @@ An independent tester (a model) checked all 14 against the README, the docs and 
 
 | Promise that stands | Result |
 |---|---|
-| P6 needs no absence of floods, and no timely honest blocks. | Fixed for [a censor that uses up the limit on references](unreferenceable-honest-blocks.md), and for [`skip` with a lag of 30 s](lagging-miner-under-skip.md). Defects: a flood that fills every honest block, or nine in ten under such a censor, and honest blocks that take over three quarters of the delay. |
-| No promise of safety depends on wall clocks. | Expiry reads the clock, as a further check against committees that exceed the bound of P1. [Defect](trust-with-a-slow-clock.md) with a clock that is over a week behind. |
+| P6 needs no absence of floods, and no timely honest blocks. | Fixed for [a censor that uses up the limit on references](bugs/unreferenceable-honest-blocks.md), and for [`skip` with a lag of 30 s](bugs/lagging-miner-under-skip.md). Defects: a flood that fills every honest block, or nine in ten under such a censor, and honest blocks that take over three quarters of the delay. |
+| No promise of safety depends on wall clocks. | Expiry reads the clock, as a further check against committees that exceed the bound of P1. [Defect](bugs/trust-with-a-slow-clock.md) with a clock that is over a week behind. |
 | Finality resumes by itself when 201 seats return. | Defect after a pause of over 7 days: `open_defect_finality_resumes_after_a_pause_that_exceeds_the_trusting_period`. |
-| No answer is more than 5 s stale. | Defect for a node whose only members and bootstrap peers are faulty: `open_defect_false_lease_of_one_member_does_not_make_an_isolated_node_current`. Also [if its only honest peer lacks the old handoffs](false-lease-beside-a-snapshot-peer.md). |
-| An acknowledged transaction is kept until it is final. | [Fixed](acknowledged-transaction-lost-in-a-crash.md) for a crash beside Litecoin. [Fixed](acknowledged-transaction-expired.md) in rule L15. [Fixed](acknowledged-resume-unknown.md) for a `resume_stake`. Defects: the limits of rule B20. |
-| The enforcing node never leaves the certified chain. | [Fixed](reconnecting-peer-ends-enforcement.md) for a foreign peer that kept it away. [Defect](reindexed-node-on-a-displaced-branch.md) after `-reindex` or a crash. |
+| No answer is more than 5 s stale. | Defect for a node whose only members and bootstrap peers are faulty: `open_defect_false_lease_of_one_member_does_not_make_an_isolated_node_current`. Also [if its only honest peer lacks the old handoffs](bugs/false-lease-beside-a-snapshot-peer.md). |
+| An acknowledged transaction is kept until it is final. | [Fixed](bugs/acknowledged-transaction-lost-in-a-crash.md) for a crash beside Litecoin. [Fixed](bugs/acknowledged-transaction-expired.md) in rule L15. [Fixed](bugs/acknowledged-resume-unknown.md) for a `resume_stake`. Defects: the limits of rule B20. |
+| The enforcing node never leaves the certified chain. | [Fixed](bugs/reconnecting-peer-ends-enforcement.md) for a foreign peer that kept it away. [Defect](bugs/reindexed-node-on-a-displaced-branch.md) after `-reindex` or a crash. |
 | A certificate that fails R1 causes `conflict`. | Text. The code does that; rule C7 and three descriptions of the state were wrong. |
 | A transaction of a halted chain that gets 1004 has no effect. | Text. The meaning follows from the chain that it was signed for, and the table of errors now says so. Defect for the stake transactions of a chain that release 0.2.0 recovered. |
 | Nodes cannot mislead `pawl deposits`. | Defect, by reading: nodes can understate the delay of a version 1 chain, so that a recovery with a shorter delay is accepted. |
 | No search among seeds gives 20% of the stake 100 seats. | Defect for tables with over 300 equal keys: 2⁴³ draws with 600, and 2³² with 1,000 (calculated). |
-| Peers without stake cannot stop a signer or a sync. | [Fixed](links-below-the-eviction-limit.md) for a hard limit below 4,096 open files, and [in part](dial-flood-evicts-miner.md) for a flood of dials. Defects: `open_defect_miner_is_fetched_under_1000_dials_a_second_from_distinct_sources`, other floods, and a peer that delivers slowly on a busy chain. |
-| Damage after a power loss is an error. | [Fixed](damage-to-the-last-synced-write.md). |
-| `/ready` and the alerts are quiet on a healthy chain. | [Fixed](alerts-on-healthy-networks.md). |
+| Peers without stake cannot stop a signer or a sync. | [Fixed](bugs/links-below-the-eviction-limit.md) for a hard limit below 4,096 open files, and [in part](bugs/dial-flood-evicts-miner.md) for a flood of dials. Defects: `open_defect_miner_is_fetched_under_1000_dials_a_second_from_distinct_sources`, other floods, and a peer that delivers slowly on a busy chain. |
+| Damage after a power loss is an error. | [Fixed](bugs/damage-to-the-last-synced-write.md). |
+| `/ready` and the alerts are quiet on a healthy chain. | [Fixed](bugs/alerts-on-healthy-networks.md). |
 | State roots, the check of small-order senders, F21 and V9 apply to all later versions. | Text. The code does that. |
 
 These four have no fix:

@@ -1,5 +1,7 @@
 # What the crediting service stores, and when it stops
 
+> Replaced by [Roles and one scan replace the crediting rule](crediting-roles.md).
+
 ## Problem
 
 Fault runs against 626f18d lost or invented credits in six ways. Four had one cause: the cursor said "everything up to here is credited", but

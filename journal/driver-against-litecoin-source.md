@@ -1,5 +1,7 @@
 # The driver, read against Litecoin Core's source
 
+> Partly replaced by [Which known issues beside Litecoin are really the node's](limits-of-an-unmodified-node.md).
+
 An independent tester (a model) suspected that 128 large transactions exceed the limit on a response. That led to a comparison with the RPC, mempool, import and consensus limits of 0.21.2.1, and their changes up to 0.21.5.6.
 
 | Assumption | Source | Fix | Test |

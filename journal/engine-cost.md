@@ -14,7 +14,7 @@ A machine's speed changed by up to a factor of 2 between pairs, so only figures 
 
 | Change | Before, µs | After, µs |
 |---|---|---|
-| [SipHash instead of foldhash](hash-flooding.md) | 22.9, 22.0, 21.1 | 26.6, 25.9, 15.0 |
+| [SipHash instead of foldhash](bugs/hash-flooding.md) | 22.9, 22.0, 21.1 | 26.6, 25.9, 15.0 |
 | Selection and the inclusion rules scan the mempool without a pointer per sender | 31.8, 28.0, 27.5 | 28.9, 23.8, 27.4 |
 | `ProbeTable` alone: open addressing instead of the standard table, with lookups that are prefetched in batches | 48.7, 40.7, 42.2 | 38.3, 28.8, 28.6 |
 | One row of the client queue per submission; selection executes only uncertain transfers; `siphasher` | 44.1, 36.7, 44.7 | 39.4, 28.6, 27.5 |

@@ -58,7 +58,7 @@ longest wait was 16 s, but that run charges no time for computation. In its prof
 `Mempool::update`, 30% in loading bodies, and 51% below the voter's call of the inclusion monitor. So a vote can wait for the
 mempool to recover displaced bodies. At 10 blocks/s, two runs of ten nodes were stopped after 190 CPU-seconds, where `censor`
 took 6. A flat profile had suggested that the monitor was not involved; only the call graph showed it. No bound was shown.
-[recovery-slices.md](recovery-slices.md) removes a part of that cost.
+[recovery-slices.md](bugs/recovery-slices.md) removes a part of that cost.
 
 **Network control.** Three of the miners also ran on 7728976 under the frame filter of `balance`, which delays blocks by 8 s
 between two halves of the signers (1 seed of 350 s). `aged_spends` misses the 15 s. With malicious seats the two waits of

@@ -1,5 +1,7 @@
 # The inclusion rule
 
+> Partly replaced by [The rolling requirement](rolling-requirement.md).
+
 Commit ff91ae7 replaced this design by the [rolling requirement](rolling-requirement.md). Rule numbers here are those before it.
 
 Problem: a majority miner can keep every deposit from becoming final without breaking P1 to P5. The target is 5 delays at p99 against a 70% miner.

@@ -1,6 +1,6 @@
 # Which limits of guards and clocks are inherent
 
-Five known issues were argued to be inherent. Another engineer (a model) tried to refute each. This replaces the open part of [trust-with-a-slow-clock.md](trust-with-a-slow-clock.md).
+Five known issues were argued to be inherent. Another engineer (a model) tried to refute each. This replaces the open part of [trust-with-a-slow-clock.md](bugs/trust-with-a-slow-clock.md).
 
 ## Fixed: a correction that no certificate confirms
 

@@ -12,4 +12,4 @@ A withheld body counts only while the node has no block at all above the checkpo
 Beside a Bitcoin-family chain, pawl cannot check work. A missing block therefore counts only from a trusted link, and a stored one from any, since nobody can name a hash before it exists.
 
 Measured on processes on a shared machine, with [flow control](flow-control.md) switched off: the signer understated the lag in 105 samples before, once as 0.6 s against the miner's 74 s, and in none of 102 after.
-The times are in memory, so a restart still resets the lag ([page-understates-lag.md](page-understates-lag.md)).
+The times are in memory, so a restart still resets the lag ([page-understates-lag.md](bugs/page-understates-lag.md)).

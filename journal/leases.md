@@ -1,5 +1,7 @@
 # Leases
 
+> Partly replaced by [Signed leases](signed-leases.md).
+
 Leases are now [signed](signed-leases.md). What follows about relaying them and about polls is no longer true.
 
 The rules in [staleness.md](staleness.md) let a node answer unless it had a reason to doubt. Independent fault runs found four states without such a reason: a signer with an empty disk,

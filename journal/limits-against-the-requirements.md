@@ -30,13 +30,13 @@ A record verifies every certificate of its own term. **No fix exists for its exp
 | | Or adopt only a time that a quorum attests. | One absent or faulty third then imposes that wait. |
 | Signers can shorten the delay without limit. | A lower bound in the genesis. | A genesis parameter. `pawl deposits` already stops at a shorter delay. |
 
-The first two fixes let hash power stop finality, so they trade this limit for a breach of promise P6. The third is a choice of availability: two honest seats can be the only witnesses, and [the quorum that must answer](pivot-times-from-a-past-committee.md) does not change that.
+The first two fixes let hash power stop finality, so they trade this limit for a breach of promise P6. The third is a choice of availability: two honest seats can be the only witnesses, and [the quorum that must answer](bugs/pivot-times-from-a-past-committee.md) does not change that.
 The fourth has no such cost. It is left out because it adds a parameter, and a shorter delay takes the approval of a quorum's operators.
 
 ## 4. A restarted signer never signs twice: not from a restored disk
 
 **No fix exists on one machine.** A signer that is restored and cut off has the state and inputs that it had at the backup, so it acts as it did then. It takes state outside that disk: a hardware counter, or the guard of a `pawl signer` elsewhere.
-[The rollback is detected](restored-disk-and-guard.md) if the signer first reaches a member that holds one of its newer signatures. Two processes with one key and no link are the same case.
+[The rollback is detected](bugs/restored-disk-and-guard.md) if the signer first reaches a member that holds one of its newer signatures. Two processes with one key and no link are the same case.
 
 ## 5. Miners produce and order blocks: in defense the committee chooses the fork
 
@@ -47,7 +47,7 @@ The miner can censor again whenever that preference ends. The length of a day is
 
 **No system beside a chain can bind a miner that does not run it,** or take coins that the chain's scripts give back.
 
-**Two parts have fixes outside this design.** A changed node could read the checkpoint before it selects a chain, which [an unmodified one cannot](reindexed-node-on-a-displaced-branch.md).
+**Two parts have fixes outside this design.** A changed node could read the checkpoint before it selects a chain, which [an unmodified one cannot](bugs/reindexed-node-on-a-displaced-branch.md).
 Votes with one-time signatures that reveal the lock's key when used twice could put a double signer's coins at risk. BLS votes reveal no key.
 
 ## 7. Stakers are drawn at random: small ones must pool, and a proposer can bias the seed

@@ -1,5 +1,7 @@
 # The RPC server
 
+> Partly replaced by [Clients that cannot delay votes or each other](rpc-isolation.md).
+
 Figures are from `cargo bench -p pawl-rpc --bench queries`: a real engine on SQLite, with the client on the node's thread. They were
 taken on a 32-core machine at a load average of 85 to 170, so they are pessimistic and noisy.
 
@@ -49,7 +51,7 @@ at the limit was the first version; idle connections could then lock out `/healt
 ## Known cost
 
 A checkpoint's receipts are one stored value. A page, and a proof, cost time in proportion to their whole checkpoint: a proof takes 0.1 ms among 11 receipts and
-4 ms among 6,000. A checkpoint holds at most 131,072 (`journal/epoch-limit.md`), where each such call blocks the loop for about 0.1 s (extrapolated).
+4 ms among 6,000. A checkpoint holds at most 131,072 (`journal/bugs/epoch-limit.md`), where each such call blocks the loop for about 0.1 s (extrapolated).
 Storing receipts in chunks with their subtree roots would remove that.
 
 ## Store size

@@ -106,9 +106,9 @@ On the product code of 12c1ae6, 80,000 seeds from 105,000,000 and 8,000 with `--
 | Seed | Check | Cause | State |
 |---|---|---|---|
 | 105064748 | `SeatQuota` | The stake table's total was 0, for which the checker demanded a quota. Why no stake was left was not traced. | The checker now demands unchanged members, as rule C5 does. The seed passes. |
-| 106006949, `--bitcoin` | `Liveness` | pawl was paused for 30 s in a probe, while its node mined 13 blocks. The probe then invalidated them unread, and a deposit in the third was lost. | [Fixed](block-mined-just-before-an-invalidation.md). The seed had passed since 81553a6 without that fix. |
+| 106006949, `--bitcoin` | `Liveness` | pawl was paused for 30 s in a probe, while its node mined 13 blocks. The probe then invalidated them unread, and a deposit in the third was lost. | [Fixed](bugs/block-mined-just-before-an-invalidation.md). The seed had passed since 81553a6 without that fix. |
 
-On 32d7b0c, 100,000 seeds from 107,000,000 had no failure. On later builds, the `--bitcoin` seeds 69 and 108000395 [failed](checkpoint-executed-before-an-announced-tip-was-read.md). With that fix, on bb14945, 10,000 such seeds from 109,000,000 had no failure.
+On 32d7b0c, 100,000 seeds from 107,000,000 had no failure. On later builds, the `--bitcoin` seeds 69 and 108000395 [failed](bugs/checkpoint-executed-before-an-announced-tip-was-read.md). With that fix, on bb14945, 10,000 such seeds from 109,000,000 had no failure.
 
 ## Tests that depended on a random stream
 

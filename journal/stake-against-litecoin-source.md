@@ -13,4 +13,4 @@ A model compared what the commands assume with the source of 0.21.5.6.
 These are as assumed: the address prefixes and message starts of the three networks, error -11, `missing-inputs`, the default `maxfeerate`, and the limits on witness items and data outputs.
 Litecoin's dust limit is ten times Bitcoin's, but the node applies it before it looks for inputs, so the test of the lock finds it before anything is paid.
 
-Oversized checkpoints do not hide a stake proof. A proof may have 32 KiB and has a message of its own, and [a signer ignores a Sign vote above 1,800 bytes](oversized-evidence.md).
+Oversized checkpoints do not hide a stake proof. A proof may have 32 KiB and has a message of its own, and [a signer ignores a Sign vote above 1,800 bytes](bugs/oversized-evidence.md).

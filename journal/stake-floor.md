@@ -1,6 +1,6 @@
 # The stake behind the committee cannot fall by itself
 
-This replaces the open part of [the ended locks](ended-locks.md). The rule is C21, from protocol version 5.
+This replaces the open part of [the ended locks](bugs/ended-locks.md). The rule is C21, from protocol version 5.
 
 ## Problem
 

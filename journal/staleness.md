@@ -1,5 +1,7 @@
 # When a node may say "nothing new"
 
+> Replaced by [Leases](leases.md).
+
 [leases.md](leases.md) records what replaced this design. R4 and R5 here are the earlier rules.
 
 An empty page and "not found" claim that no newer checkpoint exists. A node with no peer, or with a peer that is ahead, already refused them (R4).

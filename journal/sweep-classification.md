@@ -1,5 +1,7 @@
 # Changes of the address list credited sweeps and skipped deposits
 
+> Replaced by [Roles and one scan replace the crediting rule](crediting-roles.md).
+
 **Found by** independent testers (models), each time in the patch for the previous case.
 
 **How it showed.**
@@ -17,7 +19,7 @@ The second condition holds for every sweep of credited coins, whatever happened 
 So no credit follows a row that pays its sender.
 
 The list now keeps every period of an address, and the cursor the log's rows of each halted chain. A pruning waits until the cursor reaches the nodes' height.
-Unlike [the first attempt](pruning-behind-loses-credit.md) it runs within ordinary crediting, and the first checkpoint that is certified after the request ends the wait.
+Unlike [the first attempt](bugs/pruning-behind-loses-credit.md) it runs within ordinary crediting, and the first checkpoint that is certified after the request ends the wait.
 
 **Cost.** A transaction of a rescan that finds late rows scans `pawl_credits` once, because senders have no index. A payment from a pruned address that has a row was a credit in 0.3.0, and now needs a decision.
 A start with `--prune-addresses` waits up to 10 s for a silent node.
@@ -33,7 +35,7 @@ Each pair has the same database, file and chain.
 |---|---|---|
 | A wallet without a row was listed during downtime, and then paid. | It paid, was credited and then listed, and a restore lost both. | Stop and ask. |
 | Such a wallet paid during downtime, and is pruned now. | It was pruned, paid and was credited, and a restore lost both. | Stop and ask. |
-| An address was pruned before its sweep. | A customer's own address was listed by mistake, got rows and was pruned, and now deposits. | Stop and ask. [Recording it as internal](sweep-classification-regressions.md) changed credits of 0.3.0. |
+| An address was pruned before its sweep. | A customer's own address was listed by mistake, got rows and was pruned, and now deposits. | Stop and ask. [Recording it as internal](bugs/sweep-classification-regressions.md) changed credits of 0.3.0. |
 | A restored database leaves `--all-addresses` again. | It leaves it for the first time, after downtime. | From the cursor. That skips no deposit to a listed address, and credits no withdrawal. |
 | An address was added and pruned after the backup. | It was never the exchange's. | Its sweep is a credit, unless the operator lists it again. |
 

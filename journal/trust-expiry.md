@@ -37,7 +37,7 @@ fields of a proof that could be changed unnoticed.
 - **A node's pin has a time.** The first idea was that `trusted_checkpoint` equal to the newest checkpoint means "resume". But a node with an old setting and an empty disk
   syncs up to that checkpoint, and its next restart would then trust retired keys. `confirmed_at` expires by itself.
 - **A stream's pin is kept in its cursor,** because the first checkpoints after a pause may repeat their parent's time.
-- **A node follows no step of the wall clock that [no certificate confirms](trust-with-a-slow-clock.md).** The simulator steps wall clocks by decades, and such a step must not stop a signer.
+- **A node follows no step of the wall clock that [no certificate confirms](bugs/trust-with-a-slow-clock.md).** The simulator steps wall clocks by decades, and such a step must not stop a signer.
 - **A rescan needs no new option.** The stored cursor names a record, whose accumulator covers all that a rescan reads. The conflict monitor starts at the anchor too,
   or retired keys could stop the service for good with a forged conflict in an old term.
 - **`pawl verify` only warns.** It cannot know when its input was obtained, and archived proofs and the vectors must keep their result.

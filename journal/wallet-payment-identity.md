@@ -1,5 +1,7 @@
 # One success, one payment
 
+> Replaced by [A withdrawal is a key and a nonce](withdrawal-keys.md).
+
 ## Problem
 
 Twenty concurrent equal `pawl wallet send --wait` commands all exited 0, and 12 to 16 were paid. Commands that read the same `next_nonce` signed the same bytes,

@@ -1,0 +1,169 @@
+# Journal
+
+Each entry records one decision, measurement or review as it was at the time: the problem, the options with their numbers, and what failed.
+The [manual](../README.md#documentation) describes the present. Notes on single bugs are in [bugs/](bugs/README.md).
+
+## Structure
+
+- [Architecture: one engine, a synchronous store, typed messages](architecture.md)
+- [The gadget, its chain, and jobs](engine-jobs.md)
+- [The node's sockets, timers and event loop](node-io.md)
+- [Certified time, and changes by approval](protocol-changes.md)
+- [Version 5, and tests that run the version that ships](protocol-version-5.md)
+- [One check of parameters](parameters.md)
+- [Logs that cannot stop a service](non-blocking-logs.md)
+
+## Crediting and proofs
+
+- [Roles and one scan replace the crediting rule](crediting-roles.md)
+- [The registry is an index in the database, with no copy in memory](address-registry.md)
+- [An exchange bounds what it credits ahead of a stock node](credit-limit.md)
+- [A new feed hashes the genesis to the chain id](chain-id-preimage.md)
+- [The verified deposit stream and the crediting service](deposit-stream.md)
+- [What the crediting service stores, and when it stops](crediting-state.md) (replaced by [Roles and one scan replace the crediting rule](crediting-roles.md))
+- [Changes of the address list credited sweeps and skipped deposits](sweep-classification.md) (replaced by [Roles and one scan replace the crediting rule](crediting-roles.md))
+- [Open faults of crediting that no rule can decide](undecidable-credits.md) (replaced by [Roles and one scan replace the crediting rule](crediting-roles.md))
+- [The accumulator, and trust that expires](trust-expiry.md)
+- [A second verifier, from the specification alone](typescript-verifier.md)
+
+## Withdrawals
+
+- [A withdrawal is a key and a nonce](withdrawal-keys.md)
+- [The outcome of a payment](payment-outcomes.md)
+- [One success, one payment](wallet-payment-identity.md) (replaced by [A withdrawal is a key and a nonce](withdrawal-keys.md))
+- [One lying node decided a payment's outcome](wallet-cross-check.md) (replaced by [A withdrawal is a key and a nonce](withdrawal-keys.md))
+- [Concurrent withdrawals took one nonce](wallet-lock-queue.md)
+
+## Beside Litecoin
+
+- [The backend for Bitcoin-family nodes](bitcoin-backend.md)
+- [An outbox that only finality empties](outbox.md)
+- [Pools mine through a gateway](mining-gateway.md)
+- [Nothing is certified before the activation](activation.md)
+- [Nodes that fail, or are configured differently](supervising-bitcoin-nodes.md)
+- [Which known issues beside Litecoin are really the node's](limits-of-an-unmodified-node.md)
+- [The stake behind the committee cannot fall by itself](stake-floor.md)
+- [pawl had never run beside the version that it demands](beside-litecoin-0-21-5-6.md)
+- [The driver, read against Litecoin Core's source](driver-against-litecoin-source.md) (partly replaced by [Which known issues beside Litecoin are really the node's](limits-of-an-unmodified-node.md))
+- [`pawl stake`, read against Litecoin Core's source](stake-against-litecoin-source.md)
+
+## Agreement and signers
+
+- [Agreement: latency and round changes](agreement.md)
+- [Agreement: the peer, the roofline and slow networks](agreement-speed.md)
+- [The cost of a faulty proposer](faulty-proposers.md)
+- [Slow proposers](slow-proposers.md)
+- [A voter that never blocks](voter-requests.md)
+- [Attested pivot time](attested-pivot-time.md)
+- [The signing guard, and how it is checked](signing-guard.md)
+- [A separate signer with a standby](remote-signer.md)
+- [One readiness decision](readiness.md)
+- [Which limits of guards and clocks are inherent](inherent-limits-of-guards-and-clocks.md)
+
+## The committee
+
+- [Electing the committee](election.md)
+- [The draw, against an attacker that selects the seed](draw.md)
+- [A search among seeds, and why no key is evicted](seed-search.md)
+
+## Censorship and forks
+
+- [The inclusion rule](inclusion-rule.md) (partly replaced by [The rolling requirement](rolling-requirement.md))
+- [Repairs to the inclusion rules](inclusion-repairs.md)
+- [Inclusion lists: a rejected design](inclusion-lists.md)
+- [The rolling requirement](rolling-requirement.md)
+- [The block DAG in bounded memory](dag-storage.md)
+
+## Status and the RPC
+
+- [Signed leases](signed-leases.md)
+- [Leases](leases.md) (partly replaced by [Signed leases](signed-leases.md))
+- [When a node may say "nothing new"](staleness.md) (replaced by [Leases](leases.md))
+- [The finality lag counts blocks that a node lacks](lag-of-missing-blocks.md)
+- [The RPC server](rpc-server.md) (partly replaced by [Clients that cannot delay votes or each other](rpc-isolation.md))
+- [Clients that cannot delay votes or each other](rpc-isolation.md)
+- [JSON-RPC 2.0 and a generated client](rpc-clients.md)
+- [Proofs, pages and crediting under load](reads-under-load.md)
+- [The node's page and report.html](node-page.md)
+- [The page shows only what the node has evidence for](page-shows-evidence.md)
+
+## Peers
+
+- [Relay from the members](member-relay.md)
+- [Relay: push against announce, and batch delay against wait](relay.md)
+- [Which peers a node relies on](peer-trust.md)
+- [Limits on what a peer can use, and the wait before a refusal](link-limits.md)
+- [Whom a full table evicts](shared-limits.md)
+- [One deadline per link](fetch-deadlines.md)
+- [Transaction gossip: push at a low rate, announce and request at a high one](transaction-gossip.md)
+- [A node that fell behind a busy chain never caught up](backlog-download.md)
+- [Sync of a day of history](bulk-sync.md)
+- [What a peer's message may cost](message-cost.md)
+
+## Load and the ledger
+
+- [Miners follow what the members store](flow-control.md)
+- [One local signal bounds the backlog and the blocks](admission-signal.md) (partly replaced by [Miners follow what the members store](flow-control.md))
+- [Saturation: refuse clients, and keep blocks out of the queues](saturation.md)
+- [Overload with a faulty third](overload.md)
+- [6,000 transfers a second](throughput.md)
+- [One thread limits the throughput](engine-cost.md)
+- [The ledger pays for a transfer once](transfer-cost.md)
+- [Memory and CPU of the ledger per transfer](ledger-cost.md)
+- [The latest state and the final state in bounded memory](latest-state.md)
+- [A mempool that follows effects](mempool.md)
+- [Sharing a full mempool](mempool-eviction.md)
+- [Concurrent miners select the same transfers](miner-overlap.md)
+- [The CPU time of an idle node](idle-cost.md)
+- [A node's memory](node-memory.md)
+- [The load of a restart](restart-load.md)
+
+## Storage and history
+
+- [The chain store: a log with sorted runs](chain-store.md)
+- [The chain store on SQLite](chain-store-sqlite.md) (replaced by [The chain store: a log with sorted runs](chain-store.md))
+- [The state root](state-root.md)
+- [Pruning and snapshots](pruning-and-snapshots.md)
+- [Pruning deletes nothing that is still needed](archives-and-leaves.md)
+- [The trusted checkpoint, old conflicts and the genesis check](trusted-checkpoint.md)
+- [Backing up a running node](backup.md)
+- [Recovery under a new chain id](recovery.md)
+
+## Tests
+
+- [The simulator and its checkers](simulator.md)
+- [Time for computation in the simulator](simulator-time.md)
+- [What the simulator found](simulator-findings.md)
+- [Scenarios on real processes](testnet.md)
+- [Other projects' incidents, as tests](incidents.md)
+- [Tests of bugs that had none](tests-of-open-defects.md)
+- [Checks that changed after they failed](changed-checks.md)
+- [Checks that could not fail](failing-checks.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [Figures of release 0.1.0](release-0.1.0-figures.md)
+- [Full-size runs of the new store, relay and protocol version 2](full-size-runs.md)
+- [Runs at full size and on many machines](large-runs.md)
+- [2,000 nodes on one machine](crowded-machine.md)
+- [Meeting the attack targets at full size](attack-scenarios.md)
+- [What the fixes since 0.3.0 cost under signer faults](cost-of-the-fixes.md)
+
+## Reviews
+
+- [Review of the outbox, the gateway, activation and the supervision of nodes](review-of-the-litecoin-features.md)
+- [Audit of the protocol code](audit-protocol.md)
+- [Audit: storage, network, RPC, checkers and design](audit-io-and-design.md)
+- [Audit: a new user's day, the interfaces and the packages](audit-new-user.md)
+- [Audit of payments, credits and recovery](audit-payments.md)
+- [Audit of right answers](audit-right-answers.md)
+- [Second audit: the changes since commit 0e34cfe](audit-second-round.md)
+- [Second protocol review](second-protocol-review.md)
+- [Third protocol review](third-protocol-review.md)
+- [Fourth protocol review](fourth-protocol-review.md)
+- [Fifth protocol review](fifth-protocol-review.md)
+- [Sixth protocol review](sixth-protocol-review.md)
+- [Independent review of the inclusion rules](inclusion-review.md)
+- [The documents contradicted each other in 14 places](contradictory-promises.md)
+- [Nine places where pawl promises less than its requirements](limits-against-the-requirements.md)

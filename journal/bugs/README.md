@@ -1,0 +1,273 @@
+# Notes on single bugs
+
+The [journal](../README.md) has the design decisions.
+
+- [An accepted lock was not on disk](accepted-lock-was-not-on-disk.md)
+- [An acknowledged child restored its cancelled parent](acknowledged-child-restored-a-cancelled-parent.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [An acknowledged payment expired after 14 days](acknowledged-payment-expired-after-14-days.md)
+- [An acknowledged `resume_stake` got 1004](acknowledged-resume-unknown.md)
+- [An acknowledged transaction expired](acknowledged-transaction-expired.md)
+- [A crash lost a transaction that `pawl_sendTransaction` had acknowledged](acknowledged-transaction-lost-in-a-crash.md)
+- [A node that could not vote kept its separate signer](active-node-keeps-signer-without-voting.md)
+- [An added address hid its earlier deposits](added-address-hides-deposits.md)
+- [An address that was added together with a waiting `--rescan` got no rescan](address-added-with-a-waiting-rescan.md)
+- [A Base58 address without a digit was not read](address-without-digit.md)
+- [Alerts fired on healthy networks](alerts-on-healthy-networks.md)
+- [A row that starts with `#` was watched or skipped silently](ambiguous-hash-rows.md)
+- [An ancestor's conflict displaced an acknowledged payment](ancestors-conflict-displaced-an-acknowledged-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [An announced replacement skips the mempool save](announced-replacement-skips-the-mempool-save.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A connection renewal lost MWEB payments](announcements-lost-at-connection-renewal.md)
+- [A row that was appended to an export was ignored](appended-row-ignored.md)
+- [A false `Approval` failure in the simulator](approval-check.md)
+- [The automatic rescan wrote wrong credits](automatic-rescan-faults.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A backlog leaves at the rate of new transfers](backlog-relay.md)
+- [An upgraded database reported a stall before its first checkpoint](block-interval-after-upgrade.md)
+- [The metric for the block interval ignored a change](block-interval-metric-ignored-a-change.md)
+- [A payment that was mined just before an invalidation was lost](block-mined-just-before-an-invalidation.md)
+- [Blocked transactions filled the disk](blocked-transactions-filled-the-disk.md)
+- [Blocks were submitted to a node that was reindexing](blocks-submitted-during-reindex.md)
+- [Final blocks were deleted after a flush that failed](bodies-deleted-after-a-failed-flush.md)
+- [A deposit behind 32,768 border transactions never reached the miners](border-backlog-hid-a-deposit.md)
+- [Two open defects beside Litecoin: a fork's payments, and a paused pawl](border-fork-and-paused-pawl.md)
+- [A border node's payment out of MWEB was lost during a restart](border-peg-out-lost-during-a-restart.md)
+- [`Can stop yes` among members without direct links](can-stop-among-unlinked-members.md) (replaced by [One readiness decision](../readiness.md))
+- [`Can stop yes`, and the stop paused finality](can-stop-from-old-certificates.md) (replaced by [One readiness decision](../readiness.md))
+- [A cancellation needs no balance](cancellation-without-a-balance.md)
+- [A cancelled payment became final in place of its replacement](cancelled-payment-displaced-its-replacement.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [Retention paid a cancelled payment in place of its replacement](cancelled-payment-paid.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [The checkpoint age kept the error of a corrected clock](checkpoint-age-after-clock-correction.md)
+- [A restart reset the checkpoint age on a version 1 chain](checkpoint-age-reset-by-restart.md)
+- [A checkpoint was executed before an announced tip was read](checkpoint-executed-before-an-announced-tip-was-read.md) (partly replaced by [Pools mine through a gateway](../mining-gateway.md))
+- [A checkpoint was executed during an invalidation](checkpoint-executed-during-invalidation.md)
+- [Commands behind a stalled one took one nonce](commands-behind-a-stalled-payment.md)
+- [A row that was commented out was read](commented-csv-row.md)
+- [A recent record hid an earlier conflict](conflict-before-trusted-record.md)
+- [A conflict was forgotten during a database outage](conflict-lost-with-connection.md)
+- [After a conflict, `genesis new` demanded an anchor that skipped a deposit](conflict-recovery-anchor-skips-deposit.md)
+- [A credit lacked its `address`](credit-lacks-address-text.md)
+- [Damage to the last synced write passed for a power loss](damage-to-the-last-synced-write.md)
+- [A declined payment blocked its account](declined-payment-held-the-lock.md)
+- [Decoys can delay a deposit by two delays](decoys-cost-two-delays.md)
+- [`--defer-indexes` credited twice after a partial restore](deferred-indexes-credit-twice.md)
+- [`--defer-indexes` credited a displaced deposit twice](deferred-indexes-repeat-a-displaced-deposit.md)
+- [A deferred command blocked the lower nonces](deferred-nonce-kept-the-account-lock.md)
+- [Every place that deletes or replaces a node's final history](deletions-of-final-history.md)
+- [The Litecoin demo failed if its payment was mined at once](demo-signed-a-spent-coin.md)
+- [A deposit search ended early on a lagging node](deposit-search-on-a-lagging-node.md)
+- [Two failures had the wrong exit status](deposits-exit-statuses.md)
+- [A flood of dials evicted a miner's link again and again](dial-flood-evicts-miner.md)
+- [Acknowledged evidence got 1004](displaced-evidence-has-a-state.md)
+- [A distant ancestor of an acknowledged payment expires](distant-ancestor-expires.md)
+- [A payment with a distant double-spent ancestor stays pending](distant-conflict-leaves-a-payment-pending.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A signer did not follow a distant miner that accepts no connection](distant-inbound-miner.md)
+- [Certificates before the delay](early-certificate.md)
+- [The verifier reported a draw from an empty stake table](empty-stake-table-reported-as-a-draw.md)
+- [Locks that ended together gave all seats to a trivial stake](ended-locks.md) (partly replaced by [The stake behind the committee cannot fall by itself](../stake-floor.md))
+- [Bounding an epoch's transactions](epoch-limit.md)
+- [Acknowledged evidence became unknown](equivalent-evidence-unknown.md)
+- [An evicted relayed parent leaves a payment unmined](evicted-relayed-parent-leaves-a-payment-unmined.md)
+- [An evicted transaction was not submitted again](evicted-transaction-was-not-submitted-again.md)
+- [Evidence against a reorged lock stayed `pending`](evidence-against-a-reorged-lock.md)
+- [Signers dropped their evidence while 512 stake transactions were pending](evidence-dropped-at-pairing-limit.md)
+- [A restore made the service ignore `--external-senders`](external-sender-ignored-after-restore.md)
+- [A failed backup blocked its retry](failed-backup-blocked-its-retry.md)
+- [A replacement was acknowledged although the mempool save failed](failed-mempool-save-was-acknowledged.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A node without its enforcing node took and kept the signer](failover-to-node-without-enforcing-node.md)
+- [A peer without old handoffs cannot override a false lease (open)](false-lease-beside-a-snapshot-peer.md) (partly replaced by [Signed leases](../signed-leases.md))
+- [A fast node hid a recovery, or blocked crediting](fast-node-decides-for-deposits.md)
+- [One node could hide a recovery from the TypeScript feed](feed-asked-one-node-for-recovery.md) (replaced by [A new feed hashes the genesis to the chain id](../chain-id-preimage.md))
+- [The TypeScript feed lost the pin of its record](feed-lost-the-pin-of-its-record.md)
+- [The TypeScript feed omitted the first halted chain](feed-omitted-the-first-halted-chain.md)
+- [The final-only node was ready below unfinalized bodies](final-only-node-was-ready-below-stored-bodies.md)
+- [The final-only node was ready after leaving a stale tip](final-only-node-was-ready-beside-a-stale-tip.md)
+- [A crash of the final-only node repeated credits](final-only-ready-during-its-refill.md)
+- [The final-only node counted as ready in a conflict](final-only-ready-in-a-conflict.md)
+- [The first start paid an abandoned payment](first-start-paid-an-abandoned-payment.md)
+- [Floods fail their fixed limits on a contended core](floods-on-a-contended-core.md)
+- [Former ancestors used the clients' capacity](former-ancestors-used-the-clients-capacity.md)
+- [A full origin evicted an acknowledged payment's ancestor](full-origin-evicted-an-acknowledged-ancestor.md)
+- [A gap that no node holds](gap-in-all-histories.md) (partly replaced by [Pruning deletes nothing that is still needed](../archives-and-leaves.md))
+- [A handshake without a timeout ended mining templates](handshake-without-a-timeout.md)
+- [Peers choose the keys of the hash tables](hash-flooding.md)
+- [A restart made the final-only node ready while blocks were hidden](hidden-blocks-forgotten-at-a-restart.md)
+- [A history file could forge a certified time](history-file-forged-time.md)
+- [A member whose disk hung between blocks counted for `Can stop`](idle-member-with-hung-disk.md) (replaced by [One readiness decision](../readiness.md))
+- [A rewritten row has a new id, and a restore can reuse a lost one](ids-after-a-restore.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [Backups that lacked history](incomplete-backups.md)
+- [Copies with invalid witnesses exhausted the capacity for clients](invalid-witnesses-exhausted-the-client-capacity.md)
+- [No deposit became final under `skip` with a lagging miner](lagging-miner-under-skip.md)
+- [A node that was behind made a recovery accept an early anchor](lagging-node-accepts-early-anchor.md)
+- [A large mempool delayed enforcement and votes](large-mempool-delayed-enforcement.md)
+- [A member that voted late counted for `Can stop`](late-member-counted-for-can-stop.md)
+- [A node that was upgraded late reported a false conflict](late-upgrade-conflict.md)
+- [Peers without stake held every link of a signer with few open files](links-below-the-eviction-limit.md)
+- [The list reader dropped and refused valid rows](list-rules-refused-valid-rows.md)
+- [A `TXID:INDEX` line had no effect on an ordinary output](listed-output-credited.md)
+- [Nodes accepted more transfers than checkpoints can hold](load-above-the-capacity-of-checkpoints.md)
+- [`stake lock` succeeded for a lock that did not count](lock-that-does-not-count.md)
+- [The loss of the only copy of a required block halts finality](lost-required-block.md)
+- [A backlog of manifests kept a node syncing](manifest-verification-backlog.md)
+- [A row such as `# 1001,Crypto, Ltd,ADDRESS` was skipped](marked-row-with-a-shifted-address.md)
+- [Error 1004 seemed to have two meanings](meaning-of-error-1004.md)
+- [A memo kept the TypeScript feed from passing a recovery](memo-split-a-history-line.md)
+- [Memory grows during a finality pause beside Litecoin](memory-in-a-pause-beside-litecoin.md) (partly replaced by [Which known issues beside Litecoin are really the node's](../limits-of-an-unmodified-node.md))
+- [A restarted node answered from a partly loaded queue](mempool-answered-before-reload.md)
+- [The mempool dropped a transaction that lost its nonce only for a time](mempool-dropped-conflicting-transactions.md)
+- [Transactions expired while a node caught up](mempool-expiry-while-catching-up.md)
+- [A mined payment out of MWEB was unknown after an upgrade](mined-peg-out-unknown-after-an-upgrade.md)
+- [pawl paid a cancelled payment after acknowledging its mined replacement](mined-replacement-kept-the-cancelled-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A missing parent ends a replacement's priority](missing-parent-ends-a-replacements-priority.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [Missing rows did not fire their alert](missing-rows-fire-no-alert.md)
+- [Commands of two releases took one nonce](mixed-releases-took-one-nonce.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [An MWEB payment's backoff restores a cancelled payment](mweb-backoff-restores-a-cancelled-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [MWEB change put an invalid line into the address file](mweb-change-broke-the-output-list.md)
+- [A final payment from MWEB coins was unknown](mweb-payment-reported-unknown.md)
+- [The newest record kept both clients from the last final checkpoint](newest-record-withheld-the-handoff.md)
+- [A full mempool gave out the nonce of an acknowledged transaction](next-nonce-with-a-full-mempool.md)
+- [A listed node of another chain made every payment exit 1](node-of-another-chain-blocked-payments.md)
+- [A node of another chain was reported as invalid data](node-of-another-chain-reported-as-invalid.md)
+- [A non-final replacement loses to the cancelled payment](non-final-replacement-loses-to-the-cancelled-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A customer name with a number sign paused crediting](numbered-name-paused-crediting.md)
+- [A numbered row with its address in another column was skipped](numbered-row-with-shifted-address.md)
+- [A decision for one transfer covered a missing credit](one-decision-covers-a-missing-row.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A decision for a new transfer also made a missing credit internal](one-decision-for-two-transfers.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [Two more stale answers hid a retry](only-final-state-excludes-a-retry.md)
+- [A node's outage during `--rescan` stopped the service](outage-during-a-rescan-needs-a-decision.md)
+- [A signer that refused every vote counted for `Can stop`](outdated-signer-counted-as-voting.md)
+- [Large evidence closed links and halted finality](oversized-evidence.md)
+- [Large votes for later heights filled a signer's memory](oversized-future-votes.md)
+- [A sweep with a pay-to-pubkey first input was credited](own-coins-credited.md)
+- [`stake lock` finds the owner key without its label](owner-key-without-its-label.md)
+- [The page dated a credit before a pause](page-credit-time.md) (partly replaced by [The page shows only what the node has evidence for](../page-shows-evidence.md))
+- [The page hid the unlock of a suspended key](page-hides-unlock.md)
+- [The page searched for a mistyped address](page-ignores-address-checksum.md)
+- [The page promised credits that do not come](page-promises-credit-without-receipt.md)
+- [The page understated a stop of finality](page-understates-lag.md) (partly replaced by [The page shows only what the node has evidence for](../page-shows-evidence.md))
+- [The page's maximum wait omitted a pause](page-wait-omits-pause.md) (partly replaced by [The page shows only what the node has evidence for](../page-shows-evidence.md))
+- [A parent expired before its acknowledged child](parent-expired-before-its-acknowledged-child.md)
+- [A paused relay panicked once, and the cause was not found](paused-relay-panic.md)
+- [A payment that a border fork mined during a restart was lost](payment-in-a-missed-border-fork.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A payment of an unlisted branch could be reported unknown](payment-of-an-unlisted-branch-reported-unknown.md)
+- [A payment replaced an accepted lock](payment-replaces-lock.md)
+- [A syncing signer adopted pivot times from a past committee](pivot-times-from-a-past-committee.md)
+- [A pong between two fragments closed a WebSocket](pong-between-fragments.md)
+- [Two TypeScript test networks selected the same ports](port-race-in-typescript-tests.md)
+- [Release 0.3.0 opened an upgraded directory](previous-release-opened-an-upgraded-directory.md)
+- [Pruned peers missed a conflict that both retained](pruned-peers-missed-a-conflict.md)
+- [A pruned node's refusal left a retry undecided](pruned-refusal-ended-the-lookup.md)
+- [Pruning behind the nodes lost a credit](pruning-behind-loses-credit.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A pruning skipped a deposit that was already final](pruning-skipped-final-deposits.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A quorum with clocks a week behind makes the chain look expired](quorum-with-slow-clocks.md)
+- [The service was ready while its node received no blocks](ready-without-an-enforcing-node.md)
+- [A peer that dialed again ended enforcement](reconnecting-peer-ends-enforcement.md)
+- [A recovery beside Litecoin repeated credits](recovered-network-repeats-credits.md)
+- [A recovery cancelled the rescan for added addresses](recovery-cancelled-automatic-rescan.md)
+- [A recovery committed to an incomplete history](recovery-committed-to-an-incomplete-history.md)
+- [`genesis recover` created a store in a wrong directory](recovery-created-a-store.md)
+- [The manual's recovery example skipped deposits](recovery-example-skipped-deposits.md)
+- [`pawl genesis recover` opened an empty store](recovery-from-empty-store.md)
+- [A recovery was reported as proven against its own directory](recovery-proof-contradicted-by-directory.md)
+- [Recovery of displaced bodies in slices](recovery-slices.md)
+- [Old refused border transactions evicted new deposits](refused-border-backlog-evicted-deposits.md)
+- [A node advertised its approval of a change that it refuses](refused-change-was-advertised.md)
+- [Transactions that the enforcing node refused were dropped](refused-transactions-were-dropped.md)
+- [A node starts on a displaced branch after `-reindex` or a crash](reindexed-node-on-a-displaced-branch.md)
+- [`--wait=accepted` exited 0 for a transaction on no disk](relayed-copy-counted-as-accepted.md)
+- [A relayed payment waits for its first node after a crash of the miner](relayed-payment-after-a-crash-of-the-miner.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [Released stake could not be spent](released-stake-not-spendable.md)
+- [The remedy for a wrongly listed sender credited its income](remedy-credited-foreign-address.md)
+- [After a reorg, acknowledged payments were unknown and then paid](reorged-payment-reported-unknown.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A repair changed the table of a row that a rescan of 0.3.0 had written](repair-after-rescan-of-0-3-0.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A repair credited foreign addresses](repair-credits-foreign-addresses.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A repair wrote an internal transfer as a credit](repair-credits-internal-transfer.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A repair credits the earlier income of a pruned foreign address](repair-credits-pruned-foreign-address.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A repair credited withdrawals after 0.3.0 had changed to `--all-addresses`](repair-of-unknown-list-range.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A repair gave the id of a missing row to another deposit](repair-reuses-credit-ids.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A repair stopped at a credit from an external sender](repair-stopped-at-external-credit.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A repeated retry led to a second payment](repeated-retry-paid-twice.md)
+- [The replacement of a discarded entry skipped the mempool save](replacement-of-a-discarded-entry-skipped-the-mempool-save.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A payment with `--nonce` exited 1 on a recreated test network](report-marker-outlived-test-network.md)
+- [A rescan could end the wait of a pruning](rescan-ended-the-wait-of-a-pruning.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A rescan forgot watched addresses](rescan-forgets-addresses.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A rescan omitted the start of a halted chain](rescan-omits-halted-chain.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [After `--previous-chain`, rescans omit the halted network (open)](rescan-omits-previous-network.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A restart after an invalidation lost the branch's payments](restart-forgot-an-invalidated-branch.md)
+- [A locked database fired no alert](restart-loop-fires-no-alert.md)
+- [A restore turned a credit into an internal transfer](restore-turns-credit-internal.md)
+- [A signer with a restored disk and guard certified a height twice](restored-disk-and-guard.md)
+- [The resumed read of an invalidated branch paid a cancelled payment](resumed-branch-read-paid-a-cancelled-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A retained MWEB payment was unknown](retained-mweb-payment-reported-unknown.md)
+- [A retained transaction was reported as unknown](retained-transaction-reported-unknown.md)
+- [Retention kept cancelled payments and unlimited copies](retention-conflicts-and-copies.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [Open: a retry after a reported success exits 1](retry-after-reported-finality.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [A failed query in a retry led to a second payment](retry-guessed-after-failed-query.md)
+- [A stale node's refusal hid a final retry](retry-lookup-asks-every-node.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [The retry of a final payment got 1001](retry-of-a-final-payment-got-1001.md)
+- [The retry of a mined original removed its replacement](retry-of-a-mined-original-removed-its-replacement.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A retry repeated its send until the timeout](retry-repeated-on-missing-history.md)
+- [A retry reported another command's payment](retry-reported-another-payment.md)
+- [Only its own machine could find a retry](retry-with-an-unknown-salt.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [A node that stopped in its trusted term did not continue](returning-node-in-its-trusted-term.md) (partly replaced by [Pruning deletes nothing that is still needed](../archives-and-leaves.md))
+- [A returning signer discarded its snapshot](returning-signer-discarded-snapshot.md)
+- [Commands of release 0.3.0 hide a stalled lock holder](salt-appends-hide-a-stalled-lock.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [A repair distrusted the address log for the wrong rows](scope-of-a-rescan-of-0-3-0.md)
+- [A second upgrade deleted final history](second-upgrade-deleted-history.md)
+- [Two guards lost in sequence left both signers in `sign_only`](sequential-guard-loss.md)
+- [`rpcserialversion` passed the check on an empty node](serialization-check-on-an-empty-node.md)
+- [A change released stake that trusted records relied on](shorter-lock-releases-trusted-stake.md)
+- [With slow blocks, a silent signer was suspended before its alert](silent-signer-alert-with-slow-blocks.md)
+- [One slower signer blocked the rolling restart](slow-member-blocks-rolling-restart.md)
+- [A peer that delivers slowly](slowly-delivering-peer.md)
+- [A snapshot replaced another history silently](snapshot-over-another-history.md) (partly replaced by [Pruning deletes nothing that is still needed](../archives-and-leaves.md))
+- [A split progress line failed CI](split-progress-line-failed-ci.md)
+- [A volume without free inodes gave exit status 1](sqlite-volume-without-inodes.md)
+- [One account took the mempool's capacity for stake transactions](stake-flood.md)
+- [Stake transactions get 1004 after a recovery by release 0.2.0](stake-transactions-after-old-recovery.md)
+- [Stale blocks start defense, and a real censor starts it late](stale-blocks-start-defense.md)
+- [Headers of a stale fork kept the final-only node from being ready](stale-fork-delayed-final-only-readiness.md)
+- [A stale flag replaced a node's history by a snapshot](stale-initial-sync-flag.md)
+- [A stale node hid an earlier retry](stale-lookup-hid-a-retry.md)
+- [A stale node made the wallet remove a report marker](stale-node-removed-a-report-marker.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [Seed 3055286: committee rotation prevented defense](stalled-tip.md)
+- [The status counted the approval of a standby](standby-approval-counted.md) (replaced by [One readiness decision](../readiness.md))
+- [A standby whose litecoind accepted no blocks kept the signer](standby-whose-node-accepts-no-blocks.md)
+- [Two standbys evicted the links of the active node](standbys-evict-active-links.md)
+- [`--start-height` did not skip the halted chain](start-height-credits-halted-chain.md)
+- [`--start-height` credited nothing with the record of a pruned term](start-height-with-pruned-record.md)
+- [No status named the member that did not count](status-omitted-the-wait-after-an-outage.md)
+- [Status queries for a large sweep delayed other clients' payments](status-queries-delay-payments.md)
+- [SIGTERM gave exit status 1 while a node waited for its signer](stop-while-waiting-for-the-signer.md)
+- [The stored least delay fell without its option](stored-minimum-delay-falls.md)
+- [A payment stored before a restart counts as a replacement](stored-payment-counts-as-a-replacement.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A refused lock stranded its payment](stranded-stake-funding.md)
+- [The Rust client's subscription skipped notifications](subscription-gap.md)
+- [A suspended instance blocked all crediting on PostgreSQL](suspended-instance-holds-lock.md)
+- [Suspended stake exceeded its cap after an unlock](suspension-above-cap.md)
+- [The end of a suspension cancelled a later lock](suspension-cancels-top-up.md)
+- [A sweep that preceded a new database was credited](sweep-before-new-database.md)
+- [The check for a credited sweep omitted rows and gave wrong advice](sweep-check-of-restored-rows.md)
+- [Regressions of the sweep classification and its neighbours](sweep-classification-regressions.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [A sweep was credited while its deposit's row was missing](sweep-credited-during-repair.md)
+- [After `--previous-chain`, a repair credited a Taproot sweep](sweep-of-a-missing-row.md)
+- [A sweep whose first input had zero units was credited](sweep-of-a-zero-value-output.md)
+- [A syncing miner raised `PawlForkRefused`](syncing-miner-raises-the-fork-alert.md)
+- [Miners got templates on an old tip after a start](templates-on-an-old-tip.md)
+- [Miners got templates on an old tip while pawl hung](templates-while-pawl-hangs.md) (partly replaced by [Pools mine through a gateway](../mining-gateway.md))
+- [A false `final` just before the timeout exited 0](timeout-shortened-the-cross-check.md)
+- [`pawl wallet track` made a running payment exit 1](track-failed-running-payment.md)
+- [The content of a known transaction was "not found"](transaction-content-reported-unknown.md)
+- [A clock that is over a week behind accepts expired trust](trust-with-a-slow-clock.md) (partly replaced by [Which limits of guards and clocks are inherent](../inherent-limits-of-guards-and-clocks.md))
+- [The certificate of a pruned trusted checkpoint got 1007](trusted-certificate-reported-pruned.md)
+- [A twice recovered chain denied a final transfer](twice-recovered-chain.md)
+- [The TypeScript verifier had no input limits](typescript-verifier-limits.md)
+- [The retry of an unlock reported a failure](unlock-retry.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [An unreachable node blocked the automatic rescan](unreachable-node-blocks-rescan.md)
+- [An acknowledged payment got 1004 because pawl lacked its parent](unread-parent-hid-an-acknowledged-payment.md)
+- [A censor made every honest block unreferenceable](unreferenceable-honest-blocks.md)
+- [An unwritable salt directory merged two withdrawals](unwritable-salt-directory.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [The verifiers ignored a forged receipt](verifier-ignored-forged-receipt.md)
+- [A waiting `--rescan` blocked every automatic rescan](waiting-rescan-blocked-automatic-rescans.md)
+- [A wallet's payment during an invalidation was never mined](wallet-payment-refused-during-invalidation.md)
+- [The wallet sent before it printed the nonce](wallet-sent-before-printing-nonce.md)
+- [The wallet trusts its nodes](wallet-trusts-its-nodes.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [A member with a wrong clock counted for `Can stop`](wrong-clock-counted-for-can-stop.md)

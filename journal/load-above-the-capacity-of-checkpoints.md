@@ -1,24 +1,0 @@
-# Nodes accepted more transfers than checkpoints can hold
-
-A model found it while it searched for the cause of a backlog that [did not drain](engine-cost.md) at 60,000 transfers a second.
-In an engine test, checkpoints of 4,096 transactions finalize about 750 a second. Offered 2,000 a second for 150 s, the node refused none, finality lagged by 93 s, and 156,800 were not final 40 s later.
-
-## Cause
-
-Admission read only the node's queue delay and its mempool. A mined transaction left that backlog, although a height makes at most `max_checkpoint_transactions` final, and takes longer under load.
-
-## An attempt that was undone
-
-"Limit admission while full checkpoints fall behind" limited a node to three quarters of the checkpoints' rate while they were full and late. The engine test's lag then stayed below 44 s.
-An independent tester (a model) ran it on processes:
-
-| Case | With the limit | Without |
-|---|---|---|
-| A pause ends with one full checkpoint and one with about 70 receipts. The idle node is then offered 500 transfers a second. | 48 to 79% refused, in five of six runs | None refused |
-| 500 a second, below the capacity, and a partition of 60 s | 2,918 and 6,465 refused | None refused |
-| 2,000 a second at the default delay of 180 s | A lag of 122 s after 400 s, and growing | Not run |
-
-Full and late checkpoints also follow every pause, and they describe the load of one confirmation delay ago. So the limit refused ordinary loads after an ordinary fault, and met an overload a delay too late.
-The old bug loses nothing, and needs a sustained load above `max_checkpoint_transactions` per height.
-
-It is open. `open_defect_load_above_the_capacity_of_checkpoints_is_refused_and_the_lag_is_bounded` shows it.
