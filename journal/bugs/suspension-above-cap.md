@@ -25,3 +25,6 @@ The cut that was undone halted a chain because it ignored who was still signing.
 A review proposed the quorum's own limit of a third. That leaves no room for the draw's rounding, nor for one more signer that restarts.
 The key that got 133 seats gets 75. What stays above the cap is stake whose return would endanger finality, and it still leaves with its evidence period.
 `cut_leaves_either_the_cap_or_a_quarter_of_the_table_to_lost_keys` checks the exact amount in 2,000 random tables.
+
+The first version counted every key that was neither suspended nor absent as signing. An independent tester (a model) halted a chain with that: a lost key whose suspension the cut has ended has no seat in the next term, so it cannot be absent, and the cut repeated.
+With four lost keys of eight, they got 75 seats and then 120 (measured on processes, after an upgrade from version 1 and after a lower cap). The test had listed keys without seats as absent. Only credited members count now.

@@ -125,6 +125,8 @@ pub struct Handoff {
     pub seated_keys: Vec<PublicKey>,
     /// The members of the term that ends for which no checkpoint showed participation.
     pub absent_keys: Vec<PublicKey>,
+    /// The members of the term that ends for which a checkpoint showed participation.
+    pub credited_keys: Vec<PublicKey>,
     /// The version, the parameters and the certified time of the term that starts.
     pub version: u16,
     pub parameters: Parameters,
@@ -281,16 +283,19 @@ impl Election {
         let is_complete = committee
             .count_seats(&credited_members)
             .is_ok_and(|seats| seats >= committee.get_quorum());
-        let absent_keys = (0..)
-            .zip(&committee.get_record().members)
-            .filter(|&(index, _)| is_complete && !credited_members.contains(index))
-            .map(|(_, member)| member.public_key)
-            .collect();
+        let list_keys = |is_credited: bool| {
+            let members = (0..).zip(&committee.get_record().members);
+            members
+                .filter(|&(index, _)| credited_members.contains(index) == is_credited)
+                .map(|(_, member)| member.public_key)
+                .collect()
+        };
         let parameters = next.parameters.unwrap_or(self.context.parameters);
         let genesis_record = self.genesis_committee.get_record();
         Some(Handoff {
             seated_keys,
-            absent_keys,
+            absent_keys: if is_complete { list_keys(false) } else { Vec::new() },
+            credited_keys: list_keys(true),
             version: next.version,
             parameters,
             time_ms: next.time_ms,

@@ -235,9 +235,10 @@ fn is_inherited_excess_cut(version: u16) -> bool {
 fn compute_required_suspension(stakes: &[&mut Stake], handoff: &Handoff) -> u128 {
     let (mut silent_total, mut signing_total) = (0, 0);
     for stake in stakes {
-        match stake.suspended_term.is_some() || handoff.absent_keys.contains(&stake.public_key) {
-            true => silent_total += u128::from(stake.amount.0),
-            false => signing_total += u128::from(stake.amount.0),
+        // A key without a seat cannot be absent, and an earlier cut may have ended its suspension.
+        match stake.suspended_term.is_none() && handoff.credited_keys.contains(&stake.public_key) {
+            true => signing_total += u128::from(stake.amount.0),
+            false => silent_total += u128::from(stake.amount.0),
         }
     }
     u128::saturating_sub(silent_total, signing_total / 3)

@@ -138,6 +138,7 @@ fn members_without_participation_in_the_term_are_absent() {
     harness.credit_members(2, 50..201);
     let handoff = harness.credit_members(3, 250..299).unwrap();
     assert_eq!(handoff.absent_keys, Vec::from_iter((201..250).chain([299]).map(get_key)));
+    assert_eq!(handoff.credited_keys, Vec::from_iter((0..201).chain(250..299).map(get_key)));
     assert!(harness.election.get_context().credited_members.is_empty());
 }
 

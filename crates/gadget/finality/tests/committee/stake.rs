@@ -33,9 +33,22 @@ impl Registry {
     }
 
     fn end_term(&mut self, duration_ms: u64, absent_indexes: Range<usize>) -> TermStart {
+        let member_keys = self.handoff.genesis_keys.clone();
+        self.end_term_of_members(duration_ms, &member_keys, absent_indexes)
+    }
+
+    /// Only `member_keys` had seats in the term that ends.
+    fn end_term_of_members(
+        &mut self,
+        duration_ms: u64,
+        member_keys: &[PublicKey],
+        silent_indexes: Range<usize>,
+    ) -> TermStart {
         self.term += 1;
         self.handoff.time_ms += duration_ms;
-        self.handoff.absent_keys = absent_indexes.map(get_key).collect();
+        let silent_keys = Vec::from_iter(silent_indexes.map(get_key));
+        (self.handoff.absent_keys, self.handoff.credited_keys) =
+            member_keys.iter().copied().partition(|key| silent_keys.contains(key));
         let start = start_term(&mut self.stakes, self.term, &self.handoff);
         self.handoff.drawn_table = start.stake_table.clone();
         start
@@ -191,8 +204,13 @@ fn cut_leaves_either_the_cap_or_a_quarter_of_the_table_to_lost_keys() {
         registry.handoff.version = 5;
         let (total, lost_total): (u64, u64) =
             (amounts.iter().sum(), amounts[..lost_count].iter().sum());
-        for _ in 0..3 {
-            let table = list_amounts(registry.end_term(1, 0..lost_count));
+        let mut member_keys = Vec::from_iter((lost_count..8).map(get_key));
+        for _ in 0..4 {
+            // A key gets its seats one term after a table has listed its stake.
+            let entries = registry.handoff.drawn_table.entries.iter().filter(|it| it.amount.0 > 0);
+            let next_member_keys = entries.map(|it| it.public_key).collect();
+            let table = list_amounts(registry.end_term_of_members(1, &member_keys, 0..lost_count));
+            member_keys = next_member_keys;
             let listed_amount: u64 = table[..lost_count].iter().sum();
             let max_listed_amount = (total - lost_total) / 3;
             let expected = lost_total.saturating_sub(total / 10).min(max_listed_amount);
