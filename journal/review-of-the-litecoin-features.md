@@ -34,6 +34,12 @@ The gateway's process tests stop the whole process, and so its thread too. Its u
 | `wallet_payments_under_a_censor_become_final` | It resends nothing again, so it is as strict as the original, but for a wallet on the final-only node. The original's wallet on the enforcing node is not restored: that case still resends, under a name that says so, and is a known issue. |
 | `miners_get_no_template_while_pawl_is_paused` | Weaker than its name. A stopped process cannot answer, and the signer is reachable afterwards, so only a race tests the admission. The same holds for the test of a pause during the handshake. No coverage is lost: the old test is unchanged as `node_port_gives_no_template_once_the_connection_of_a_paused_pawl_expires`, and the simulator tests the admission. `last_grant_gives_no_template_while_the_event_loop_hangs` adds the missing case. |
 | The two open defects of a miner at the node's own port | Replaced by tests of the gateway. The defects remain for such a miner, and are now limits in `docs/mining.md` without a test. |
-| `invalidated_fork_does_not_displace_an_acknowledged_peg_in` | Weaker: it no longer places the fork inside the 8 s backoff, which still exists. |
+| `invalidated_fork_does_not_displace_an_acknowledged_peg_in` | Rightly changed. I took the removal of its backoff phase for a weakening, and restored it. It then timed out, because the outbox does not resubmit a row that the mempool has, so this peg-in has no backoff. |
 | The tests of cancellation, of unread border forks and of the old mempool reader | They follow promises or code that were removed. Those of cancellation now require that exactly one payment is paid. Expiry after 14 days has only a unit test. |
 | The script for a reorg of one block | Stricter. It plays the same events, and requires the exact credits, where the old one accepted a false credit if `/ready` failed. It passes with the public defaults, with only `min_confirmation_count`, and as the control, and fails on b94fd333. |
+
+## Leads from reading, not reproduced
+
+- Litecoin may count MWEB inputs, which no hash covers, for `bad-txns-inputs-duplicate`. A peer's altered copy could then set the flag for a rejected certified block until the right copy connects.
+- A second manual `invalidateblock` of one certified block in one session can set that flag too, until the block is reconsidered.
+- A transaction from before the anchor that a resynchronizing final-only node has in its mempool would stay `pending`, because no scan reaches its block.
