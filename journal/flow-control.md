@@ -102,6 +102,26 @@ The other rows ran on the shared machine.
 
 Near its capacity, a network now refuses some transfers once that it used to queue: at 35,000 a second, an early design refused 9% at first, against 0.3%. The held rate was not compared on an idle machine.
 
+### Full links are not solved
+
+The test of that case failed once this change met the others of the release. Its one seed had passed, but the result is chaotic, and the rows above overstate it.
+I did not bisect which change moved the seed. These are six to eight seeds a row in the simulator, on 893241ce:
+
+| Variant | Final per second | Longest gap, s | Seeds with refused forks |
+|---|---|---|---|
+| As it is | 128 to 797 | 5.8 to 12 | 1 of 8 |
+| A: every blocked transaction is backlog in congestion | 142 to 1,583 | 4.5 to 9.3 | 1 of 6 |
+| The same beyond 2,048 | 212 to 1,300 | 5 to 10.5 | 3 of 6 |
+| B: a late response halves the link's requests, down to 128 transactions | 129 to 1,979 | 5.5 to 11.8 | 3 of 6 |
+| C: no push on the first hop at a high rate | 302 to 957 | 6.5 to 10.3 | 4 of 6 |
+| B and C | 125 to 1,194 | 5 to 11 | 1 of 6 |
+| B and C, where 200 ms is late instead of 500 | 919 to 1,457 | 5.5 to 12.5 | 0 of 6 |
+| That, and A | 1,110 to 1,846 | 3 to 8.3 | 0 of 6 |
+
+None is kept. The best needs four tuned changes, still misses the test's 8 s in one seed, and A is known to slow the recovery from a burst.
+With B and the limit of 2,048, three seeds gave exactly the rate that they have without either, so the harm is probably done in the first seconds, before any signal reacts.
+The missing invariant is that gossip never queues ahead of a block or a vote: one window per link for all missing data, with blocks first. Until then the test, with its limits unchanged, is an open defect.
+
 ## A client of one saturated node
 
 A node's backlog includes what other nodes admit. So a slow node refused its only client for as long as the network was busy: 69 refusals for 100 transfers in the simulator.
