@@ -139,6 +139,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Tests of bugs that had none](tests-of-open-defects.md)
 - [Checks that changed after they failed](changed-checks.md)
 - [Checks that could not fail](failing-checks.md)
+- [The reproductions after the redesigns](reproductions-after-the-redesigns.md)
 
 ## Measurements
 
