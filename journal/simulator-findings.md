@@ -117,3 +117,10 @@ On 32d7b0c, 100,000 seeds from 107,000,000 had no failure. On later builds, the 
 | `chain_with_150_second_blocks_defends_against_a_censor` | New random draws made defense start after its limit of 4.5 hours. It started after 0.6 to 7 hours in 12 seeds, and 3 of them missed the limit. | The limit was raised to a day, which was wrong. It is 4.5 hours again, and the test's seed passes. The other seeds were not run again. |
 | The same | A new limit of 5,000 s on the wait before defense failed with 7,074 s, in a period with few honest blocks. | It counts ten actual honest blocks instead. |
 | `stopped_node_replaces_its_history` | It compared two nodes at one instant, and failed when the miner's tag took a random draw. | The tag was drawn from a copy of the generator, which only hid that. The test now stops mining first, and passes with either stream. |
+
+## Seed 520001941: a false lease outlasts a handoff
+
+One of 2,000 new seeds failed `Freshness`. Of 7 seats, two honest ones were cut off together with the twin of a faulty one, which is the stated threshold for a false lease.
+Their node then received the handoff, and kept that lease for its remaining 2 s. In the next term other keys held the seats, and an honest quorum had the next checkpoint.
+The checker judged the old committee's lease by the new committee's seats. It now exempts only a lease from before the node's last handoff, and `docs/security.md` says whose seats count.
+Ending every lease at a handoff was rejected: all nodes would stop answering at once, and the false lease before it would remain.

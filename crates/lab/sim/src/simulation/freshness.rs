@@ -3,7 +3,7 @@
 //! While every key attests truly, a current node has all that was final *on any node* 5 s ago. Faulty keys
 //! can attest falsely. The node then has all that was final 5 s ago
 //!
-//! - on honest members that are a quorum, whichever peers it has; or
+//! - on honest members that are a quorum of the committee that its lease is from, whichever peers it has; or
 //! - on an honest peer to which it has been subscribed for that long (rule S13), provided that neither had
 //!   a fault meanwhile. A node at a remote site counts as lagging, since a certificate alone can take
 //!   that long to reach it.
@@ -114,7 +114,7 @@ impl Simulation {
         let height = status.checkpoint_height;
         let superseded_at = match has_faulty_key {
             true => {
-                let quorum_time = self.find_successor_time_of_quorum(node, height);
+                let quorum_time = self.find_successor_time_of_quorum(node, status);
                 quorum_time.into_iter().chain(self.find_successor_time_of_peers(node, height)).min()
             }
             false => self.freshness.network_times.get_successor_time(height),
@@ -141,8 +141,20 @@ impl Simulation {
     }
 
     /// Returns since when honest members that are a quorum have had the checkpoint after `height`.
-    fn find_successor_time_of_quorum(&mut self, node: usize, height: u64) -> Option<Duration> {
+    fn find_successor_time_of_quorum(&mut self, node: usize, status: &Status) -> Option<Duration> {
+        let height = status.checkpoint_height;
         let committee = self.get_engine(node)?.get_checkpoints().get_committee().clone();
+        // A lease from before the node's last handoff rests on the seats of the previous committee.
+        if let Some(height_before_handoff) = committee.get_record().first_height.checked_sub(2)
+            && let Some(lease_age) = status.staleness_ms.map(Duration::from_millis)
+            && lease_age <= MAX_STALENESS
+        {
+            let handoff_at =
+                self.freshness.node_times[node].get_successor_time(height_before_handoff);
+            if self.now < handoff_at.unwrap_or(self.now) + lease_age {
+                return None;
+            }
+        }
         // A restored guard makes an honest key attest falsely.
         if !committee.covers_height(height + 1) || self.outcome.faults.get_count("old_guard") > 0 {
             return None;
