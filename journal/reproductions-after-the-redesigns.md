@@ -55,9 +55,18 @@ The manual said that a final-only node's chain never loses a block, so that its 
 The wallet submits its payments once at start, before pawl has restored those blocks, and the mempool does not take them. By inference, their lock time or their inputs are above the tip. A payment that pawl had not yet read then gets 1004.
 
 With one signer, and a kill right after `sendtoaddress`, that happened in three of three runs, and also on b94fd333. With the kill 5 s later, each payment became final. So did each one that was then passed to `pawl_sendTransaction`.
-No coin is lost, and 1004 allows no second payment. The manual now has that step, and the defect is a known issue without a test.
+No coin is lost, and 1004 allows no second payment. The manual now has that step, and the defect is a known issue.
+
+Its test is `open_defect_payment_of_a_final_only_wallet_becomes_final_after_a_crash_of_its_node`. It stops pawl with SIGSTOP from before the payment until the wallet is loaded again, so no timing decides the result. The payment's input is in a lost block.
+A second payment from that wallet must become final before the expected failure, so a broken setup or mempool reader gives another message.
 
 A shorter polling interval would only narrow the window. Reading the wallet [has failed before](bugs/wallet-payment-refused-during-invalidation.md), because it sent payments that the user had withheld or abandoned.
+
+**The fix to try,** not yet attempted: make the wallet repeat its submission once the blocks are back. When pawl finds the node restarted below a height that it had before, it restores the blocks, and then calls `unloadwallet` and `loadwallet` for each loaded wallet.
+The wallet then applies its own rules for withheld and abandoned payments, and pawl still reads only the mempool. One repetition suffices, since this node's tip only rises from there.
+In one run of the test with those two calls added, the payment became final.
+The costs are that wallet calls fail meanwhile, an unlocked wallet locks again, and `lockunspent` locks are lost. pawl would also have to store which wallets to load, in case it crashes between the two calls.
+If those are too high, the operator can start the node without wallets, and load them once `is_final_only_ready` is true.
 
 ## Not run
 

@@ -1,4 +1,4 @@
-//! Streams of `sendtoaddress` payments become final under a deep fork, a censor and an invalidation.
+//! `sendtoaddress` payments become final under a deep fork, a censor, an invalidation and a crash.
 
 use std::{fs, thread, time::Duration};
 
@@ -10,6 +10,7 @@ use pawl_testnet::{
     process::stop_processes,
     work_chain::{WorkNode, ensure_wallet},
 };
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{cluster::*, fixture::*, retention::*};
@@ -92,6 +93,41 @@ fn finalize_payments_during_invalidation() {
         })
     });
     mine_until_final(&cluster, &hashes);
+}
+
+#[test]
+#[ignore = "the wallet submits the payment once at start, before pawl has restored the node's blocks"]
+#[should_panic(expected = "until the signer knows the payment from before the crash")]
+fn open_defect_payment_of_a_final_only_wallet_becomes_final_after_a_crash_of_its_node() {
+    let cluster = Cluster::create_files();
+    let (miner, payer) = (cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node);
+    let (_miner_process, payer_process) = (cluster.start_node(miner), cluster.start_node(payer));
+    let mut signer = cluster.start_pawl(0);
+    let load_wallet =
+        || RUNTIME.block_on(async { ensure_wallet(&payer.create_client(), None).await }).unwrap();
+    load_wallet();
+    call_node(miner, "generatetoaddress", json!([2, create_address(payer, "bech32")]));
+    let final_hash = mine_blocks(miner, 100);
+    wait_until("the payer has the coins", || get_tip_hash(payer) == final_hash);
+
+    // SIGSTOP puts the payment, the SIGKILL and the restart between two of pawl's mempool reads.
+    signer.pause().unwrap();
+    let hash = send_wallet_payment(payer);
+    call_node(payer, "getmempoolentry", json!([hash]));
+    drop(payer_process);
+    let _payer_process = cluster.start_node(payer);
+    load_wallet();
+    assert_ne!(get_tip_hash(payer), final_hash, "the node flushed its blocks before SIGKILL");
+    signer.send_signal(Signal::CONT).unwrap();
+    wait_until("the payer has its blocks again", || get_tip_hash(payer) == final_hash);
+
+    // The wallet has kept the payment, and pawl reads the mempool of the restarted node.
+    call_node(payer, "gettransaction", json!([hash]));
+    mine_until_final(&cluster, &[send_wallet_payment(payer)]);
+    assert_within_timeout("the signer knows the payment from before the crash", || {
+        get_transaction(&cluster, 0, &hash).is_ok()
+    });
+    mine_until_final(&cluster, &[hash]);
 }
 
 #[test]
