@@ -49,5 +49,5 @@ a registry, where the ids are wider. I accepted that for a registry without a ca
 Not tried: a filter for the senders' lookups, which nearly all miss; lookups on a second connection during the previous batch's insert; and a small page cache
 for SQLite's lookups, which now fill the cache that the inserts need.
 
-100 million addresses were not run. Extrapolated, they take 20 to 30 GB and one more level of the index. A file of that size would need about 11 GiB
-while it is registered, so such a list goes through `register` in parts.
+One run with 100 million addresses on SQLite followed, on 893241ce; `docs/performance.md` has it. The restart and `register` were no slower than at 10 million, on a less loaded machine.
+Memory is the cost of so large a file: 11 GiB while it is registered, and a peak of 6.8 GiB, about its size, in a later instance. Such a list should go through `register` in parts. PostgreSQL was not run at that size.

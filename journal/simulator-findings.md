@@ -122,5 +122,7 @@ On 32d7b0c, 100,000 seeds from 107,000,000 had no failure. On later builds, the 
 
 One of 2,000 new seeds failed `Freshness`. Of 7 seats, two honest ones were cut off together with the twin of a faulty one, which is the stated threshold for a false lease.
 Their node then received the handoff, and kept that lease for its remaining 2 s. In the next term other keys held the seats, and an honest quorum had the next checkpoint.
-The checker judged the old committee's lease by the new committee's seats. It now exempts only a lease from before the node's last handoff, and `docs/security.md` says whose seats count.
+The checker judged the old committee's lease by the new committee's seats. It now uses the seats of each committee that the lease can be from, and `docs/security.md` says whose seats count.
+My first correction skipped such leases. An independent reviewer (a model) counted that it skipped 95 of 397 checks, of which the old committee could judge 84.
+By reading, a node also accepts new proofs from the two previous committees, so their faulty and cut-off seats could renew a false lease after a handoff. The checker would report that; no seed has.
 Ending every lease at a handoff was rejected: all nodes would stop answering at once, and the false lease before it would remain.

@@ -8,9 +8,10 @@
 //!   a fault meanwhile. A node at a remote site counts as lagging, since a certificate alone can take
 //!   that long to reach it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pawl_api::Status;
+use pawl_certificate::Committee;
 use pawl_engine::{LeaseMessage, LeaseProofMessage, LinkMessage, Message};
 use pawl_signer::compute_lease_hash;
 
@@ -40,6 +41,8 @@ pub(super) struct FreshnessChecker {
     node_times: Vec<FinalityTimes>,
     /// For each node, until when it or its links had a fault.
     fault_times: Vec<Duration>,
+    /// By term, the committees of the nodes that have been checked.
+    committees: BTreeMap<u64, Arc<Committee>>,
 }
 
 impl FreshnessChecker {
@@ -48,6 +51,7 @@ impl FreshnessChecker {
             network_times: FinalityTimes::default(),
             node_times: vec![FinalityTimes::default(); node_count],
             fault_times: vec![Duration::ZERO; node_count],
+            committees: BTreeMap::new(),
         }
     }
 
@@ -140,25 +144,37 @@ impl Simulation {
         }
     }
 
-    /// Returns since when honest members that are a quorum have had the checkpoint after `height`.
+    /// Returns since when honest members that are a quorum have had the checkpoint after that of `status`.
     fn find_successor_time_of_quorum(&mut self, node: usize, status: &Status) -> Option<Duration> {
         let height = status.checkpoint_height;
         let committee = self.get_engine(node)?.get_checkpoints().get_committee().clone();
-        // A lease from before the node's last handoff rests on the seats of the previous committee.
-        if let Some(height_before_handoff) = committee.get_record().first_height.checked_sub(2)
-            && let Some(lease_age) = status.staleness_ms.map(Duration::from_millis)
-            && lease_age <= MAX_STALENESS
-        {
-            let handoff_at =
-                self.freshness.node_times[node].get_successor_time(height_before_handoff);
-            if self.now < handoff_at.unwrap_or(self.now) + lease_age {
-                return None;
-            }
-        }
+        let mut term = committee.get_record().term;
+        self.freshness.committees.entry(term).or_insert_with(|| committee.clone());
         // A restored guard makes an honest key attest falsely.
         if !committee.covers_height(height + 1) || self.outcome.faults.get_count("old_guard") > 0 {
             return None;
         }
+        let lease_age = status.staleness_ms.map(Duration::from_millis);
+        let lease_age = lease_age.filter(|age| *age <= MAX_STALENESS).unwrap_or_default();
+        let issued_at = self.now.saturating_sub(lease_age);
+        let mut time = Duration::ZERO;
+        // A lease from before a handoff rests on the seats of the previous committee.
+        loop {
+            let committee = self.freshness.committees.get(&term)?.clone();
+            time = time.max(self.find_quorum_time(&committee, height)?);
+            let Some(before_handoff) = committee.get_record().first_height.checked_sub(2) else {
+                return Some(time);
+            };
+            let handoff_at = self.freshness.node_times[node].get_successor_time(before_handoff);
+            if issued_at >= handoff_at.unwrap_or(self.now) {
+                return Some(time);
+            }
+            term -= 1;
+        }
+    }
+
+    /// Returns since when honest members with a quorum of `committee` have had the checkpoint after `height`.
+    fn find_quorum_time(&mut self, committee: &Committee, height: u64) -> Option<Duration> {
         let mut times = BTreeMap::new();
         for (index, machine) in self.nodes.iter().enumerate() {
             let Some(key) = self.get_public_key(index) else { continue };
