@@ -157,9 +157,10 @@ fn alert_rules_and_guide_name_only_metrics_that_exist() {
         fs::read_to_string(ALERT_RULES).unwrap() + include_str!("../../../../docs/signer.md");
     let words =
         text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    let names = Vec::from_iter(
-        words.filter(|word| word.starts_with("pawl_") && !word.starts_with("pawl_deposits_")),
-    );
+    // The crediting service's metrics and views, and RPC methods.
+    let other_prefixes = ["pawl_deposits_", "pawl_held_transfers", "pawl_get"];
+    let is_other = |word: &str| other_prefixes.iter().any(|prefix| word.starts_with(prefix));
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("pawl_") && !is_other(word)));
     assert!(!names.is_empty());
     // A test beside litecoind checks the metrics of this guide.
     let work_chain_guide = include_str!("../../../../docs/bitcoin.md");
