@@ -49,7 +49,19 @@ Measured in the simulator with `lease_figures`, one run each, with its model of 
 Frames and bytes are those that a node sends, averaged over all nodes. The maximum of a signer is the collector's.
 
 So a queried relay pays 0.7 ms and 1 KB a second more, and a signer 6 ms. One that only logs its status should pay about 0.3 ms (calculated).
-Neither grew from 1,000 to 2,000 nodes, since batches bound the pairings and signatures. At 10,000 nodes a member should add about 1 ms for its subscribers' frames (extrapolated). Nothing was measured on processes.
+Neither grew from 1,000 to 2,000 nodes, since batches bound the pairings and signatures. At 10,000 nodes a member should add about 1 ms for its subscribers' frames (extrapolated). 
+### On processes the cost is three times that
+
+`signer-faults`, 1,000 nodes on 24 cores of an otherwise idle virtual machine, in alternating runs. 29e8a895 also has heartbeats, flow control and the new pruning, so this does not isolate the leases, and no profile was taken.
+
+| Commit | Wait, p99, s | Without faults, s | Signer, ms/s | Relay, ms/s |
+|---|---|---|---|---|
+| b94fd333 | 11.2; 6.3; 11.9 | 7.6; 4.1; 5.0 | 26.3; 25.3; 25.5 | 11.2; 10.4; 11.1 |
+| 29e8a895 | 15.2; 14.5; 21.2 | 10.1; 6.9; 13.5 | 43.4; 43.7; 43.0 | 11.7; 11.1; 11.9 |
+
+The host withheld 69 and 189 s of CPU time from the first and third runs of b94fd333, and at most 9 s from the others. Only its second run met the scenario's limit of 10 s.
+A signer pays 18 ms/s more, where the simulator's model gave 6. For 300 signers that is 5.4 of the 24 cores, which the faults already nearly saturated. This is an open regression.
+Not tried: a profile; renewing only for a node that has been queried; and asking only members with slightly over 100 seats to sign.
 
 ## What remains
 
