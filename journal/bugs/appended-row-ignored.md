@@ -10,7 +10,12 @@
 
 **Test.** `row_that_is_appended_in_another_encoding_is_an_error`.
 
-**Open.** A row without a preceding line break is still skipped: `open_defect_row_that_is_appended_without_a_line_break_is_not_skipped`. A warning names the first line that has the fields of two complete rows.
+**Without a line break.** The joined line equals a valid row with an address in a comment or another column, so no rule on one version of the file decides it. But the state has the length and digest of the last registered version.
+If that version ends within a line and the new one extends it, the appended text is split into fields by itself, and an address in it that no row lists is an error (`row_that_is_appended_without_a_line_break_is_not_skipped`). A bad file no longer stops crediting, so this costs an alert.
+
+- Registering that address instead was rejected: after a read in the middle of a write, it may be a customer's refund address, whose income would be credited.
+- Such a read is also why fields that only complete a short row are accepted. A false error remains if the read ends exactly before an address in the last column or in a comment. Any change above that line clears it.
+- The rest is inherent, and is in `docs/security.md`: a version that the service never read leaves no trace. A warning names the first line that has the fields of two complete rows.
 
 Two attempts were undone, because an independent tester (a model) showed that they stopped all crediting for lists that 0.3.0 reads. `address_in_a_comment_or_another_column_is_skipped` has such lists.
 

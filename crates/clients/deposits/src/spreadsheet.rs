@@ -30,6 +30,10 @@ fn read_file(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+fn is_line_break(byte: &u8) -> bool {
+    b"\r\n".contains(byte)
+}
+
 fn is_padding(character: char) -> bool {
     character.is_whitespace() || "\"'\u{feff}\u{200b}".contains(character)
 }
@@ -179,7 +183,7 @@ fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
 /// Yields each line of `bytes` with its offset and number, and its fields for each delimiter.
 fn iter_lines(bytes: &[u8]) -> impl Iterator<Item = (Layout, &[u8], [(u8, ByteRecord); 4])> {
     let (mut offset, mut line_number) = (0, 1);
-    bytes.split_inclusive(|byte| b"\r\n".contains(byte)).map(move |line| {
+    bytes.split_inclusive(is_line_break).map(move |line| {
         let layout = Layout { column_count: 1, offset, line_number, ..Layout::default() };
         (offset, line_number) =
             (offset + line.len(), line_number + u64::from(line.ends_with(b"\n")));
@@ -298,15 +302,14 @@ impl Layout {
             let offset =
                 start.offset + record.position().expect("the reader sets it").byte() as usize;
             // The reader's position precedes the line breaks before the row.
-            let offset =
-                offset + bytes[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
+            let offset = offset + bytes[offset..].iter().take_while(|it| is_line_break(it)).count();
             line_number +=
                 bytes[self.offset..offset].iter().filter(|byte| **byte == b'\n').count() as u64;
             (self.offset, self.line_number) = (offset, line_number);
             let hides_rows = |field: &[u8]| {
                 field
                     .iter()
-                    .position(|byte| b"\r\n".contains(byte))
+                    .position(is_line_break)
                     .is_some_and(|index| resembles_address(&field[index..]))
             };
             ensure!(
@@ -392,6 +395,39 @@ impl Layout {
         self.read_rows(bytes, |record| layout.read_address(record).map(|it| addresses.extend(it)))?;
         Ok(addresses)
     }
+
+    /// Fails if the text that was appended at `previous_length` continues a line, and hides an address there
+    /// that is not among `listed`. `offset` is at the last row before that text, or earlier.
+    pub fn check_appended_text(
+        &self,
+        bytes: &[u8],
+        previous_length: usize,
+        listed: &[ListedAddress],
+    ) -> Result<()> {
+        let (previous, appended) = bytes.split_at(previous_length);
+        let line_start = previous.iter().rposition(is_line_break).map_or(0, |index| index + 1);
+        if line_start == previous_length || appended.first().is_none_or(is_line_break) {
+            return Ok(());
+        }
+        let read_records = |bytes| create_reader(bytes, self.delimiter).into_byte_records();
+        let head = read_records(&previous[self.offset.min(line_start)..]).last().transpose()?;
+        let tail = read_records(appended).next().transpose()?;
+        let (head, tail) = (head.unwrap_or_default(), tail.unwrap_or_default());
+        // A writer may have been within a row, which the appended fields complete.
+        let is_completion =
+            head.len() < self.column_count && head.len() + tail.len() <= self.column_count + 1;
+        let has_split_field = head.iter().next_back().is_some_and(|it| !trim_field(it).is_empty());
+        let checked_count = if is_completion { usize::from(has_split_field) } else { tail.len() };
+        let mut addresses = (tail.iter().take(checked_count))
+            .filter_map(|field| parse_address(trim_field(remove_comment(field))).ok());
+        ensure!(
+            addresses.all(|(address, _)| listed.iter().any(|it| it.0 == address)),
+            "line {}: an address was appended to this line, which had no line break, and reads as part of a comment \
+             or another column; insert a line break before the new row, or above this line to skip that address",
+            1 + previous.iter().filter(|byte| **byte == b'\n').count()
+        );
+        Ok(())
+    }
 }
 
 fn remove_comment(text: &[u8]) -> &[u8] {
@@ -400,8 +436,7 @@ fn remove_comment(text: &[u8]) -> &[u8] {
 
 /// Returns whether `bytes` has only empty lines, comments and the header `address`.
 pub(crate) fn is_blank_list(bytes: &[u8]) -> bool {
-    let mut lines =
-        bytes.split(|byte| b"\r\n".contains(byte)).map(|it| trim_field(remove_comment(it)));
+    let mut lines = bytes.split(is_line_break).map(|it| trim_field(remove_comment(it)));
     lines.all(|text| text.is_empty() || text.eq_ignore_ascii_case("address"))
 }
 

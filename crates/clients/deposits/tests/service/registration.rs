@@ -214,6 +214,71 @@ fn invalid_file_stops_no_crediting(database: TestDatabase) {
     assert_all_credited(&setup, &database, 9);
 }
 
+/// Returns the text of `template` with the addresses 0 and 2 for `$A` and `$B`.
+fn format_addresses(template: &str) -> String {
+    let [first, second] = [0, 2].map(|byte| Address([byte; 32]).to_string());
+    template.replace("$A", &first).replace("$B", &second)
+}
+
+#[test]
+fn row_that_is_appended_without_a_line_break_is_not_skipped() {
+    let setup = create_setup(6, &[]);
+    for (previous, row) in [
+        ("id,address,name\n1,$A,Alice", "2,$B,Bert\n"),
+        ("id,address,name\n1,$A,Alice", "2,$B\n"),
+        ("id,address,name\n1,$A,Crypto, Ltd", "2,$B,Bert\n"),
+        ("id,address,name\n0,$A,a\n1,$A,\"two\nlines\"", "2,$B,Bert\n"),
+        ("address,name\n$A,Alice", "$B\n"),
+        ("address,name\n$A,", "$B\n"),
+        ("address,name\n$A,Alice\n# note", "$B,Bert\n"),
+        ("address\n$A # Alice", "$B # Bert\n"),
+        ("$A\n# batch 2", "$B\n"),
+        ("$A # Crypto Ltd.", "$B\n"),
+    ] {
+        let database = TestDatabase::create_sqlite();
+        let run_with_text = |template: &str| {
+            fs::write(&setup.address_file, format_addresses(template)).unwrap();
+            setup.run_until(&database, 6)
+        };
+        run_with_text(previous).unwrap();
+        let expected = format!("line {}: an address was appended", previous.lines().count());
+        assert_error(run_with_text(&format!("{previous}{row}")), &expected);
+        assert_error(run_with_text(&format!("{previous}{row}\n")), &expected);
+        assert_eq!(run_with_text(&format!("\n{previous}{row}")).unwrap(), [], "{previous}");
+        let credits = run_with_text(&format!("{previous}\n{row}")).unwrap();
+        assert_eq!(credits, [10, 30, 50].map(create_receipt), "{previous}");
+    }
+}
+
+#[test]
+fn own_address_that_is_appended_to_the_only_comment_is_not_skipped() {
+    let (setup, database) = (create_setup(1, &[0]), TestDatabase::create_sqlite());
+    fs::write(&setup.own_address_file, "# hot wallets").unwrap();
+    setup.run_until(&database, 1).unwrap();
+    fs::write(&setup.own_address_file, format_addresses("# hot wallets$B\n")).unwrap();
+    assert_error(setup.run_until(&database, 1), "line 1: an address was appended");
+}
+
+#[test]
+fn line_that_a_writer_completes_may_have_an_address_in_a_comment_or_another_column() {
+    let setup = create_setup(6, &[]);
+    for (previous, rest) in [
+        ("$A", " # replaces $B\n"),
+        ("$A # repl", "aces $B\n"),
+        ("address,refund\n$A", ",$B\n"),
+        ("id,address,name,refund\n1,$A,Al", "ice,$B\n"),
+        ("address,refund,name\n$A,", "$B,Alice\n"),
+        ("id,name,address\n1,Alice,$A\n2,Bert,", "$A\n"),
+    ] {
+        let database = TestDatabase::create_sqlite();
+        for template in [previous.into(), format!("{previous}{rest}")] {
+            fs::write(&setup.address_file, format_addresses(&template)).unwrap();
+            setup.run_until(&database, 6).expect(&template);
+        }
+        assert_eq!(database.read_credits(), [20, 32, 60].map(create_receipt), "{previous}");
+    }
+}
+
 #[test]
 fn invalid_own_file_delays_new_deposit_addresses_and_no_crediting_even_after_a_restore() {
     let (setup, database) = (create_setup(9, &[0]), TestDatabase::create_sqlite());
