@@ -64,6 +64,8 @@ impl ActivationPolicy {
 pub(crate) struct Activation {
     /// `None` unless this node is a signer.
     policy: Option<ActivationPolicy>,
+    /// Whether this node's config or the network's default requires signals.
+    requires_signals: bool,
     scheduled_time: Duration,
     is_time_reached: bool,
     is_activated: bool,
@@ -78,8 +80,10 @@ impl Activation {
         is_signer: bool,
         tree: &BlockTree,
     ) -> Self {
+        let policy = ActivationPolicy::select(genesis, config);
         Self {
-            policy: is_signer.then(|| ActivationPolicy::select(genesis, config)),
+            policy: is_signer.then_some(policy),
+            requires_signals: policy.min_signal_percent > 0,
             scheduled_time: Duration::from_millis(genesis.time_ms),
             is_time_reached: false,
             is_activated: tree.get_checkpoint() != genesis.anchor,
@@ -130,9 +134,10 @@ impl Activation {
         self.allows_votes() != allowed_votes
     }
 
-    /// Returns what finality waits for, before the first certificate.
-    pub fn describe_wait(&self) -> Option<String> {
-        let (percent, mut conditions) = (self.get_signal_percent()?, Vec::new());
+    /// Returns what finality waits for. `confirmation_wait` describes the confirmations that a block lacks.
+    pub fn describe_wait(&self, confirmation_wait: Option<String>) -> Option<String> {
+        let Some(percent) = self.get_signal_percent() else { return confirmation_wait };
+        let (mut conditions, mut details) = (Vec::new(), Vec::new());
         if !self.is_time_reached {
             let time = format_time(self.scheduled_time.as_millis() as u64);
             conditions.push(format!("the genesis time {time}"));
@@ -146,11 +151,13 @@ impl Activation {
         }
         if conditions.is_empty() {
             conditions.push("the first certificate".into());
+            details.extend(confirmation_wait);
         }
-        Some(format!(
-            "finality is not activated, and waits for {}; {percent}% of the last {SIGNAL_WINDOW} blocks signal",
-            conditions.join(" and ")
-        ))
+        if self.requires_signals {
+            details.push(format!("{percent}% of the last {SIGNAL_WINDOW} blocks signal"));
+        }
+        details.insert(0, conditions.join(" and "));
+        Some(format!("finality is not activated, and waits for {}", details.join("; ")))
     }
 }
 

@@ -367,7 +367,7 @@ impl ChainBackend for BitcoinBackend {
                 .filter(|_| activation.is_activated()),
             oldest_pivot_timestamp: oldest_block
                 .map(|block| Duration::from_secs(block.header.decode().time.into())),
-            wait_reason: activation.describe_wait().or(tree.describe_missing_confirmations()?),
+            wait_reason: activation.describe_wait(tree.describe_missing_confirmations()?),
             unfinalized_block_count: self.mirror.tree.count_blocks() as u64,
             pending_transaction_count: self.transactions.template.count_transactions(),
         })

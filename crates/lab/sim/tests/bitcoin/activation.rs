@@ -245,6 +245,12 @@ fn tie_at_one_confirmation_certifies_nothing() {
     let mut simulation = BitcoinSimulation::new(config);
     simulation.run_for(seconds(10));
     let first = simulation.push_block(get_tip(&simulation, 0), true);
+    simulation.run_for(seconds(10));
+    assert_eq!(
+        get_status(&simulation, 0).reason,
+        "finality is not activated, and waits for the first certificate; \
+         the oldest unfinalized block has 1 of 2 confirmations"
+    );
     let second = simulation.push_block(first, true);
     simulation.run_for(seconds(10));
     assert_eq!(get_status(&simulation, 0).finalized_hash, first.hash);
