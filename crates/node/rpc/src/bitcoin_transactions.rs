@@ -205,49 +205,41 @@ pub(crate) async fn send_transaction(
     let request = send_request(&methods.requests, |reply| {
         (OutboxChange::Submit(RawTransaction(bytes.into())), reply)
     });
-    let result = timeout(NODE_TIMEOUT, request).await;
-    Err(
-        match result
-            .unwrap_or(Ok(SubmissionResult::Unknown("the enforcing node or the disk is slow")))?
-        {
-            SubmissionResult::Acknowledged(transaction_hash) => {
-                return Ok(SentTransaction { transaction_hash });
-            }
-            SubmissionResult::Forgotten => unreachable!("the request is a submission"),
-            SubmissionResult::Undecodable => RpcError::for_parameter(
-                "transaction",
-                "not a transaction in the chain's serialization",
-            ),
-            SubmissionResult::Failed(conflict) => {
-                let message =
-                    format!("the transaction has failed, because transaction {conflict} is final");
-                create_error(
-                    &handle.get_status().await?,
-                    ErrorCode::InapplicableTransaction,
-                    message,
-                )
-            }
-            SubmissionResult::Refused(reason) => create_state_error(
-                &handle.get_status().await?,
-                ErrorCode::DeclinedTransaction,
-                reason,
-            ),
-            SubmissionResult::Overloaded => RpcError::for_overload(
-                "the outbox or its queue is full; send the same transaction again later, or to another node",
-                OVERLOAD_RETRY_DELAY,
-            ),
-            SubmissionResult::NodeUnavailable => RpcError::new(
-                ErrorCode::Syncing,
-                "the enforcing node does not answer, or is catching up",
-            ),
-            SubmissionResult::Unknown(reason) => RpcError::new(
-                ErrorCode::UnknownOutcome,
-                format!(
-                    "the transaction may take effect: {reason}; send the same transaction again"
-                ),
-            ),
-        },
-    )
+    let result = match timeout(NODE_TIMEOUT, request).await {
+        Ok(Ok(result)) => result,
+        // The event loop may have passed the transaction to the enforcing node before it ended.
+        Ok(Err(_)) => SubmissionResult::Unknown("the node is stopping"),
+        Err(_) => SubmissionResult::Unknown("the enforcing node or the disk is slow"),
+    };
+    Err(match result {
+        SubmissionResult::Acknowledged(transaction_hash) => {
+            return Ok(SentTransaction { transaction_hash });
+        }
+        SubmissionResult::Forgotten => unreachable!("the request is a submission"),
+        SubmissionResult::Undecodable => {
+            RpcError::for_parameter("transaction", "not a transaction in the chain's serialization")
+        }
+        SubmissionResult::Failed(conflict) => {
+            let message =
+                format!("the transaction has failed, because transaction {conflict} is final");
+            create_error(&handle.get_status().await?, ErrorCode::InapplicableTransaction, message)
+        }
+        SubmissionResult::Refused(reason) => {
+            create_state_error(&handle.get_status().await?, ErrorCode::DeclinedTransaction, reason)
+        }
+        SubmissionResult::Overloaded => RpcError::for_overload(
+            "the outbox or its queue is full; send the same transaction again later, or to another node",
+            OVERLOAD_RETRY_DELAY,
+        ),
+        SubmissionResult::NodeUnavailable => RpcError::new(
+            ErrorCode::Syncing,
+            "the enforcing node does not answer, or is catching up",
+        ),
+        SubmissionResult::Unknown(reason) => RpcError::new(
+            ErrorCode::UnknownOutcome,
+            format!("the transaction may take effect: {reason}; send the same transaction again"),
+        ),
+    })
 }
 
 pub(crate) async fn forget_transaction(
