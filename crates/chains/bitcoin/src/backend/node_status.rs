@@ -37,6 +37,7 @@ impl NodeMonitors {
     pub fn run_step(&mut self, step: &mut Step, view: Option<BorderView>) -> StoreResult<()> {
         let (now, own_height) = (step.context.now, step.mirror.tree.get_tip().height);
         self.health.record_requests(now, step.sessions);
+        self.border_lag.detect_pause(now, step.context.lease_time);
         self.border_lag.run_step(
             now,
             own_height,

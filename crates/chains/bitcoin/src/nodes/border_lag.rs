@@ -20,11 +20,28 @@ pub(crate) struct BorderLag {
     lead: Option<Lead>,
     /// Set from the start until the border node has been read or has failed.
     first_view_deadline: Option<Duration>,
+    /// The newest reading of the clock that also runs during a suspension.
+    last_lease_time: Option<Duration>,
+    /// After a pause of this process, the age of a lead that is first read before this time is unknown.
+    resumption_end_time: Duration,
 }
 
 impl BorderLag {
     pub fn new(now: Duration, has_border_node: bool) -> Self {
-        Self { lead: None, first_view_deadline: has_border_node.then_some(now + LAG_TIMEOUT) }
+        Self {
+            lead: None,
+            first_view_deadline: has_border_node.then_some(now + LAG_TIMEOUT),
+            last_lease_time: None,
+            resumption_end_time: Duration::ZERO,
+        }
+    }
+
+    /// Precedes each [`Self::run_step`].
+    pub fn detect_pause(&mut self, now: Duration, lease_time: Duration) {
+        if self.last_lease_time.replace(lease_time).is_some_and(|it| lease_time > it + LAG_TIMEOUT)
+        {
+            self.resumption_end_time = now + LAG_TIMEOUT;
+        }
     }
 
     /// `view` is the newest reading of the border node's chain since the last call.
@@ -36,7 +53,8 @@ impl BorderLag {
         is_disconnected: bool,
     ) {
         if let Some(view) = view {
-            let (newest, is_overdue) = ((view.tip.height, now), self.first_view_deadline.is_some());
+            let newest = (view.tip.height, now);
+            let is_overdue = self.first_view_deadline.is_some() || now < self.resumption_end_time;
             let lead = self.lead.take().unwrap_or(Lead { newest, target: newest, is_overdue });
             self.lead = view.has_admissible_blocks.then_some(Lead { newest, ..lead });
         }
@@ -77,6 +95,21 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(250);
+
+    #[test]
+    fn lead_counts_at_once_after_a_pause_also_if_an_older_view_precedes_it() {
+        for (pause_s, expected) in [(4, false), (6, true)] {
+            let mut lag = BorderLag::new(Duration::ZERO, true);
+            for (time_s, height) in [(0, 0), (pause_s, 0), (pause_s + 1, 3000)] {
+                let (now, tip) =
+                    (Duration::from_secs(time_s), BlockId { height, hash: Hash::ZERO });
+                let view = BorderView { tip, fork: None, has_admissible_blocks: height > 0 };
+                lag.detect_pause(now, now);
+                lag.run_step(now, 0, Some(view), false);
+            }
+            assert_eq!(lag.is_behind(), expected, "after a pause of {pause_s} s");
+        }
+    }
 
     /// The own tip trails a border node that gains one block per step by each of `lag_counts` in turn.
     #[test]
