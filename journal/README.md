@@ -38,6 +38,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [The backend for Bitcoin-family nodes](bitcoin-backend.md)
 - [An outbox that only finality empties](outbox.md)
+- [Only the wallet resubmits its payments](wallet-resubmission.md)
 - [Pools mine through a gateway](mining-gateway.md)
 - [Nothing is certified before the activation](activation.md)
 - [Nodes that fail, or are configured differently](supervising-bitcoin-nodes.md)

@@ -267,7 +267,7 @@ The [journal](../README.md) has the design decisions.
 - [An unwritable salt directory merged two withdrawals](unwritable-salt-directory.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
 - [The verifiers ignored a forged receipt](verifier-ignored-forged-receipt.md)
 - [A waiting `--rescan` blocked every automatic rescan](waiting-rescan-blocked-automatic-rescans.md)
-- [A wallet's payment during an invalidation was never mined](wallet-payment-refused-during-invalidation.md)
+- [A wallet's payment during an invalidation was never mined](wallet-payment-refused-during-invalidation.md) (replaced by [Only the wallet resubmits its payments](../wallet-resubmission.md))
 - [The wallet sent before it printed the nonce](wallet-sent-before-printing-nonce.md)
 - [The wallet trusts its nodes](wallet-trusts-its-nodes.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
 - [A member with a wrong clock counted for `Can stop`](wrong-clock-counted-for-can-stop.md)

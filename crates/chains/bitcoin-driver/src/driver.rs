@@ -32,6 +32,7 @@ use crate::{
         list_other_peers,
     },
     supervision::{HEARTBEAT_TIMEOUT, supervise_peer},
+    wallets::resubmit_lost_payments,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -189,6 +190,7 @@ impl NodeLink {
                         result = self.execute_commands(session, &mut commands) => result,
                         result = self.check_health(&peer.is_connected, is_isolated) => result,
                         result = self.repeat_settings_check() => result,
+                        never = resubmit_lost_payments(client, self.network), if role != NodeRole::Border => Ok(never),
                     };
                     warn!(?role, error = error.to_string(), "work-chain node disconnected");
                     self.send_report(NodeReport::Disconnected).await;

@@ -12,10 +12,11 @@ mod requests;
 mod rpc_client;
 mod rpc_methods;
 mod supervision;
+mod wallets;
 
 pub use driver::{Driver, NodeEndpoint, SetupError};
 pub use node_check::identify_network;
 pub use peer_connection::{Announcement, PeerConnection};
 pub use requests::{NodeHash, execute_request, get_template_rules, get_tip, has_active_block};
 pub use rpc_client::{CallError, Credentials, RpcClient};
-pub use rpc_methods::{RPC_METHODS, iter_rpc_methods};
+pub use rpc_methods::{RPC_METHODS, WALLET_RPC_METHODS, iter_rpc_methods};

@@ -40,6 +40,10 @@ pub const RPC_METHODS: [(&[NodeRole], &[&str]); 3] = [
     (&[Enforcing], &["gettxoutsetinfo", "waitforblockheight"]),
 ];
 
+/// The methods for the wallets of an enforcing or final-only node. A whitelist may omit them.
+pub const WALLET_RPC_METHODS: &[&str] =
+    &["gettransaction", "importmulti", "listsinceblock", "listwallets", "testmempoolaccept"];
+
 pub fn iter_rpc_methods(role: NodeRole) -> impl Iterator<Item = &'static str> {
     let groups = RPC_METHODS.into_iter().filter(move |(roles, _)| roles.contains(&role));
     groups.flat_map(|(_, methods)| methods.iter().copied())

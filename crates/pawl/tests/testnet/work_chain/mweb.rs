@@ -2,7 +2,10 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use pawl_testnet::{process::stop_processes, work_chain::WorkNode};
+use pawl_testnet::{
+    process::stop_processes,
+    work_chain::{WorkNode, ensure_wallet},
+};
 use serde_json::json;
 
 use super::{cluster::*, enforcement::copy_blocks, fixture::*, retention::*};
@@ -73,10 +76,13 @@ fn invalidated_fork_does_not_displace_an_acknowledged_peg_in() {
     assert!(!is_in_mempool(node, &conflict_hash), "the fork's payment is in the mempool");
 }
 
+/// A block merges its MWEB transactions, so after a restart of the node only the wallet has a copy.
 #[test]
-#[ignore = "a block merges its MWEB transactions, and only the node's cache can restore them"]
-#[should_panic(expected = "until the payment is relayed")]
-fn open_defect_displaced_mweb_payment_that_pawl_never_saw_unmined_reaches_the_miner() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn displaced_mweb_payment_that_pawl_never_saw_unmined_is_resubmitted_by_its_wallet() {
+    if !is_litecoin() {
+        return;
+    }
     let cluster = Cluster::create_files();
     let nodes @ [miner, payer] = [0, 1].map(|it| cluster.get_enforcing_node(it));
     let [_miner, payer_process] = nodes.map(|it| cluster.start_node(it));
@@ -87,14 +93,17 @@ fn open_defect_displaced_mweb_payment_that_pawl_never_saw_unmined_reaches_the_mi
 
     let hash = send_balance(payer, "mweb");
     mine_blocks(payer, 1);
-    // The restart clears the cache, and does not load the wallet.
-    call_node(payer, "unloadwallet", json!(["test", false]));
+    // The restart clears the cache.
     stop_processes(vec![payer_process]);
     let final_hash = mine_blocks(miner, 1);
     cluster.wait_for_final_tip(0, miner);
-    let _processes = (cluster.start_node(payer), cluster.start_pawl(1));
+    let _payer = cluster.start_node(payer);
+    RUNTIME.block_on(async { ensure_wallet(&payer.create_client(), None).await }).unwrap();
+    assert_eq!(call_node(payer, "gettransaction", json!([hash]))["confirmations"], 1);
+    let _follower = cluster.start_pawl(1);
     wait_until("the block is displaced", || get_tip_hash(payer) == final_hash);
-    assert_within_timeout("the payment is relayed", || is_in_mempool(miner, &hash));
+    wait_until("the payment is relayed", || is_in_mempool(miner, &hash));
+    mine_until_final(&cluster, &[hash]);
 }
 
 /// Litecoin Core 0.21.2, which pawl refuses on public networks, hangs on the copy. 0.21.5.6 discards it.

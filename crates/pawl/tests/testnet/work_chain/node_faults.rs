@@ -17,7 +17,8 @@ use pawl_api::{
 };
 use pawl_bitcoin::NodeRole;
 use pawl_bitcoin_driver::{
-    CallError, PeerConnection, RPC_METHODS, RpcClient, get_template_rules, iter_rpc_methods,
+    CallError, PeerConnection, RPC_METHODS, RpcClient, WALLET_RPC_METHODS, get_template_rules,
+    iter_rpc_methods,
 };
 use pawl_testnet::{
     process::{Process, stop_processes},
@@ -347,9 +348,10 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
             )
     };
     let called = BTreeSet::from_iter(sources.split('"').filter(is_method));
-    assert_eq!(called, BTreeSet::from_iter(iter_rpc_methods(NodeRole::Enforcing)));
+    let expected = iter_rpc_methods(NodeRole::Enforcing).chain(WALLET_RPC_METHODS.iter().copied());
+    assert_eq!(called, BTreeSet::from_iter(expected));
     let manual = fs::read_to_string(root.join("docs/bitcoin.md")).unwrap();
-    for (_, methods) in RPC_METHODS {
+    for methods in RPC_METHODS.iter().map(|(_, methods)| *methods).chain([WALLET_RPC_METHODS]) {
         let cell = format!("| `{}` |", methods.join("`, `"));
         assert!(manual.contains(&cell), "docs/bitcoin.md lacks {cell}");
     }

@@ -1,4 +1,4 @@
-//! pawl takes no transaction from a node's wallet.
+//! pawl causes no submission of a payment that a node's wallet withholds or has abandoned.
 
 use std::sync::{Arc, Mutex};
 
@@ -57,5 +57,39 @@ fn withheld_and_abandoned_wallet_payments_are_not_sent_after_an_invalidation() {
     wait_until("the branch is displaced", || get_tip_hash(node) == final_hash);
     let hashes = hashes.lock().unwrap().clone();
     call_node(node, "abandontransaction", json!([hashes[1]]));
+    // The payments' lock times pass.
+    mine_blocks(node, 2);
+    wait_for_resubmission(&cluster);
     assert_unknown_after_checkpoints(&cluster, &hashes);
+}
+
+fn wait_for_resubmission(cluster: &Cluster) {
+    wait_for_line(&cluster.get_log_path(0), "asked a wallet to resubmit");
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn resubmission_of_a_lost_payment_omits_an_abandoned_one() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let _process = cluster.start_node(node);
+    (0..2).for_each(|_| create_funded_wallet(node));
+    // A payment with a lock time above the tip stays in the wallet, and outside the mempool.
+    let lock_time = call_node(node, "getblockcount", json!([])).as_u64().unwrap() + 1;
+    let [lost_hash, abandoned_hash] = [(); 2].map(|()| {
+        let options = json!({ "locktime": lock_time });
+        let outputs = json!({ create_address(node, "bech32").as_str().unwrap(): 0.0001 });
+        let hash =
+            call_node(node, "send", json!({ "outputs": outputs, "options": options }))["txid"]
+                .take();
+        assert!(!is_in_mempool(node, &hash));
+        hash
+    });
+    call_node(node, "abandontransaction", json!([abandoned_hash]));
+    mine_blocks(node, 2);
+
+    let _signer = cluster.start_pawl(0);
+    wait_for_resubmission(&cluster);
+    mine_until_final(&cluster, &[lost_hash]);
+    assert_unknown_after_checkpoints(&cluster, &[abandoned_hash]);
 }

@@ -1,8 +1,8 @@
 //! `sendtoaddress` payments become final under a deep fork, a censor, an invalidation and a crash.
 
-use std::{fs, thread, time::Duration};
+use std::{thread, time::Duration};
 
-use pawl_api::{TransactionStatus, methods::GetTransaction, work_chain::SendRawTransaction};
+use pawl_api::{TransactionStatus, methods::GetTransaction};
 use pawl_certificate::Hash;
 use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store, StoreReader, Table};
@@ -40,24 +40,9 @@ fn has_status(cluster: &Cluster, hash: &Value, expected: TransactionStatus) -> b
         .is_ok_and(|it| it.status == expected)
 }
 
-/// Returns those of `hashes` that, by the log of `node`, the mempool refused as `non-final` at their creation.
-fn list_refused_payments(cluster: &Cluster, node: &WorkNode, hashes: &[Value]) -> Vec<Value> {
-    const REFUSAL: &str =
-        "CommitTransaction(): Transaction cannot be broadcast immediately, non-final";
-    let log = fs::read_to_string(cluster.launcher.get_log_path(node)).unwrap();
-    let is_refused = |hash: &&Value| {
-        let mut submissions = log.split("Submitting wtx ");
-        submissions
-            .find(|it| it.starts_with(hash.as_str().unwrap()))
-            .is_some_and(|it| it.contains(REFUSAL))
-    };
-    hashes.iter().filter(is_refused).cloned().collect()
-}
-
 #[test]
-#[ignore = "the mempool refuses such a payment as non-final, and only the wallet has it"]
-#[should_panic(expected = "until the signer knows each payment")]
-fn open_defect_payments_that_a_wallet_makes_during_an_invalidation_become_final() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payments_that_a_wallet_makes_during_an_invalidation_become_final() {
     // A single invalidation can end without a concurrent payment.
     (0..8).for_each(|_| finalize_payments_during_invalidation());
 }
@@ -86,7 +71,7 @@ fn finalize_payments_during_invalidation() {
         })
     });
     mine_blocks(miner, 200);
-    assert_within_timeout("the signer knows each payment", || {
+    wait_until("the signer knows each payment", || {
         hashes.iter().all(|hash| {
             let transaction_hash = hash.as_str().unwrap().parse().unwrap();
             call_pawl(cluster.get_rpc_url(0), GetTransaction { transaction_hash }).is_ok()
@@ -96,9 +81,41 @@ fn finalize_payments_during_invalidation() {
 }
 
 #[test]
-#[ignore = "the wallet submits the payment once at start, before pawl has restored the node's blocks"]
-#[should_panic(expected = "until the signer knows the payment from before the crash")]
-fn open_defect_payment_of_a_final_only_wallet_becomes_final_after_a_crash_of_its_node() {
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn payment_of_a_final_only_wallet_becomes_final_after_a_crash_of_its_node() {
+    finalize_payment_after_crash(|payer| vec![send_wallet_payment(payer)], |_, _| {});
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn chain_of_mweb_payments_becomes_final_after_a_crash_of_the_final_only_node() {
+    if is_litecoin() {
+        let send_payments =
+            |payer: &_| vec![send_balance(payer, "mweb"), send_wallet_payment(payer)];
+        finalize_payment_after_crash(send_payments, |_, _| {});
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn locked_wallet_is_reported_and_resubmits_its_payment_once_it_is_unlocked() {
+    let unlock_wallet = |payer: &_| call_node(payer, "walletpassphrase", json!(["secret", 600]));
+    let send_payments = |payer: &_| {
+        call_node(payer, "encryptwallet", json!(["secret"]));
+        unlock_wallet(payer);
+        vec![send_wallet_payment(payer)]
+    };
+    finalize_payment_after_crash(send_payments, |cluster, payer| {
+        wait_for_line(&cluster.get_log_path(0), "unlock the wallet");
+        unlock_wallet(payer);
+    });
+}
+
+/// `send_payments` precedes the crash, and `prepare_wallet` follows the restoration of the node's blocks.
+fn finalize_payment_after_crash(
+    send_payments: impl Fn(&WorkNode) -> Vec<Value>,
+    prepare_wallet: impl Fn(&Cluster, &WorkNode),
+) {
     let cluster = Cluster::create_files();
     let (miner, payer) = (cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node);
     let (_miner_process, payer_process) = (cluster.start_node(miner), cluster.start_node(payer));
@@ -112,8 +129,8 @@ fn open_defect_payment_of_a_final_only_wallet_becomes_final_after_a_crash_of_its
 
     // SIGSTOP puts the payment, the SIGKILL and the restart between two of pawl's mempool reads.
     signer.pause().unwrap();
-    let hash = send_wallet_payment(payer);
-    call_node(payer, "getmempoolentry", json!([hash]));
+    let hashes = send_payments(payer);
+    assert!(hashes.iter().all(|hash| is_in_mempool(payer, hash)));
     drop(payer_process);
     let _payer_process = cluster.start_node(payer);
     load_wallet();
@@ -121,13 +138,17 @@ fn open_defect_payment_of_a_final_only_wallet_becomes_final_after_a_crash_of_its
     signer.send_signal(Signal::CONT).unwrap();
     wait_until("the payer has its blocks again", || get_tip_hash(payer) == final_hash);
 
-    // The wallet has kept the payment, and pawl reads the mempool of the restarted node.
-    call_node(payer, "gettransaction", json!([hash]));
-    mine_until_final(&cluster, &[send_wallet_payment(payer)]);
-    assert_within_timeout("the signer knows the payment from before the crash", || {
-        get_transaction(&cluster, 0, &hash).is_ok()
+    let count_addresses = || {
+        call_node(payer, "listreceivedbyaddress", json!([0, true, true])).as_array().unwrap().len()
+    };
+    let address_count = count_addresses();
+    prepare_wallet(&cluster, payer);
+    wait_until("the signer knows the payments from before the crash", || {
+        hashes.iter().all(|hash| get_transaction(&cluster, 0, hash).is_ok())
     });
-    mine_until_final(&cluster, &[hash]);
+    mine_until_final(&cluster, &hashes);
+    assert_eq!(count_addresses(), address_count);
+    assert_eq!(call_node(payer, "getbalances", json!([]))["watchonly"], Value::Null);
 }
 
 #[test]
@@ -169,7 +190,7 @@ fn wallet_payments_under_a_censor_become_final() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn payments_of_an_enforcing_wallet_under_a_censor_become_final_if_refused_ones_are_sent_again() {
+fn payments_of_an_enforcing_wallet_under_a_censor_become_final() {
     finalize_payments_under_censor(false);
 }
 
@@ -226,15 +247,7 @@ fn finalize_payments_under_censor(is_final_only: bool) {
         defended_count += usize::from(is_defending);
         defended_count >= 10
     });
-    // These belong to the open defect above, and get the remedy of `docs/bitcoin-payments.md`.
-    let mut refused_hashes =
-        if is_final_only { Vec::new() } else { list_refused_payments(&cluster, miner, &hashes) };
     wait_until("each payment is final", || {
-        refused_hashes.retain(|hash| {
-            let transaction =
-                call_node(miner, "gettransaction", json!([hash]))["hex"].as_str().unwrap().into();
-            call_pawl(cluster.get_rpc_url(1), SendRawTransaction { transaction }).is_err()
-        });
         mine_round();
         hashes.iter().all(|hash| has_status(&cluster, hash, TransactionStatus::Final))
     });
