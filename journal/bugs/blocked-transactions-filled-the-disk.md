@@ -11,3 +11,21 @@ Suspected by an independent tester (a model), and reproduced on one node with de
 **Cost and limits.** The stored transactions stay until their nonces are used, and the refusals last as long. Each funded account can add 16. Ready transactions that become blocked later, because another node's transaction spends their funds, are not bounded. An independent tester (a model) also stored 100,000 transfers behind an unaffordable one: below a pending nonce, readiness ignores the earlier debits. For this limit, such a transaction now counts as blocked unless the balance covers all pending debits and no stake transaction is pending; `full_overflow_table_refuses_transfers_behind_an_unaffordable_one` shows it.
 
 **Test.** `flood_of_blocked_transfers_has_bounded_storage_and_spares_other_senders`.
+
+## Second round: ready transactions count too
+
+The limit above missed ready transfers that a block strands later, and one account could use it up. Any rule that exempts ready transactions has the first fault, since a conflicting transfer from another node can strand all but the next one. So the limit no longer asks whether a transaction is ready. Rule L14 has the three tiers.
+
+| Option | Why not |
+|---|---|
+| Drop the transfers of an account without funds | Anyone can fund it again, so they are acknowledged and have not failed. |
+| A limit on the nonce distance alone | It needs no counts, but a node that lags refuses valid transfers, and a far nonce is documented as valid. |
+| A share of the free space per account | Each account takes a fixed fraction, so about 17 accounts exhaust it. |
+| 16 per funded account, without a ceiling | Accounts are free, so the disk stays unbounded. |
+| Count all rows of the table | A miner's skipped transactions would limit clients for an hour. |
+
+**Cost.** One sender has at most 143,805 pending transactions at a node by default. A share of a quarter refused an honest burst that fits in memory, and failed two tests of fairness. An attacker with about 36,000 accounts or 600,000 executed transfers can still reach the ceiling of one node, which then takes only each sender's next nonce. A hard bound that loses nothing cannot avoid that.
+
+A second hole was found by reading: a transaction that a peer had sent first was stored without any check when a client repeated it.
+
+**Tests.** `transfers_that_become_blocked_have_bounded_storage`, `stranded_transfers_of_any_number_of_accounts_are_bounded_and_never_lost`, `one_account_leaves_the_storage_for_blocked_transfers_to_the_others`. Two older tests filled the table from one account, which is no longer possible.

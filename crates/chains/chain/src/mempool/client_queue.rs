@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Bytes, Store, StoreError, StoreResult, Table, Write, decode_value};
 
+use super::expiry::CLIENT_ARRIVAL_HEIGHT;
 use crate::{Transaction, TransactionBody};
 
 const TABLE: Table = Table::ClientTransactions;
@@ -23,6 +24,12 @@ pub(super) struct WaitingTransaction {
     pub transaction: Transaction,
     /// The pivot height at which it began to wait.
     pub arrival_height: u64,
+}
+
+impl WaitingTransaction {
+    pub fn is_from_client(&self) -> bool {
+        self.arrival_height == u64::from(CLIENT_ARRIVAL_HEIGHT)
+    }
 }
 
 /// The encoding of a [`WaitingTransaction`], which decodes without hashing.

@@ -16,6 +16,7 @@ mod recovery_queue;
 mod selection;
 mod sender_queue;
 mod sharding;
+mod storage_limit;
 mod submission;
 mod transfer_search;
 

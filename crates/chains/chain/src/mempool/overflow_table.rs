@@ -1,18 +1,21 @@
 //! Verified transactions for which the mempool has no capacity, or whose nonce another unfinalized
 //! transaction has, in the store by sender and nonce.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, hash_map::Entry},
+    sync::Arc,
+};
 
 use pawl_certificate::{Address, Hash};
 use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 
-use super::client_queue::WaitingTransaction;
+use super::{client_queue::WaitingTransaction, expiry::CLIENT_ARRIVAL_HEIGHT};
 use crate::Transaction;
 
 const TABLE: Table = Table::OverflowTransactions;
 /// The number of rows. A store without it may have rows that are keyed by a sequence number.
 const COUNT_KEY: &[u8] = b"ledger/overflow";
-const MIGRATION_BATCH_ROWS: usize = 4096;
+const PAGE_ROWS: usize = 4096;
 /// Upper bound on the rows of one sender and nonce that a lookup reads.
 const MAX_LOOKUP_ROWS: usize = 16;
 
@@ -58,6 +61,44 @@ pub(super) struct OverflowTable {
     /// An upper bound on the rows' nonces for each result of [`get_sender_bucket`], which spares most
     /// admissions a read. `None` until a table that had rows at the start has been empty.
     max_nonces: Option<HashMap<[u8; 2], u64>>,
+    client_rows: ClientRows,
+}
+
+/// Counts the rows that hold clients' transactions.
+#[derive(Default)]
+struct ClientRows {
+    total_count: u64,
+    sender_counts: HashMap<Address, u64>,
+}
+
+impl ClientRows {
+    fn load(store: &dyn Store) -> StoreResult<Self> {
+        let (mut client_rows, mut start) = (Self::default(), Vec::new());
+        let client_suffix = u64::from(CLIENT_ARRIVAL_HEIGHT).to_le_bytes();
+        while let rows @ [.., (last_key, _)] = &store.scan(TABLE, &start, PAGE_ROWS)?[..] {
+            for (key, _) in rows.iter().filter(|(_, value)| value.ends_with(&client_suffix)) {
+                let (owner, ..): (Address, u64, Hash) = decode_value(TABLE, key, key)?;
+                client_rows.add_row(owner);
+            }
+            start = [&last_key[..], &[0]].concat();
+        }
+        Ok(client_rows)
+    }
+
+    fn add_row(&mut self, owner: Address) {
+        self.total_count += 1;
+        *self.sender_counts.entry(owner).or_default() += 1;
+    }
+
+    fn remove_row(&mut self, owner: Address) {
+        if let Entry::Occupied(mut count) = self.sender_counts.entry(owner) {
+            self.total_count -= 1;
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
 }
 
 impl OverflowTable {
@@ -66,7 +107,30 @@ impl OverflowTable {
             Some(row_count) => row_count,
             None => migrate_rows(&*store)?,
         };
-        Ok(Self { store, row_count, max_nonces: (row_count == 0).then(HashMap::new) })
+        let client_rows = ClientRows::load(&*store)?;
+        Ok(Self { store, row_count, max_nonces: (row_count == 0).then(HashMap::new), client_rows })
+    }
+
+    pub fn count_client_rows(&self) -> u64 {
+        self.client_rows.total_count
+    }
+
+    pub fn count_client_rows_of(&self, sender: &Address) -> u64 {
+        self.client_rows.sender_counts.get(sender).copied().unwrap_or(0)
+    }
+
+    pub fn has_client_row(&self, transaction: &Transaction) -> StoreResult<bool> {
+        let row: Option<WaitingTransaction> = self.store.load(TABLE, &encode_key(transaction))?;
+        Ok(row.is_some_and(|row| row.is_from_client()))
+    }
+
+    /// Makes the row of `transaction`, which exists and is not a client's, a client's.
+    pub fn mark_client_row(&mut self, transaction: &Transaction) -> StoreResult<()> {
+        let (mut batch, arrival_height) = (Batch::default(), CLIENT_ARRIVAL_HEIGHT.into());
+        let waiting = WaitingTransaction { transaction: transaction.clone(), arrival_height };
+        batch.put(TABLE, &encode_key(transaction), &waiting);
+        self.client_rows.add_row(get_owner(transaction));
+        self.store.write(batch)
     }
 
     pub fn count_rows(&self) -> u64 {
@@ -80,7 +144,13 @@ impl OverflowTable {
     /// Writes `batch` together with the row, unless the table has it.
     pub fn insert(&mut self, waiting: &WaitingTransaction, mut batch: Batch) -> StoreResult<()> {
         if self.contains_transaction(&waiting.transaction)? {
+            if waiting.is_from_client() && !self.has_client_row(&waiting.transaction)? {
+                self.mark_client_row(&waiting.transaction)?;
+            }
             return Ok(());
+        }
+        if waiting.is_from_client() {
+            self.client_rows.add_row(get_owner(&waiting.transaction));
         }
         if let Some(max_nonces) = &mut self.max_nonces {
             let bucket = get_sender_bucket(&get_owner(&waiting.transaction));
@@ -92,8 +162,11 @@ impl OverflowTable {
     }
 
     /// Writes `batch` together with the deletion of a row that the table has.
-    pub fn delete(&mut self, transaction: &Transaction, mut batch: Batch) -> StoreResult<()> {
-        batch.delete(TABLE, &encode_key(transaction));
+    pub fn delete(&mut self, row: &WaitingTransaction, mut batch: Batch) -> StoreResult<()> {
+        if row.is_from_client() {
+            self.client_rows.remove_row(get_owner(&row.transaction));
+        }
+        batch.delete(TABLE, &encode_key(&row.transaction));
         self.write_batch(batch, self.row_count.saturating_sub(1))
     }
 
@@ -101,7 +174,7 @@ impl OverflowTable {
         batch.put(Table::Metadata, COUNT_KEY, &row_count);
         self.row_count = row_count;
         if row_count == 0 {
-            self.max_nonces = Some(HashMap::new());
+            (self.max_nonces, self.client_rows) = (Some(HashMap::new()), ClientRows::default());
         }
         self.store.write(batch)
     }
@@ -153,8 +226,7 @@ impl OverflowTable {
 fn migrate_rows(store: &dyn Store) -> StoreResult<u64> {
     loop {
         let (mut start, mut row_count, mut is_changed) = (Vec::new(), 0, false);
-        while let rows @ [.., (last_key, _)] = &store.scan(TABLE, &start, MIGRATION_BATCH_ROWS)?[..]
-        {
+        while let rows @ [.., (last_key, _)] = &store.scan(TABLE, &start, PAGE_ROWS)?[..] {
             let mut batch = Batch::default();
             for (key, value) in rows.iter().filter(|(key, _)| key.len() == size_of::<u64>()) {
                 let waiting: WaitingTransaction = decode_value(TABLE, key, value)?;

@@ -11,12 +11,13 @@ use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
     Admission, AdmissionResult, MAX_PENDING_TRANSACTION_BYTES, Origin,
-    admission::{Decision, Placement, Projection, Sender, check_admission},
+    admission::{Decision, Projection, Sender, check_admission},
     client_queue::{ClientQueue, PruneAction, StoredEntry, WaitingTransaction},
     eviction::Priority,
     expiry::{CLIENT_ARRIVAL_HEIGHT, ExpiryClock},
     overflow_table::{Cursor, OverflowTable},
     pending_set::PendingSet,
+    storage_limit::StorageUsage,
 };
 use crate::{
     Action, Transaction, TransactionError,
@@ -30,9 +31,6 @@ use crate::{
 const DRAIN_STEP: usize = 16_384;
 /// Rows of the overflow table that one call reads and leaves there: about one per sender.
 const MAX_SKIPPED_SENDERS: usize = 256;
-/// While the overflow table is full, a client's blocked transaction must be among this many next nonces
-/// of a funded account.
-const BLOCKED_NONCE_WINDOW: u64 = 16;
 
 /// What becomes of a verified transaction that is offered to the mempool again.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -133,13 +131,16 @@ impl Pool {
             Decision::Refuse(error) => {
                 return self.decide_refusal(ledger, transaction, error, origin, batch);
             }
+            Decision::Known if is_client => {
+                return self.acknowledge_known_transaction(ledger, transaction, batch);
+            }
             Decision::Known => Admission::Known,
             Decision::Admit(placement) => {
                 if is_client && let Some(hash) = self.find_overflow_conflict(ledger, transaction)? {
                     let reason = format!("transaction {hash} conflicts and is pending");
                     return Ok(Err(TransactionError::Inapplicable(reason)));
                 }
-                if is_client && !self.has_storage_capacity(transaction, &placement) {
+                if is_client && !self.has_storage_capacity(transaction, placement.account) {
                     return Ok(Err(TransactionError::MempoolFull));
                 }
                 if let Some(replaced) = placement.replaced {
@@ -156,21 +157,17 @@ impl Pool {
         Ok(Ok(admission))
     }
 
-    /// Returns whether a client's `transaction` may be stored. It never expires, so without this limit
-    /// blocked transactions could evict each other to the overflow table without end. Rule L14.
-    fn has_storage_capacity(&self, transaction: &Transaction, placement: &Placement) -> bool {
-        let Placement { account, priority, .. } = placement;
-        let nonce_distance = transaction.get_body().nonce.saturating_sub(account.nonce);
-        // Below a pending nonce, `is_ready` ignores the sender's other transactions.
-        let debit = u128::from(transaction.get_body().action.get_debit().0);
-        let may_be_blocked =
-            self.pending.get_queue(&transaction.get_sender()).is_some_and(|queue| {
-                queue.stake_count > 0 || queue.total_debit + debit > account.balance.0.into()
-            });
-        let has_predecessors = transaction.get_body().action.uses_nonce() && nonce_distance > 0;
-        (priority.is_ready && !(has_predecessors && may_be_blocked))
-            || self.overflow_table.count_rows() < self.pending.get_max_entry_count()
-            || (account.balance.0 > 0 && nonce_distance < BLOCKED_NONCE_WINDOW)
+    /// Returns whether a client's `transaction`, whose sender has `account`, may be stored. Rule L14.
+    fn has_storage_capacity(&self, transaction: &Transaction, account: Account) -> bool {
+        let (body, queue) =
+            (transaction.get_body(), self.pending.get_queue(&transaction.get_sender()));
+        let usage = StorageUsage {
+            shared_row_limit: self.pending.get_max_entry_count(),
+            row_count: self.overflow_table.count_client_rows(),
+            sender_count: self.overflow_table.count_client_rows_of(&body.sender)
+                + queue.map_or(0, |queue| queue.count_entries() as u64),
+        };
+        usage.has_capacity(body, account)
     }
 
     /// Returns `error`, unless it would tell a client that this node lacks a transaction that the
@@ -188,6 +185,13 @@ impl Pool {
             && self.overflow_table.contains_transaction(transaction)?
             && !has_final_nonce(ledger, transaction)?
         {
+            let account = ledger.get_account(&transaction.get_body().sender, StateView::Latest)?;
+            if !self.overflow_table.has_client_row(transaction)? {
+                if !self.has_storage_capacity(transaction, account) {
+                    return Ok(Err(TransactionError::MempoolFull));
+                }
+                self.overflow_table.mark_client_row(transaction)?;
+            }
             self.client_queue.push_unique(&self.start_waiting(transaction), batch)?;
             return Ok(Ok(Admission::Known));
         }
@@ -233,9 +237,27 @@ impl Pool {
             && self.is_sender_blocked(ledger, &waiting.transaction.get_body().sender)?)
     }
 
+    /// Answers a client that has sent a pending, mined or final transaction.
+    pub fn acknowledge_known_transaction(
+        &mut self,
+        ledger: &Ledger,
+        transaction: &Transaction,
+        batch: &mut Batch,
+    ) -> StoreResult<AdmissionResult> {
+        // Otherwise a sender could pass the limit by sending each transaction as a peer first.
+        if self.pending.get_entry_mut(transaction).is_some_and(|entry| !entry.is_stored)
+            && let Some(queue) = self.pending.get_queue(&transaction.get_sender())
+            && !self.has_storage_capacity(transaction, queue.account)
+        {
+            return Ok(Err(TransactionError::MempoolFull));
+        }
+        self.store_client_transaction(ledger, transaction, batch)?;
+        Ok(Ok(Admission::Known))
+    }
+
     /// Adds a client's pending or mined transaction to the client queue, unless that is known to have
     /// it. A mined one needs it too, because its block can be discarded.
-    pub fn store_client_transaction(
+    fn store_client_transaction(
         &mut self,
         ledger: &Ledger,
         transaction: &Transaction,
@@ -423,7 +445,7 @@ impl Pool {
             let recovery = self.offer_transaction(ledger, &waiting, &mut batch)?;
             match recovery {
                 Recovery::Inserted | Recovery::Unneeded => {
-                    self.overflow_table.delete(&waiting.transaction, batch)?;
+                    self.overflow_table.delete(&waiting, batch)?;
                 }
                 Recovery::LacksCapacity | Recovery::HasConflict => {
                     self.skip_overflow_rows(ledger, &waiting.transaction, recovery)?;

@@ -93,6 +93,10 @@ impl SenderQueue {
         self.entries.iter()
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn get_last_entry(&self) -> Option<&Entry> {
         self.entries.last()
     }

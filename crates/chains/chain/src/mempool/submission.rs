@@ -153,12 +153,12 @@ impl SubmissionTracker {
                     checker.accepted.push((transaction.clone(), placement.account));
                     Slot::Unverified
                 }
-                Decision::Known => {
-                    if is_client {
-                        pool.store_client_transaction(ledger, transaction, &mut batch)?;
-                    }
-                    Slot::Decided(Ok(Admission::Known))
-                }
+                Decision::Known if is_client => Slot::Decided(pool.acknowledge_known_transaction(
+                    ledger,
+                    transaction,
+                    &mut batch,
+                )?),
+                Decision::Known => Slot::Decided(Ok(Admission::Known)),
                 Decision::Refuse(error) => Slot::Decided(pool.decide_refusal(
                     ledger,
                     transaction,

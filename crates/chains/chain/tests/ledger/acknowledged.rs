@@ -197,9 +197,9 @@ fn flood_of_blocked_transfers_has_bounded_storage_and_spares_other_senders() {
             node.restart();
         }
     }
-    // `SMALL_LIMITS` give the table a limit of 11 rows.
+    // With `SMALL_LIMITS`, a sender may have 9 transfers, of which memory holds 8.
     let row_count = node.count_rows(Table::OverflowTransactions);
-    assert!((11..=11 + 8).contains(&row_count), "row_count: {row_count}");
+    assert_eq!(row_count, 1);
     let transfers = [1, 0].map(|nonce| node.sign_transfer(2, nonce, 3, 1));
     for transfer in transfers.iter().chain([&node.sign_transfer(1, 0, 3, 1)]) {
         node.submit(transfer).unwrap();
@@ -213,11 +213,7 @@ fn full_overflow_table_refuses_transfers_behind_an_unaffordable_one() {
     for (nonce, amount) in [(100, 1), (1, BALANCE), (0, BALANCE)] {
         node.submit(&node.sign_transfer(2, nonce, 3, amount)).unwrap();
     }
-    for round in 0..6 {
-        let nonces = (0..80).map(|offset| (1 << (40 - 2 * round)) + offset);
-        let transfers = Vec::from_iter(nonces.map(|nonce| node.sign_transfer(1, nonce, 3, 1)));
-        node.submit_batch(&transfers, Origin::Client);
-    }
+    strand_transfers(&mut node, 20, false);
     assert!(node.count_rows(Table::OverflowTransactions) >= 40_000 / 350);
     let accepted_count =
         (2..40).filter(|nonce| node.submit(&node.sign_transfer(2, *nonce, 3, 1)).is_ok()).count();
@@ -225,9 +221,7 @@ fn full_overflow_table_refuses_transfers_behind_an_unaffordable_one() {
 }
 
 #[test]
-#[ignore = "the limit applies at admission, and an acknowledged transfer never expires"]
-#[should_panic(expected = "stored rows exceed the limit")]
-fn open_defect_transfers_that_become_blocked_have_bounded_storage() {
+fn transfers_that_become_blocked_have_bounded_storage() {
     let mut node = Node::new(Limits { mempool_bytes: 40_000, ..SMALL_LIMITS });
     node.extend(node.chain_id, 1, &[node.sign_transfer(1, 0, ACCOUNT_COUNT, BALANCE)]);
     for sender in ACCOUNT_COUNT..ACCOUNT_COUNT + 12 {
@@ -240,4 +234,82 @@ fn open_defect_transfers_that_become_blocked_have_bounded_storage() {
     }
     let row_count = node.count_rows(Table::OverflowTransactions);
     assert!(row_count <= 40_000 / 350 + 12 * 16, "{row_count} stored rows exceed the limit");
+}
+
+/// Gives the overflow table 114 shared rows, of which one sender may hold 86.
+const STORAGE_LIMITS: Limits = Limits { mempool_bytes: 40_000, ..SMALL_LIMITS };
+
+/// Passes the balance of account 1 through `sender_count` new accounts. Before a block takes the funds
+/// of each, it submits 20 transfers, first as a peer if `is_relayed_first`. Returns the acknowledged ones.
+fn strand_transfers(
+    node: &mut Node,
+    sender_count: u64,
+    is_relayed_first: bool,
+) -> Vec<Transaction> {
+    node.extend(node.dag.get_tip().hash, 1, &[node.sign_transfer(1, 0, ACCOUNT_COUNT, BALANCE)]);
+    let mut acknowledged = Vec::new();
+    for sender in ACCOUNT_COUNT..ACCOUNT_COUNT + sender_count {
+        let transfers =
+            Vec::from_iter((0..20).map(|nonce| node.sign_transfer(sender, nonce, 3, 1)));
+        if is_relayed_first {
+            node.submit_batch(&transfers, Origin::Peer);
+        }
+        let results = node.submit_batch(&transfers, Origin::Client);
+        let accepted = transfers.into_iter().zip(results).filter(|(_, result)| result.is_ok());
+        acknowledged.extend(accepted.map(|(transfer, _)| transfer));
+        let sweep = node.sign_transfer(sender, 0, sender + 1, BALANCE);
+        node.extend(node.dag.get_tip().hash, 1, &[sweep]);
+        node.finalize_tip();
+        if sender % 40 == 0 {
+            node.restart();
+        }
+    }
+    acknowledged
+}
+
+#[test]
+fn stranded_transfers_of_any_number_of_accounts_are_bounded_and_never_lost() {
+    for is_relayed_first in [false, true] {
+        let mut node = Node::new(STORAGE_LIMITS);
+        let mut stranded = strand_transfers(&mut node, 120, is_relayed_first);
+        stranded.retain(|transfer| transfer.get_body().nonce > 0);
+        // The limit of the overflow table, and the transfers that were in memory when it was reached.
+        assert!((8 * 114..=9 * 114).contains(&stranded.len()), "{} transfers", stranded.len());
+        let payment = node.sign_transfer(2, 0, 3, 1);
+        assert_eq!(node.submit(&payment), Ok(Admission::Added));
+        assert_eq!(node.mine(), [payment]);
+        for transfer in &stranded {
+            assert_eq!(node.get_state(transfer), Some(TransactionState::Pending));
+        }
+    }
+}
+
+#[test]
+fn one_account_leaves_the_storage_for_blocked_transfers_to_the_others() {
+    let mut node = Node::new(STORAGE_LIMITS);
+    for round in 0..8 {
+        let nonces = (0..80).map(|offset| (1 << (40 - 2 * round)) + offset);
+        let transfers = Vec::from_iter(nonces.map(|nonce| node.sign_transfer(1, nonce, 3, 1)));
+        node.submit_batch(&transfers, Origin::Client);
+    }
+    let transfers = Vec::from_iter((0..28).map(|nonce| node.sign_transfer(2, nonce, 3, 1)));
+    for transfer in transfers.iter().rev() {
+        assert_eq!(node.submit(transfer), Ok(Admission::Added));
+    }
+    assert_eq!(node.mine(), transfers);
+}
+
+#[test]
+fn window_of_a_sender_grows_with_its_used_nonces_while_the_shared_rows_are_full() {
+    let mut node = Node::new(STORAGE_LIMITS);
+    strand_transfers(&mut node, 20, false);
+    let mut first_nonce = 0;
+    for expected_count in [16, 32, 44, 44] {
+        let nonces = first_nonce..first_nonce + 50;
+        let transfers = Vec::from_iter(nonces.map(|nonce| node.sign_transfer(2, nonce, 3, 1)));
+        let results = node.submit_batch(&transfers, Origin::Client);
+        assert_eq!(results.iter().filter(|it| it.is_ok()).count(), expected_count);
+        first_nonce += expected_count as u64;
+        while !node.mine().is_empty() {}
+    }
 }
