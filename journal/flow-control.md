@@ -133,5 +133,5 @@ The report's `max_checkpoint_gap_s` was suspected of omitting a stall at the end
 
 ## Open
 
-Load above the capacity of checkpoints is [still accepted](bugs/load-above-the-capacity-of-checkpoints.md), since members store it in time.
+Load above the capacity of checkpoints needed [a rule of its own](bugs/load-above-the-capacity-of-checkpoints.md), since members store it in time.
 The timeout does not allow for latency: beyond 1 s, a miner adds about 2,048 transactions per round trip to its 512 a second. A baseline of the round trip cannot tell new latency from new overload.

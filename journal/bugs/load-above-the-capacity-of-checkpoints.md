@@ -21,4 +21,25 @@ An independent tester (a model) ran it on processes:
 Full and late checkpoints also follow every pause, and they describe the load of one confirmation delay ago. So the limit refused ordinary loads after an ordinary fault, and met an overload a delay too late.
 The old bug loses nothing, and needs a sustained load above `max_checkpoint_transactions` per height.
 
-It is open. `open_defect_load_above_the_capacity_of_checkpoints_is_refused_and_the_lag_is_bounded` shows it.
+## The fix: measure heights, and limit blocks
+
+The capacity is `max_checkpoint_transactions` per duration of a height, and every height measures that duration, full or not. So the limit is known a delay before an overload reaches the checkpoints. One long height is a pause and is ignored. Rule S19 has the terms.
+
+The limit applies to blocks, and only through the backlog to clients. The excess then waits in the mempool, where rank lets a light sender pass it, and not in the chain, where everyone waits.
+
+| Option | Why not |
+|---|---|
+| A window of mined, unfinalized transactions (Little's law) | It refuses during every pause, and admits a burst of a whole delay. |
+| A leaky bucket of admitted transactions | A peer's flood fills it and refuses all clients, while blocks still overfill the checkpoints. |
+| A fixed size per block | Blocks are a Poisson process, so a load of 80% would queue for seconds. |
+
+Engine tests, 150 s of load, checkpoints of 4,096, frames that take 1 s:
+
+| Offered per second | Delay | Accepted per second | Longest lag | Before |
+|---:|---:|---:|---:|---|
+| 2,000 | 2 s | 953 | 19 s | All accepted; 93 s |
+| 2,000 | 60 s | 692 | 12 s | Not run |
+| 600 | 2 s | All | 24 s | All |
+| 400, with a partition of 60 s | 2 s | All | 83 s | The first attempt refused thousands |
+
+A miner that ignores the rule can still fill the checkpoints.

@@ -89,13 +89,17 @@ impl AdmissionQueue {
         source: Source,
         transactions: Vec<Transaction>,
     ) -> StoreResult<SubmissionId> {
-        let Mirror { ledger, mempool, verifier, load, flow_control, .. } = mirror;
+        let Mirror { ledger, mempool, verifier, load, flow_control, checkpoint_capacity, .. } =
+            mirror;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
         let mut ready_count = mempool.count_ready_transactions() + self.count_queued_transactions();
         let blocked_count = flow_control.count_excess_blocked(
             mempool.count_pending_transactions() - mempool.count_ready_transactions(),
         );
-        let limit = load.compute_backlog_limit().min(flow_control.compute_backlog_limit());
+        let limit = load
+            .compute_backlog_limit()
+            .min(flow_control.compute_backlog_limit())
+            .min(checkpoint_capacity.compute_backlog_limit());
         if source == Source::Client {
             self.client_limit.record_submission(context.now, transactions.len());
         }

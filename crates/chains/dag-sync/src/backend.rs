@@ -150,7 +150,8 @@ impl DagBackend {
             self.transactions.admission.find_oldest_time(),
             self.block_sync.find_oldest_verification_time(),
         ];
-        let Mirror { parameters, dag, mempool, load, flow_control, .. } = &mut self.mirror;
+        let Mirror { parameters, dag, mempool, load, flow_control, checkpoint_capacity, .. } =
+            &mut self.mirror;
         flow_control.update_window(context, dag);
         load.record_sample(LoadSample {
             time: now,
@@ -160,6 +161,7 @@ impl DagBackend {
             execution_count: mempool.count_executions(),
             ready_count: mempool.count_ready_transactions(),
         });
+        checkpoint_capacity.record_executions(now, mempool.count_executions());
         let limits = load.compute_selection_limits(parameters.get_block_interval());
         mempool.set_selection_limits(now, limits);
     }
@@ -423,6 +425,7 @@ impl ChainBackend for DagBackend {
         handoff: Option<Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<FinalizationEffects> {
+        self.mirror.checkpoint_capacity.measure_height(&self.mirror.dag, checkpoint)?;
         let (Mirror { dag, ledger, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
         // The mempool must see the new final state before it admits a transaction.

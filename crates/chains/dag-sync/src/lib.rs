@@ -5,6 +5,7 @@
 mod admission;
 mod backend;
 mod block_sync;
+mod checkpoint_capacity;
 mod client_limit;
 mod config;
 mod flow_control;

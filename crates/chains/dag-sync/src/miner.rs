@@ -62,7 +62,8 @@ impl Miner {
         if !self.poll_block(now) {
             return Ok(None);
         }
-        let Mirror { parameters, dag, ledger, mempool, flow_control, .. } = mirror;
+        let Mirror { parameters, dag, ledger, mempool, flow_control, checkpoint_capacity, .. } =
+            mirror;
         let mut template = dag.create_template()?;
         // Rule W11. A censor can make each block that takes all references unreferenceable.
         if let Some(standalone_references) = dag.select_standalone_references()? {
@@ -74,7 +75,9 @@ impl Miner {
         }
         let identity = MinerIdentity { miner_tag: self.tag, seed: self.rng.random() };
         let dependencies = [&[template.parent.hash], &template.references[..]].concat();
-        let max_count = flow_control.compute_block_limit(parameters, &dependencies);
+        let max_count = flow_control
+            .compute_block_limit(parameters, &dependencies)
+            .min(checkpoint_capacity.compute_block_limit(parameters.get_block_interval()));
         let transactions =
             mempool.select_transactions(dag, ledger, &template, identity, max_count)?;
         let mut header = Header {

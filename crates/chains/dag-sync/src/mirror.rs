@@ -14,8 +14,9 @@ use pawl_gadget::{Event, GadgetGenesis, HeaderSource, HeaderTimes, Priority, Ver
 use pawl_store::{Store, StoreResult};
 
 use crate::{
-    Context, DagConfig, block_sync::PrefetchedBodies, flow_control::FlowControl,
-    load_monitor::LoadMonitor, request_tracker::RequestTracker, transaction_rate::TransactionRate,
+    Context, DagConfig, block_sync::PrefetchedBodies, checkpoint_capacity::CheckpointCapacity,
+    flow_control::FlowControl, load_monitor::LoadMonitor, request_tracker::RequestTracker,
+    transaction_rate::TransactionRate,
 };
 
 const MAX_MEMORY_FACTOR: usize = 5;
@@ -38,6 +39,7 @@ pub struct Mirror {
     pub mempool: Mempool,
     pub(crate) verifier: Verifier,
     pub(crate) load: LoadMonitor,
+    pub(crate) checkpoint_capacity: CheckpointCapacity,
     pub(crate) flow_control: FlowControl,
     pub(crate) header_times: HeaderTimes,
     /// Whether this node is catching up after a start or a pause (rule S18).
@@ -74,6 +76,7 @@ impl Mirror {
         Ok(Self {
             parameters,
             load: LoadMonitor::new(now),
+            checkpoint_capacity: CheckpointCapacity::default(),
             flow_control: FlowControl::new(config.signer),
             dag,
             ledger: Ledger::open(store.clone(), genesis, &seated, factor * LATEST_STATE_BYTES)?,

@@ -379,7 +379,7 @@ impl Dag {
     }
 
     /// Returns the newest reading of the host's clock.
-    pub(crate) fn get_time(&self) -> Duration {
+    pub fn get_time(&self) -> Duration {
         self.now
     }
 
