@@ -134,6 +134,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [The simulator and its checkers](simulator.md)
 - [Time for computation in the simulator](simulator-time.md)
+- [One simulator host for both chains](one-simulator-host.md)
 - [What the simulator found](simulator-findings.md)
 - [Scenarios on real processes](testnet.md)
 - [Other projects' incidents, as tests](incidents.md)

@@ -23,6 +23,7 @@ mod lease_proofs;
 mod link_view;
 mod message;
 mod persistence;
+mod protocol;
 mod readiness;
 mod replica;
 mod signing;
@@ -55,6 +56,7 @@ pub use message::{
     RequestId, count_bytes, estimate_response_cost,
 };
 pub use pawl_peers::PAIRING_COST;
+pub use protocol::{ChainMessage, Protocol};
 pub use readiness::{Heartbeat, HeartbeatState, NotReadyReason};
 pub use replica::Replica;
 pub use snapshot::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};

@@ -18,7 +18,7 @@ pub use miner::{
     get_favored_group, get_spender_address,
 };
 pub use participant::Participant;
-use pawl_engine::Protocol;
+use pawl_engine::{DagBackend, Engine, Protocol};
 pub use report::{Activity, DoubleSpend, Release, Report};
 pub use signer::{Behavior, MaliciousSigner, SignerConfig};
 
@@ -32,6 +32,6 @@ pub struct Setup {
 }
 
 /// A malicious participant. The host drains [`Self::poll_report`] whenever it drains the outputs.
-pub trait Adversary: Protocol {
+pub trait Adversary: Protocol<Backend = DagBackend, Engine = Engine> {
     fn poll_report(&mut self) -> Option<Report>;
 }

@@ -1,6 +1,8 @@
 //! What a node of a simulation or test network runs.
 
-use pawl_engine::{Engine, Protocol};
+use std::time::Duration;
+
+use pawl_engine::{DagBackend, DynProtocol, Engine, EngineError, Input, Output, Protocol};
 
 use crate::{Adversary, MaliciousMiner, MaliciousSigner, Report};
 
@@ -12,7 +14,7 @@ pub enum Participant {
 }
 
 impl Participant {
-    pub fn get_protocol(&self) -> &dyn Protocol {
+    fn get_protocol(&self) -> &DynProtocol {
         match self {
             Self::Honest(engine) => &**engine,
             Self::Miner(miner) => &**miner,
@@ -20,7 +22,7 @@ impl Participant {
         }
     }
 
-    pub fn get_protocol_mut(&mut self) -> &mut dyn Protocol {
+    fn get_protocol_mut(&mut self) -> &mut DynProtocol {
         match self {
             Self::Honest(engine) => &mut **engine,
             Self::Miner(miner) => &mut **miner,
@@ -34,5 +36,26 @@ impl Participant {
             Self::Miner(miner) => miner.poll_report(),
             Self::Signer(signer) => signer.poll_report(),
         }
+    }
+}
+
+impl Protocol for Participant {
+    type Backend = DagBackend;
+    type Engine = Engine;
+
+    fn handle_input(&mut self, now: Duration, input: Input) -> Result<(), EngineError> {
+        self.get_protocol_mut().handle_input(now, input)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.get_protocol_mut().poll_output()
+    }
+
+    fn get_deadline(&self) -> Duration {
+        self.get_protocol().get_deadline()
+    }
+
+    fn get_engine(&mut self) -> &mut Engine {
+        self.get_protocol_mut().get_engine()
     }
 }

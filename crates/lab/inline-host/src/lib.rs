@@ -157,6 +157,9 @@ impl InlineEngine {
 }
 
 impl Protocol for InlineEngine {
+    type Backend = pawl_engine::DagBackend;
+    type Engine = Engine;
+
     fn handle_input(&mut self, now: Duration, input: Input) -> Result<(), EngineError> {
         self.now = now.max(self.now);
         let is_timer = matches!(input, Input::Timer);

@@ -178,6 +178,15 @@ impl Config {
         }
     }
 
+    pub(crate) fn is_malicious_miner(&self, node: usize) -> bool {
+        matches!(self.nodes[node].role, Role::MaliciousMiner(_))
+    }
+
+    pub(crate) fn list_approved_changes(&self, node: usize) -> Vec<pawl_certificate::Announcement> {
+        let changes = self.changes.iter().filter(|(_, nodes)| nodes.contains(&node));
+        changes.map(|(change, _)| *change).collect()
+    }
+
     pub(crate) fn get_hardware(&self, node: usize) -> Hardware {
         match self.nodes[node].role {
             Role::MaliciousMiner(_) => Hardware::UNLIMITED,

@@ -9,7 +9,6 @@ use std::{
 };
 
 use pawl_certificate::{Hash, PublicKey, Signature, SignatureScheme};
-use pawl_engine::Message;
 
 /// A wakeup of the event loop, with the engine's bookkeeping.
 pub(crate) const INPUT: Duration = Duration::from_micros(15);
@@ -38,7 +37,7 @@ impl CpuMeter {
         self.0.fetch_add(unit_cost.as_nanos() as u64 * count as u64, Relaxed);
     }
 
-    pub fn add_frame(&self, messages: &[Message]) {
+    pub fn add_frame(&self, messages: &[impl borsh::BorshSerialize]) {
         self.add_cost(FRAME, 1);
         self.add_cost(FRAME_BYTE, borsh::object_length(messages).expect("counting cannot fail"));
     }

@@ -47,9 +47,20 @@ pub(crate) struct DiskState {
     recent_blocks: VecDeque<(Hash, u64)>,
     pub uncharged_sync_count: u32,
     meter: CpuMeter,
+    /// The number of live [`Inspection`] values.
+    inspection_count: u32,
     /// Reads, scanned entries and writes.
     pub operation_count: u64,
     rng: ChaCha8Rng,
+}
+
+/// While it lives, operations meet no fault and cost no time, so that a checker can read the store.
+pub(crate) struct Inspection(Disk);
+
+impl Drop for Inspection {
+    fn drop(&mut self) {
+        self.0.lock_state().inspection_count -= 1;
+    }
 }
 
 pub(crate) fn is_injected(error: &str) -> bool {
@@ -72,9 +83,15 @@ impl Disk {
             recent_blocks: VecDeque::new(),
             uncharged_sync_count: 0,
             meter,
+            inspection_count: 0,
             operation_count: 0,
             rng,
         })))
+    }
+
+    pub fn start_inspection(&self) -> Inspection {
+        self.lock_state().inspection_count += 1;
+        Inspection(self.clone())
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, DiskState> {
@@ -95,6 +112,9 @@ impl DiskState {
 
     /// Returns an injected error, or else whether the operation reaches the medium.
     fn start_operation(&mut self, trigger: Trigger) -> StoreResult<bool> {
+        if self.inspection_count > 0 {
+            return Ok(true);
+        }
         let was_active = self.active_fault.is_some();
         self.count_trigger(trigger);
         match self.active_fault {
@@ -109,6 +129,9 @@ impl DiskState {
     }
 
     fn charge_operations(&mut self, unit_cost: Duration, count: usize, byte_count: usize) {
+        if self.inspection_count > 0 {
+            return;
+        }
         self.operation_count += count as u64;
         self.meter.add_cost(unit_cost, count);
         self.meter.add_cost(cost::STORE_BYTE, byte_count);

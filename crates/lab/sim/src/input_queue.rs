@@ -6,13 +6,16 @@ use std::{
     time::Duration,
 };
 
-use pawl_engine::{Input, MAX_PRIORITY_TIME};
+use pawl_gadget::{Input, MAX_PRIORITY_TIME};
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 
-/// One call of the engine.
-pub(crate) enum Turn {
-    Input(Input),
+use crate::host::{self, DriverEvent, SimulatedChain};
+
+/// One call of the process.
+pub(crate) enum Turn<C: SimulatedChain> {
+    Input(host::Input<C>),
+    Driver(DriverEvent<C>),
     /// Indexes of clients' requests.
     Submissions(Vec<usize>),
 }
@@ -21,32 +24,48 @@ pub(crate) enum Turn {
 enum Source {
     Timer,
     Clients,
+    Driver,
     Jobs,
     Network,
 }
 
 /// Like the runtime's event loop, it serves frames and completions first, the sources of one priority
 /// at random, and the connections round-robin.
-#[derive(Default)]
-pub(crate) struct InputQueue {
+pub(crate) struct InputQueue<C: SimulatedChain> {
     is_timer_due: bool,
     submissions: Vec<usize>,
-    completions: VecDeque<Input>,
+    driver_events: VecDeque<DriverEvent<C>>,
+    completions: VecDeque<host::Input<C>>,
     /// By connection id; no queue is empty.
-    network_inputs: BTreeMap<u64, VecDeque<Input>>,
+    network_inputs: BTreeMap<u64, VecDeque<host::Input<C>>>,
     next_connection: u64,
     /// The CPU time at which a turn was first preferred to a waiting timer or client.
     preferred_since: Option<Duration>,
 }
 
-impl InputQueue {
+impl<C: SimulatedChain> Default for InputQueue<C> {
+    fn default() -> Self {
+        Self {
+            is_timer_due: false,
+            submissions: Vec::new(),
+            driver_events: VecDeque::new(),
+            completions: VecDeque::new(),
+            network_inputs: BTreeMap::new(),
+            next_connection: 0,
+            preferred_since: None,
+        }
+    }
+}
+
+impl<C: SimulatedChain> InputQueue<C> {
     pub fn is_empty(&self) -> bool {
         self.iter_ready_sources().next().is_none()
     }
 
-    pub fn push_turn(&mut self, turn: Turn) {
+    pub fn push_turn(&mut self, turn: Turn<C>) {
         match turn {
             Turn::Submissions(requests) => self.submissions.extend(requests),
+            Turn::Driver(event) => self.driver_events.push_back(event),
             Turn::Input(Input::Timer) => self.is_timer_due = true,
             Turn::Input(input @ Input::Completed(_)) => self.completions.push_back(input),
             Turn::Input(input) => {
@@ -62,7 +81,7 @@ impl InputQueue {
     }
 
     /// `cpu_time` is the node's total so far.
-    pub fn pop_turn(&mut self, cpu_time: Duration, rng: &mut ChaCha8Rng) -> Option<Turn> {
+    pub fn pop_turn(&mut self, cpu_time: Duration, rng: &mut ChaCha8Rng) -> Option<Turn<C>> {
         let has_priority = |source: &Source| matches!(source, Source::Jobs | Source::Network);
         let priority_source = self.iter_ready_sources().filter(has_priority).choose(rng);
         let other_source = self.iter_ready_sources().filter(|it| !has_priority(it)).choose(rng);
@@ -80,6 +99,7 @@ impl InputQueue {
                 Some(Turn::Input(Input::Timer))
             }
             Source::Clients => Some(Turn::Submissions(self.take_submissions())),
+            Source::Driver => self.driver_events.pop_front().map(Turn::Driver),
             Source::Jobs => self.completions.pop_front().map(Turn::Input),
             Source::Network => self.pop_network_input().map(Turn::Input),
         }
@@ -89,17 +109,18 @@ impl InputQueue {
         mem::take(&mut self.submissions)
     }
 
-    fn iter_ready_sources(&self) -> impl Iterator<Item = Source> + use<> {
+    fn iter_ready_sources(&self) -> impl Iterator<Item = Source> + use<C> {
         let sources = [
             self.is_timer_due.then_some(Source::Timer),
             (!self.submissions.is_empty()).then_some(Source::Clients),
+            (!self.driver_events.is_empty()).then_some(Source::Driver),
             (!self.completions.is_empty()).then_some(Source::Jobs),
             (!self.network_inputs.is_empty()).then_some(Source::Network),
         ];
         sources.into_iter().flatten()
     }
 
-    fn pop_network_input(&mut self) -> Option<Input> {
+    fn pop_network_input(&mut self) -> Option<host::Input<C>> {
         let queues = &mut self.network_inputs;
         let key = *queues.range(self.next_connection..).chain(&*queues).next()?.0;
         self.next_connection = key.wrapping_add(1);

@@ -16,6 +16,7 @@
 //! ```
 //!
 //! A random run is a [`Scenario`] drawn from a seed; [`run_campaign`] runs many in parallel.
+//! [`bitcoin::BitcoinSimulation`] is the same [`Simulator`] beside Bitcoin-family nodes.
 //! Computation and syncs take simulated time, according to [`Hardware`].
 
 mod action;
@@ -27,6 +28,7 @@ mod cost;
 mod cpu;
 mod disk;
 mod gossip;
+mod host;
 mod input_queue;
 mod network;
 mod node;
@@ -44,10 +46,11 @@ pub use action::{Action, DiskFault, DiskFaultKind, Medium, Trigger};
 pub use attack::Attack;
 pub use campaign::{Campaign, FailedSeed, run_campaign};
 pub use config::{Config, Hardware, NodeConfig, Role, Signatures, Traffic};
+pub use host::{SimulatedChain, Simulator, Trace};
 pub use network::{Conditions, FrameFilter, MessageRewriter, Partition};
 pub use outcome::{Counters, Outcome};
 pub use overload::{Overload, OverloadResult};
 pub use scenario::{Scale, Scenario};
 pub use signer_faults::{Outage, SignerFaults};
-pub use simulation::{Simulation, Trace};
+pub use simulation::{BuiltinChain, Simulation};
 pub use vote_loss::{VoteLoss, VoteStep};

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pawl_engine::Message;
+use pawl_engine::DagMessage;
+use pawl_gadget::Message;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -34,17 +35,18 @@ pub struct Partition {
 
 /// Gives a script control of the network. From the time, the sender, the receiver and one message,
 /// it returns a further delay for that message, or `None` to drop it.
-pub type FrameFilter = Box<dyn FnMut(Duration, usize, usize, &Message) -> Option<Duration>>;
+pub type FrameFilter<M = DagMessage> =
+    Box<dyn FnMut(Duration, usize, usize, &Message<M>) -> Option<Duration>>;
 
 /// Gives a script control of the malicious nodes. It may modify each message that one of them sends.
-pub type MessageRewriter = Box<dyn FnMut(&mut Message)>;
+pub type MessageRewriter<M = DagMessage> = Box<dyn FnMut(&mut Message<M>)>;
 
-pub(crate) struct Network {
+pub(crate) struct Network<M> {
     pub conditions: Conditions,
     pub partition: Option<Partition>,
     pub node_lags: Vec<Duration>,
-    pub filter: Option<FrameFilter>,
-    pub rewriter: Option<MessageRewriter>,
+    pub filter: Option<FrameFilter<M>>,
+    pub rewriter: Option<MessageRewriter<M>>,
     pub next_header_corruption_at: Duration,
     pub rng: ChaCha8Rng,
     sites: Vec<usize>,
@@ -59,7 +61,7 @@ impl Partition {
     }
 }
 
-impl Network {
+impl<M> Network<M> {
     pub fn new(config: &Config, rng: ChaCha8Rng) -> Self {
         Self {
             conditions: config.conditions.clone(),

@@ -1,24 +1,26 @@
 //! One simulated machine: its clock, CPU, disk and process.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::HashSet,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
 
-use pawl_adversary::Participant;
-use pawl_certificate::Hash;
-use pawl_chain::Transaction;
-use pawl_engine::{Engine, JobRunner, NodeId, SubmissionId};
-use pawl_observer::NodeObserver;
-use pawl_signer::{GuardRecord, SecretKey};
+use pawl_adversary::FakeSecretKey;
+use pawl_certificate::hash_value;
+use pawl_gadget::{Gadget, JobRunner, Protocol};
+use pawl_peers::NodeId;
+use pawl_signer::{BlsSecretKey, GuardRecord, SecretKey, Signer};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Hardware,
+    Config, Hardware, Signatures,
     cost::{self, CpuMeter},
     cpu::Cpu,
     disk::Disk,
+    host::SimulatedChain,
     input_queue::InputQueue,
 };
 
@@ -66,14 +68,13 @@ impl Clock {
     }
 }
 
-pub(crate) struct Node {
+pub(crate) struct Node<C: SimulatedChain> {
     pub is_honest: bool,
     pub node_id: NodeId,
     pub key: Option<Arc<dyn SecretKey>>,
-    pub observer: NodeObserver,
     pub disk: Disk,
     pub clock: Clock,
-    pub process: Option<Participant>,
+    pub process: Option<C::Process>,
     /// Holds the guard of the newest process.
     pub job_runner: Option<JobRunner>,
     /// When the newest request to the guard completes.
@@ -86,11 +87,7 @@ pub(crate) struct Node {
     pub meter: CpuMeter,
     pub cpu: Cpu,
     pub paused_until: Option<Duration>,
-    pub inputs: InputQueue,
-    /// The clients' requests that the engine has yet to answer.
-    pub submissions: BTreeMap<SubmissionId, Vec<usize>>,
-    /// The transactions whose verification has been charged.
-    pub charged_transactions: HashSet<Hash>,
+    pub inputs: InputQueue<C>,
     /// The work of the inclusion rules that has been charged to the running process.
     pub charged_inclusion_work_count: u64,
     /// The time of the one turn event that is not obsolete.
@@ -109,9 +106,51 @@ pub(crate) struct Node {
     pub min_time_origin: Duration,
 }
 
-impl Node {
-    pub fn get_engine(&mut self) -> Option<&mut Engine> {
-        self.process.as_mut().map(|process| process.get_protocol_mut().get_engine())
+impl<C: SimulatedChain> Node<C> {
+    pub fn new(config: &Config, index: usize, rng: &mut ChaCha8Rng) -> Self {
+        let seed =
+            hash_value("pawl/simulated-key", &(config.seed, config.get_key_owner(index) as u64)).0;
+        let key = config.nodes[index].has_key.then(|| -> Arc<dyn SecretKey> {
+            match config.signatures {
+                Signatures::Fake => Arc::new(FakeSecretKey::from_seed(&seed)),
+                Signatures::Bls => Arc::new(BlsSecretKey::from_seed(&seed)),
+            }
+        });
+        let guard = key.as_ref().map(|key| Signer::create_guard_record(&key.get_public_key()));
+        let meter = CpuMeter::default();
+        Self {
+            is_honest: config.is_honest(index),
+            node_id: NodeId(key.as_ref().map_or(seed, |key| key.derive_transport_seed())),
+            key,
+            disk: Disk::new(guard, meter.clone(), ChaCha8Rng::from_rng(rng)),
+            clock: Clock { origin: Duration::ZERO, drift_ppm: config.nodes[index].clock_drift_ppm },
+            process: None,
+            job_runner: None,
+            guard_idle_at: Duration::ZERO,
+            incarnation: 0,
+            has_power: true,
+            hardware: config.get_hardware(index),
+            meter,
+            cpu: Default::default(),
+            paused_until: None,
+            inputs: Default::default(),
+            charged_inclusion_work_count: 0,
+            turn_at: None,
+            timer_at: None,
+            overdue_timer_count: 0,
+            min_time_origin: C::START_TIME,
+            max_time_origin: C::START_TIME,
+            prepare_votes: Default::default(),
+            final_height: 0,
+        }
+    }
+
+    pub fn get_engine(&mut self) -> Option<&mut <C::Process as Protocol>::Engine> {
+        self.process.as_mut().map(Protocol::get_engine)
+    }
+
+    pub fn get_gadget(&mut self) -> Option<&mut Gadget<<C::Process as Protocol>::Backend>> {
+        self.process.as_mut().map(Protocol::get_gadget)
     }
 
     /// Returns the durable guard record.
@@ -135,15 +174,9 @@ impl Node {
         self.clock.read_time(now.max(self.cpu.busy_until))
     }
 
-    pub fn charge_transactions(&mut self, transactions: &[Transaction]) {
-        let hashes = transactions.iter().map(Transaction::get_hash);
-        let new_count = hashes.filter(|&hash| self.charged_transactions.insert(hash)).count();
-        self.meter.add_cost(cost::TRANSACTION, new_count);
-    }
-
     /// Charges the work that the inclusion rules have done since the last call.
     pub fn charge_inclusion_work(&mut self) {
-        let timing = self.get_engine().and_then(|engine| engine.get_voter_timing());
+        let timing = self.get_gadget().and_then(|gadget| gadget.get_voter_timing());
         let work_count = timing.map_or(0, |timing| timing.inclusion_work_count);
         let previous = std::mem::replace(&mut self.charged_inclusion_work_count, work_count);
         self.meter.add_cost(cost::INCLUSION_ITEM, work_count.saturating_sub(previous) as usize);

@@ -2,7 +2,7 @@
 
 use pawl_agreement::VoterMessage;
 use pawl_certificate::hash_value;
-use pawl_engine::Message;
+use pawl_gadget::Message;
 use pawl_signer::Phase;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +48,7 @@ fn classify_message(message: &VoterMessage) -> Option<(VoteStep, u64, u32)> {
 }
 
 impl VoteLoss {
-    pub(crate) fn is_dropped(&self, receiver: usize, message: &Message) -> bool {
+    pub(crate) fn is_dropped<M>(&self, receiver: usize, message: &Message<M>) -> bool {
         let Message::Voter(message) = message else { return false };
         let Some((step, height, round)) = classify_message(message) else { return false };
         let is_selected = |probability: f64| {

@@ -1,6 +1,7 @@
 //! Opens the gadget on the built-in chain, and adds the operations of that chain's clients.
 
 use std::{
+    borrow::{Borrow, BorrowMut},
     ops::{Deref, DerefMut},
     time::Duration,
 };
@@ -141,6 +142,9 @@ impl Engine {
 }
 
 impl Protocol for Engine {
+    type Backend = DagBackend;
+    type Engine = Engine;
+
     fn handle_input(&mut self, now: Duration, input: Input) -> Result<(), EngineError> {
         self.0.handle_input(now, input)
     }
@@ -155,6 +159,18 @@ impl Protocol for Engine {
 
     fn get_engine(&mut self) -> &mut Engine {
         self
+    }
+}
+
+impl Borrow<Gadget<DagBackend>> for Engine {
+    fn borrow(&self) -> &Gadget<DagBackend> {
+        &self.0
+    }
+}
+
+impl BorrowMut<Gadget<DagBackend>> for Engine {
+    fn borrow_mut(&mut self) -> &mut Gadget<DagBackend> {
+        &mut self.0
     }
 }
 

@@ -4,7 +4,6 @@
 
 mod config;
 mod engine;
-mod protocol;
 mod query;
 
 use std::io;
@@ -20,7 +19,7 @@ pub use pawl_gadget::{
     Ancestor, ArchivedRange, CertificatePage, Completion, EngineError, Event, Heartbeat,
     HeartbeatState, HistoryMessage, HistoryRequest, HistoryResponse, Job, JobRunner, LeaseAnswer,
     LeaseProofMessage, MAX_PRIORITY_TIME, MAX_RESPONSE_CERTIFICATES, Manifest, ManifestPage,
-    PAIRING_COST, PathStep, Priority, RequestId, SnapshotMessage, SnapshotRequest,
+    PAIRING_COST, PathStep, Priority, Protocol, RequestId, SnapshotMessage, SnapshotRequest,
     SnapshotResponse, Verdict, Verification, compute_state_root, get_due_state_height,
 };
 pub use pawl_peers::{
@@ -29,9 +28,10 @@ pub use pawl_peers::{
     WIRE_VERSION,
     lease::{Echo, LEASE_DURATION, LeaseMessage, LeaseProof},
 };
-pub use protocol::Protocol;
 pub use query::Queries;
 
+/// An [`Engine`], or any wrapper around one.
+pub type DynProtocol = dyn Protocol<Backend = DagBackend, Engine = Engine>;
 pub type Message = pawl_gadget::Message<DagMessage>;
 pub type Input = pawl_gadget::Input<DagMessage>;
 pub type Output = pawl_gadget::Output<DagMessage>;

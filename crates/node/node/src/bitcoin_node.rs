@@ -10,7 +10,7 @@ use pawl_bitcoin::{
 use pawl_bitcoin_driver::{Driver, SetupError};
 use pawl_certificate::Bls;
 use pawl_disk::DiskStore;
-use pawl_gadget::{EngineError, Gadget, Input, Output};
+use pawl_gadget::{EngineError, Gadget, Input, Output, Protocol};
 use pawl_mining_gateway::{GatewayRequest, MiningGateway};
 use pawl_rpc::{OutboxChange, RpcServer, TransactionMethods, TransactionRequest};
 use tokio::sync::{mpsc, oneshot};
@@ -132,16 +132,11 @@ pub(crate) async fn start_bitcoin_node(
     )
 }
 
-impl HostedChain for BitcoinNode {
+impl Protocol for BitcoinNode {
     type Backend = BitcoinBackend;
     type Engine = Gadget<BitcoinBackend>;
-    type DriverEvent = BitcoinEvent;
 
-    fn get_gadget(&mut self) -> &mut Gadget<BitcoinBackend> {
-        &mut self.gadget
-    }
-
-    fn get_served_engine(&mut self) -> &mut Gadget<BitcoinBackend> {
+    fn get_engine(&mut self) -> &mut Gadget<BitcoinBackend> {
         &mut self.gadget
     }
 
@@ -179,6 +174,10 @@ impl HostedChain for BitcoinNode {
     fn get_deadline(&self) -> Duration {
         self.gadget.get_deadline()
     }
+}
+
+impl HostedChain for BitcoinNode {
+    type DriverEvent = BitcoinEvent;
 
     async fn wait_for_driver_event(&mut self) -> Self::DriverEvent {
         let wait_for_miner = async { Some(self.gateway.as_mut()?.wait_for_request().await) };

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use pawl_finality::signer_policy::check_genesis_time;
-use pawl_gadget::{Completion, Input, Job, MAX_PRIORITY_TIME, Output};
+use pawl_gadget::{ChainMessage, Completion, Input, Job, MAX_PRIORITY_TIME, Output};
 use pawl_network::{Network, NetworkEvent};
 use pawl_peers::{ConnectionId, NodeId, decode_frame, encode_frame};
 use pawl_rpc::{RpcServer, ServedEngine};
@@ -21,16 +21,9 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{debug, error, info, warn};
 
 use crate::{
-    NodeConfig,
-    bootstrap::BootstrapResolver,
-    heap_policy::HeapPolicy,
-    hosted_chain::{ChainMessage, HostedChain},
-    job_pool::JobPool,
-    logging::Logger,
-    metrics::Metrics,
-    remote_signer::RemoteGuard,
-    suspend::SuspensionClock,
-    timer::Timer,
+    NodeConfig, bootstrap::BootstrapResolver, heap_policy::HeapPolicy, hosted_chain::HostedChain,
+    job_pool::JobPool, logging::Logger, metrics::Metrics, remote_signer::RemoteGuard,
+    suspend::SuspensionClock, timer::Timer,
 };
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
@@ -220,7 +213,7 @@ impl<C: HostedChain> EventLoop<C> {
         self.perform_outputs()?;
         let now = self.clock_origin.elapsed();
         if let Some(rpc) = &mut self.rpc {
-            rpc.answer_submissions(self.chain.get_served_engine());
+            rpc.answer_submissions(self.chain.get_engine());
         }
         if self.chain.get_gadget().needs_lease(now) {
             self.resolver.request_lookup(now);
@@ -333,7 +326,7 @@ impl<C: HostedChain> EventLoop<C> {
         if let Some(rpc) = rpc {
             let context = chain.get_gadget().get_checkpoints().get_election().get_context();
             let block_interval = Duration::from_millis(context.parameters.block_interval_ms);
-            let engine = chain.get_served_engine();
+            let engine = chain.get_engine();
             rpc.serve_requests(engine, now, |status| {
                 metrics.render_text(status, block_interval, network)
             })?;

@@ -1,36 +1,15 @@
-//! What the event loop drives: a gadget beside one kind of work chain.
+//! What the event loop needs besides [`Protocol`]: the work chain's driver and settings.
 
 use std::{convert::Infallible, future::pending, time::Duration};
 
 use anyhow::Result;
-use borsh::BorshDeserialize;
 use pawl_api::Status;
-use pawl_engine::{DagBackend, Engine, EngineError, Protocol};
-use pawl_gadget::{ChainBackend, Gadget, Input, Output};
+use pawl_engine::{DynProtocol, EngineError, Protocol};
 use pawl_rpc::ServedEngine;
 
-pub(crate) type ChainMessage<C> = <<C as HostedChain>::Backend as ChainBackend>::Message;
-
-/// After each call, the event loop drains [`Self::poll_output`] and reads [`Self::get_deadline`].
-pub(crate) trait HostedChain {
-    type Backend: ChainBackend<Message: BorshDeserialize>;
-    type Engine: ServedEngine;
+pub(crate) trait HostedChain: Protocol<Engine: ServedEngine> {
     /// What the connections to external work-chain nodes report.
     type DriverEvent;
-
-    fn get_gadget(&mut self) -> &mut Gadget<Self::Backend>;
-
-    fn get_served_engine(&mut self) -> &mut Self::Engine;
-
-    fn handle_input(
-        &mut self,
-        now: Duration,
-        input: Input<ChainMessage<Self>>,
-    ) -> Result<(), EngineError>;
-
-    fn poll_output(&mut self) -> Option<Output<ChainMessage<Self>>>;
-
-    fn get_deadline(&self) -> Duration;
 
     /// Cancel-safe.
     async fn wait_for_driver_event(&mut self) -> Self::DriverEvent;
@@ -46,34 +25,8 @@ pub(crate) trait HostedChain {
 }
 
 /// The built-in chain.
-impl HostedChain for Box<dyn Protocol> {
-    type Backend = DagBackend;
-    type Engine = Engine;
+impl HostedChain for Box<DynProtocol> {
     type DriverEvent = Infallible;
-
-    fn get_gadget(&mut self) -> &mut Gadget<DagBackend> {
-        self.get_engine()
-    }
-
-    fn get_served_engine(&mut self) -> &mut Engine {
-        self.get_engine()
-    }
-
-    fn handle_input(
-        &mut self,
-        now: Duration,
-        input: pawl_engine::Input,
-    ) -> Result<(), EngineError> {
-        (**self).handle_input(now, input)
-    }
-
-    fn poll_output(&mut self) -> Option<pawl_engine::Output> {
-        (**self).poll_output()
-    }
-
-    fn get_deadline(&self) -> Duration {
-        (**self).get_deadline()
-    }
 
     async fn wait_for_driver_event(&mut self) -> Infallible {
         pending().await

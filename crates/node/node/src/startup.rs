@@ -12,7 +12,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Bls, Hash, PublicKey};
 use pawl_disk::{DiskStore, migrate_data_directory};
-use pawl_engine::{Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Protocol, Resources};
+use pawl_engine::{
+    DynProtocol, Engine, EngineConfig, JobRunner, MAX_FRAME_BYTES, NodeId, Resources,
+};
 use pawl_network::{Limits, Network};
 use pawl_rpc::RpcServer;
 use pawl_signer::Signer;
@@ -65,7 +67,7 @@ pub fn run_node(config_path: &Path) -> Result<()> {
 
 /// It is boxed so that all callers share one copy of the event loop's code.
 pub type EngineWrapper<'a> =
-    Box<dyn FnOnce(Engine, StartContext<'_>) -> Result<Box<dyn Protocol>> + 'a>;
+    Box<dyn FnOnce(Engine, StartContext<'_>) -> Result<Box<DynProtocol>> + 'a>;
 
 /// As [`run_node`], but the event loop drives what `wrap_engine` returns.
 pub fn run_wrapped_node(config_path: &Path, wrap_engine: EngineWrapper<'_>) -> Result<()> {
@@ -105,7 +107,7 @@ async fn start_builtin_node(
     config_path: &Path,
     mut config: NodeConfig,
     wrap_engine: Option<EngineWrapper<'_>>,
-) -> Result<EventLoop<Box<dyn Protocol>>> {
+) -> Result<EventLoop<Box<DynProtocol>>> {
     let signals = Signals::install()?;
     let existing_store = DiskStore::open_existing(&config.data_directory)?;
     let has_preimage =

@@ -233,6 +233,9 @@ impl MaliciousMiner {
 }
 
 impl Protocol for MaliciousMiner {
+    type Backend = pawl_engine::DagBackend;
+    type Engine = Engine;
+
     fn handle_input(&mut self, now: Duration, input: Input) -> MinerResult {
         self.context.now = now;
         let finalized_height = self.context.get_dag().get_checkpoint().height;

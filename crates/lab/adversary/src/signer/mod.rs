@@ -218,6 +218,9 @@ impl MaliciousSigner {
 }
 
 impl Protocol for MaliciousSigner {
+    type Backend = pawl_engine::DagBackend;
+    type Engine = Engine;
+
     fn handle_input(&mut self, now: Duration, mut input: Input) -> SignerResult {
         self.now = now;
         self.release_messages();

@@ -10,7 +10,7 @@ use crate::Medium;
 impl BitcoinSimulation {
     /// Sets `is_activation_approved`, and restarts the process of `machine`.
     pub fn approve_activation(&mut self, machine: usize) {
-        self.config.machines[machine].is_activation_approved = Some(true);
+        self.chain.machines[machine].config.is_activation_approved = Some(true);
         self.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
         self.apply_action(BitcoinAction::Start { machine, disk: Medium::Intact });
     }
@@ -32,9 +32,9 @@ impl BitcoinSimulation {
         machine: usize,
         command: &NodeCommand,
     ) {
-        let may_vote = self.machines[machine].key.is_some()
-            && self.now >= self.config.genesis_time
-            && self.config.machines[machine].is_activation_approved != Some(false);
+        let may_vote = self.nodes[machine].key.is_some()
+            && self.now >= self.chain.genesis_time
+            && self.chain.machines[machine].config.is_activation_approved != Some(false);
         let checkpoints = self.get_gadget(machine).expect("it is running").get_checkpoints();
         if command.role == NodeRole::Enforcing
             && matches!(command.request, NodeRequest::InvalidateBlock(_))
@@ -42,7 +42,7 @@ impl BitcoinSimulation {
             && !may_vote
         {
             let message = format!("machine {machine} invalidates a block without a certificate");
-            self.report_error("Activation", message);
+            self.report_violation("Activation", message);
         }
     }
 }

@@ -122,14 +122,14 @@ impl BitcoinSimulation {
             Event::Finalized { certificate, .. } => {
                 if let Err(message) = self.check_certificate(machine, &certificate) {
                     let height = certificate.checkpoint.height;
-                    self.report_error(
+                    self.report_violation(
                         "Finality",
                         format!("checkpoint {height} of machine {machine} {message}"),
                     );
                 }
             }
             Event::Conflict { reason } => {
-                self.report_error("Conflict", format!("machine {machine}: {reason}"))
+                self.report_violation("Conflict", format!("machine {machine}: {reason}"))
             }
             Event::ForkRefused(_) => self.outcome.coverage.increment("forks_refused"),
             Event::Reorg { depth } if depth > 10 => {
@@ -147,8 +147,8 @@ impl BitcoinSimulation {
         let checkpoint = &certificate.checkpoint;
         let index = checkpoint.height as usize - 1;
         // A crash can omit events, so a later one may be the first to report a height.
-        while self.checker.checkpoint_hashes.len() <= index {
-            let height = self.checker.checkpoint_hashes.len() as u64 + 1;
+        while self.chain.checker.checkpoint_hashes.len() <= index {
+            let height = self.chain.checker.checkpoint_hashes.len() as u64 + 1;
             let certificates = self
                 .get_gadget(machine)
                 .expect("it is running")
@@ -157,15 +157,15 @@ impl BitcoinSimulation {
             let next =
                 certificates.get_certificate(height).ok().flatten().ok_or("lacks an ancestor")?;
             self.check_new_checkpoint(machine, &next.checkpoint)?;
-            self.checker.checkpoint_hashes.push(next.checkpoint_hash);
+            self.chain.checker.checkpoint_hashes.push(next.checkpoint_hash);
         }
-        if self.checker.checkpoint_hashes[index] != certificate.checkpoint_hash {
+        if self.chain.checker.checkpoint_hashes[index] != certificate.checkpoint_hash {
             return Err("conflicts with another machine's".into());
         }
         let node = self.get_node(machine, NodeRole::Enforcing);
         let is_active =
             node.get_active_hash(checkpoint.pivot_height) == Some(checkpoint.pivot_hash);
-        let record = &mut self.checker.machines[machine];
+        let record = &mut self.chain.checker.machines[machine];
         record.reported_height = checkpoint.pivot_height;
         (is_active || record.is_node_recovering)
             .then_some(())
@@ -178,19 +178,19 @@ impl BitcoinSimulation {
         machine: usize,
         checkpoint: &Checkpoint,
     ) -> Result<(), String> {
-        let checker = &mut self.checker;
+        let checker = &mut self.chain.checker;
         let mut blocks = checker.list_ancestors(checkpoint.get_pivot(), checker.get_final_height());
         if !blocks.pop().is_some_and(|parent| checker.is_final(parent)) {
             return Err("does not extend its parent".into());
         }
-        if self.now < self.config.genesis_time {
+        if self.now < self.chain.genesis_time {
             return Err("precedes the time of the genesis".into());
         }
-        let delay = self.genesis.parameters.get_confirmation_delay();
+        let delay = self.chain.genesis.parameters.get_confirmation_delay();
         if blocks.iter().any(|it| self.now < checker.blocks[&it.hash].mined_at + delay) {
             return Err("covers a block that is newer than the confirmation delay".into());
         }
-        let (pivot, genesis) = (checkpoint.get_pivot(), &self.genesis);
+        let (pivot, genesis) = (checkpoint.get_pivot(), &self.chain.genesis);
         let count = u64::from(genesis.parameters.get_min_confirmation_count(genesis.version));
         let is_confirming = |(hash, block): (&Hash, &MinedBlock)| {
             block.height + 1 == pivot.height + count
@@ -217,7 +217,7 @@ impl BitcoinSimulation {
             let matured_height = block
                 .height
                 .checked_sub(COINBASE_MATURITY)
-                .filter(|it| *it > self.genesis.anchor.height);
+                .filter(|it| *it > self.chain.genesis.anchor.height);
             let matured = matured_height
                 .map(|it| checker.list_transactions(&checker.final_hashes[it as usize]).remove(0));
             for transaction in
@@ -234,13 +234,13 @@ impl BitcoinSimulation {
                         it.value.to_sat(),
                     )
                 }));
-                let deposit = self.wallets.deposits.get_mut(&transaction.hash);
+                let deposit = self.chain.wallets.deposits.get_mut(&transaction.hash);
                 if deposit.is_some_and(|deposit| deposit.final_at.replace(self.now).is_some()) {
                     return Err(format!("repeats deposit {}", transaction.hash));
                 }
             }
         }
-        let receipts = load_receipts(&self.machines[machine].disk, checkpoint.height)
+        let receipts = load_receipts(&self.nodes[machine].disk, checkpoint.height)
             .map_err(|it| it.to_string())?;
         checkpoint
             .verify_receipts(&receipts)
@@ -261,7 +261,7 @@ impl BitcoinSimulation {
         role: NodeRole,
         changes: &[TipChange],
     ) {
-        let (checker, node) = (&self.checker, self.get_node(machine, role));
+        let (checker, node) = (&self.chain.checker, self.get_node(machine, role));
         let MachineRecord { reported_height, is_node_recovering } = checker.machines[machine];
         let is_executed = |block: BlockId| {
             let backend = self.get_gadget(machine).map(|gadget| gadget.get_backend());
@@ -282,7 +282,7 @@ impl BitcoinSimulation {
                 .get_gadget(machine)
                 .is_some_and(|it| it.get_backend().get_node_tip(role) == Some(node.get_tip()));
         if let Some(change) = violation {
-            self.report_error(
+            self.report_violation(
                 "Enforcement",
                 format!(
                     "the {role:?} node of machine {machine} left the certified chain: {change:?}"
@@ -290,20 +290,20 @@ impl BitcoinSimulation {
             );
         }
         if role == NodeRole::Enforcing && has_recovered {
-            self.checker.machines[machine].is_node_recovering = false;
+            self.chain.checker.machines[machine].is_node_recovering = false;
         }
     }
 
     /// Describes a node that lacks the final block at `min_height`.
     pub(super) fn find_lag(&self, min_height: u64) -> Option<String> {
-        let Some(&hash) = self.checker.final_hashes.get(min_height as usize) else {
+        let Some(&hash) = self.chain.checker.final_hashes.get(min_height as usize) else {
             let status = self.get_gadget(0).and_then(|gadget| gadget.create_status().ok());
             return Some(format!(
                 "no block at height {min_height} is final; machine 0 has {status:?}"
             ));
         };
-        for machine in (0..self.machines.len())
-            .filter(|it| self.config.machines[*it].kind == MachineKind::Honest)
+        for machine in (0..self.chain.machines.len())
+            .filter(|it| self.chain.machines[*it].config.kind == MachineKind::Honest)
         {
             let status = self.get_gadget(machine)?.create_status().ok()?;
             if status.finalized_height < min_height {
@@ -311,7 +311,7 @@ impl BitcoinSimulation {
                     "machine {machine} lacks final block {min_height}, and has {status:?}"
                 ));
             }
-            for (role, node) in &self.machines[machine].nodes {
+            for (role, node) in &self.chain.machines[machine].nodes {
                 let is_active = node.model.get_active_hash(min_height) == Some(hash);
                 if !(is_active || *role == NodeRole::Border && node.model.is_candidate(&hash)) {
                     return Some(format!(
@@ -325,37 +325,38 @@ impl BitcoinSimulation {
 
     /// Returns a deposit that is neither final nor double-spent.
     pub(super) fn find_pending_deposit(&self) -> Option<&Hash> {
-        let mut deposits = self.wallets.deposits.iter();
+        let mut deposits = self.chain.wallets.deposits.iter();
         Some(deposits.find(|(_, it)| it.final_at.is_none() && !it.is_double_spent)?.0)
     }
 
     pub(super) fn describe_pending_deposit(&self) -> Option<String> {
         let hash = self.find_pending_deposit()?;
-        let deposit = &self.wallets.deposits[hash];
+        let deposit = &self.chain.wallets.deposits[hash];
         let has_deposit =
             |machine: &usize| self.get_node(*machine, NodeRole::Enforcing).has_transaction(hash);
-        let holders = Vec::from_iter((0..self.machines.len()).filter(has_deposit));
-        let is_mined_in =
-            |block: &&Hash| self.checker.list_transactions(block).iter().any(|it| it.hash == *hash);
-        let blocks = self.checker.blocks.keys().filter(is_mined_in);
-        let blocks = Vec::from_iter(
-            blocks.map(|it| (self.checker.blocks[it].height, self.checker.blocks[it].mined_at)),
-        );
+        let holders = Vec::from_iter((0..self.chain.machines.len()).filter(has_deposit));
+        let is_mined_in = |block: &&Hash| {
+            self.chain.checker.list_transactions(block).iter().any(|it| it.hash == *hash)
+        };
+        let blocks = self.chain.checker.blocks.keys().filter(is_mined_in);
+        let blocks = Vec::from_iter(blocks.map(|it| {
+            (self.chain.checker.blocks[it].height, self.chain.checker.blocks[it].mined_at)
+        }));
         Some(format!(
             "deposit {hash} from {:?} is not final at height {}; \
              it is in the mempools of {holders:?}, and was mined at {blocks:?}",
             deposit.sent_at,
-            self.checker.get_final_height()
+            self.chain.checker.get_final_height()
         ))
     }
 
     pub(super) fn write_report(&mut self) {
-        let (report, parameters) = (&mut self.outcome.report, self.genesis.parameters);
-        report.block_count = self.checker.blocks.len() as u64;
-        report.checkpoint_height = self.checker.checkpoint_hashes.len() as u64;
+        let (report, parameters) = (&mut self.outcome.report, self.chain.genesis.parameters);
+        report.block_count = self.chain.checker.blocks.len() as u64;
+        report.checkpoint_height = self.chain.checker.checkpoint_hashes.len() as u64;
         report.handoff_count = report.checkpoint_height / parameters.term_length;
         self.outcome.coverage.add_count("handoffs", report.handoff_count);
-        for deposit in self.wallets.deposits.values() {
+        for deposit in self.chain.wallets.deposits.values() {
             if deposit.is_double_spent {
                 report.double_spent_count += 1;
                 continue;

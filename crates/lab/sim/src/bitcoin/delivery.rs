@@ -79,12 +79,13 @@ impl BitcoinSimulation {
     /// Returns `None` if the process is down, or has executed a checkpoint that is not reported yet.
     pub fn get_answer(&self, machine: usize, hash: &Hash) -> Option<Answer> {
         let gadget = self.get_gadget(machine)?;
+        let _inspection = self.nodes[machine].disk.start_inspection();
         let height = gadget.get_checkpoints().get_executed().height;
         let is_reported = gadget.get_persistence().get_durable_position().checkpoint_height
             >= height
             && gadget.get_checkpoints().get_executed().pivot_height
-                <= self.checker.get_final_height();
-        is_reported.then(|| match load_position(&self.machines[machine].disk, hash).unwrap() {
+                <= self.chain.checker.get_final_height();
+        is_reported.then(|| match load_position(&self.nodes[machine].disk, hash).unwrap() {
             Some(_) => Answer::Final,
             None => Answer::Unfinalized(gadget.get_backend().find_transaction_state(hash).unwrap()),
         })
@@ -99,11 +100,11 @@ impl BitcoinSimulation {
         self.outcome.coverage.increment(match *result {
             SubmissionResult::Acknowledged(actual) => {
                 assert_eq!(actual, hash, "the acknowledgement names another transaction");
-                self.delivery.expect_outcome(machine, hash, true);
+                self.chain.delivery.expect_outcome(machine, hash, true);
                 "payments_acknowledged"
             }
             SubmissionResult::Failed(conflict) => {
-                self.delivery.claimed_conflicts.push((hash, conflict));
+                self.chain.delivery.claimed_conflicts.push((hash, conflict));
                 "payments_refused_as_failed"
             }
             SubmissionResult::Unknown(_) => "payments_with_unknown_outcome",
@@ -112,37 +113,39 @@ impl BitcoinSimulation {
     }
 
     fn update_oracle(&mut self) {
-        while let Some(block_hash) = self.checker.get_final_hash(self.delivery.final_height + 1) {
-            for transaction in self.checker.list_transactions(&block_hash) {
-                self.delivery.final_hashes.insert(transaction.hash);
-                self.delivery.transactions.insert(transaction.hash, transaction.body);
+        while let Some(block_hash) =
+            self.chain.checker.get_final_hash(self.chain.delivery.final_height + 1)
+        {
+            for transaction in self.chain.checker.list_transactions(&block_hash) {
+                self.chain.delivery.final_hashes.insert(transaction.hash);
+                self.chain.delivery.transactions.insert(transaction.hash, transaction.body);
             }
-            self.delivery.final_height += 1;
+            self.chain.delivery.final_height += 1;
         }
     }
 
     /// Asks each machine for the transactions that have yet to end there.
     pub(super) fn check_answers(&mut self) {
         self.update_oracle();
-        for (key @ (machine, hash), is_acknowledged) in self.delivery.open.clone() {
+        for (key @ (machine, hash), is_acknowledged) in self.chain.delivery.open.clone() {
             let Some(answer) = self.get_answer(machine, &hash) else { continue };
             let is_right = match answer {
-                Answer::Final => self.delivery.is_final(&hash),
+                Answer::Final => self.chain.delivery.is_final(&hash),
                 Answer::Unfinalized(TransactionState::Failed(conflict)) => {
                     self.outcome.coverage.increment("transactions_failed");
-                    self.delivery.is_conflict(hash, conflict)
+                    self.chain.delivery.is_conflict(hash, conflict)
                 }
                 Answer::Unfinalized(TransactionState::Mined(_) | TransactionState::Pending) => true,
                 Answer::Unfinalized(_) => !is_acknowledged,
             };
             if !is_right {
-                self.report_error(
+                self.report_violation(
                     "Delivery",
                     format!("machine {machine} answers {answer:?} for {hash}"),
                 );
             } else if answer.is_terminal() {
-                self.delivery.open.remove(&key);
-                self.delivery.ended.insert(key, answer);
+                self.chain.delivery.open.remove(&key);
+                self.chain.delivery.ended.insert(key, answer);
             }
         }
     }
@@ -151,25 +154,28 @@ impl BitcoinSimulation {
     /// the final chain.
     pub(super) fn expect_displaced_outcomes(&mut self) {
         let is_honest =
-            |machine: &usize| self.config.machines[*machine].kind == MachineKind::Honest;
-        for machine in Vec::from_iter((0..self.machines.len()).filter(is_honest)) {
+            |machine: &usize| self.chain.machines[*machine].config.kind == MachineKind::Honest;
+        for machine in Vec::from_iter((0..self.chain.machines.len()).filter(is_honest)) {
             for role in [NodeRole::Enforcing, NodeRole::Border] {
-                let Some(node) = self.machines[machine].nodes.get_mut(&role) else { continue };
+                let Some(node) = self.chain.machines[machine].nodes.get_mut(&role) else {
+                    continue;
+                };
                 let NodeResponse::Tips(tips) =
                     node.model.execute_request(NodeRequest::ListTips { min_height: 0 })
                 else {
                     unreachable!("the model answers with tips")
                 };
                 let tips = tips.into_iter().chain([node.model.get_tip()]);
-                let blocks =
-                    Vec::from_iter(tips.flat_map(|it| self.checker.list_displaced_blocks(it)));
+                let blocks = Vec::from_iter(
+                    tips.flat_map(|it| self.chain.checker.list_displaced_blocks(it)),
+                );
                 for block in blocks {
                     for transaction in
-                        self.checker.list_transactions(&block.hash).into_iter().skip(1)
+                        self.chain.checker.list_transactions(&block.hash).into_iter().skip(1)
                     {
                         self.outcome.coverage.increment("transactions_displaced");
-                        self.delivery.record_transaction(&transaction.body);
-                        self.delivery.expect_outcome(machine, transaction.hash, false);
+                        self.chain.delivery.record_transaction(&transaction.body);
+                        self.chain.delivery.expect_outcome(machine, transaction.hash, false);
                     }
                 }
             }
@@ -179,19 +185,19 @@ impl BitcoinSimulation {
     /// Runs the healed phase that began at `start` until every expected outcome is reported.
     pub(super) fn wait_for_outcomes(&mut self, mut start: Duration) {
         let lock_times =
-            self.delivery.transactions.values().map(|it| it.lock_time.to_consensus_u32());
+            self.chain.delivery.transactions.values().map(|it| it.lock_time.to_consensus_u32());
         let lock_height = lock_times.max().unwrap_or(0).into();
         while self.outcome.errors.is_empty()
             && let Some(message) =
                 self.find_undelivered_transaction().or_else(|| self.find_changed_outcome())
         {
-            if self.now > start + self.config.base.heal_timeout {
-                self.report_error("Delivery", message);
+            if self.now > start + self.config.heal_timeout {
+                self.report_violation("Delivery", message);
             }
-            let final_height = self.checker.get_final_height();
-            self.run_for(self.genesis.parameters.get_block_interval());
+            let final_height = self.chain.checker.get_final_height();
+            self.run_for(self.chain.genesis.parameters.get_block_interval());
             // No block can have a payment from a long displaced branch before the chain reaches its lock time.
-            if final_height < self.checker.get_final_height().min(lock_height) {
+            if final_height < self.chain.checker.get_final_height().min(lock_height) {
                 start = self.now;
             }
         }
@@ -200,10 +206,14 @@ impl BitcoinSimulation {
     /// Describes a transaction that has yet to end on a machine.
     fn find_undelivered_transaction(&mut self) -> Option<String> {
         self.check_answers();
-        let (&(machine, hash), is_acknowledged) = self.delivery.open.first_key_value()?;
+        let (&(machine, hash), is_acknowledged) = self.chain.delivery.open.first_key_value()?;
         let get_parent = |hash: &Hash| {
-            let transaction =
-                self.delivery.transactions.get(hash).filter(|_| !self.delivery.is_final(hash));
+            let transaction = self
+                .chain
+                .delivery
+                .transactions
+                .get(hash)
+                .filter(|_| !self.chain.delivery.is_final(hash));
             Some(convert_hash(transaction?.input[0].previous_output.txid))
         };
         let node = self.get_node(machine, NodeRole::Enforcing);
@@ -214,8 +224,12 @@ impl BitcoinSimulation {
                 node.has_transaction(&hash)
             )
         });
-        let conflict =
-            self.delivery.final_hashes.iter().find(|it| self.delivery.is_conflict(hash, **it));
+        let conflict = self
+            .chain
+            .delivery
+            .final_hashes
+            .iter()
+            .find(|it| self.chain.delivery.is_conflict(hash, **it));
         Some(format!(
             "machine {machine} has no outcome, with is_acknowledged={is_acknowledged} and the final conflict {conflict:?}; \
              the transaction and its ancestors are {:?}",
@@ -225,11 +239,13 @@ impl BitcoinSimulation {
 
     /// Checks, after all faults, that no outcome has changed. A power loss can repeat a scan.
     fn find_changed_outcome(&self) -> Option<String> {
-        let mut claims = self.delivery.claimed_conflicts.iter();
-        if let Some((hash, conflict)) = claims.find(|it| !self.delivery.is_conflict(it.0, it.1)) {
+        let mut claims = self.chain.delivery.claimed_conflicts.iter();
+        if let Some((hash, conflict)) =
+            claims.find(|it| !self.chain.delivery.is_conflict(it.0, it.1))
+        {
             return Some(format!("a client was told that {hash} has failed by {conflict}"));
         }
-        self.delivery.ended.iter().find_map(|((machine, hash), expected)| {
+        self.chain.delivery.ended.iter().find_map(|((machine, hash), expected)| {
             let actual = self.get_answer(*machine, hash).filter(|actual| actual != expected)?;
             Some(format!("machine {machine} answers {actual:?} for {hash}, after {expected:?}"))
         })

@@ -7,7 +7,8 @@ use pawl_bitcoin_model::ModelNode;
 use pawl_certificate::Hash;
 use rand::RngExt;
 
-use super::{BitcoinSimulation, NodeDisk, ProcessStep, Task};
+use super::{BitcoinSimulation, NodeDisk, Task};
+use crate::input_queue::Turn;
 
 /// The range of the time that a request takes.
 const MIN_REQUEST_TIME: Duration = Duration::from_micros(200);
@@ -72,14 +73,15 @@ impl NodeProcess {
 
 impl BitcoinSimulation {
     fn send_report(&mut self, machine: usize, role: NodeRole, report: NodeReport) {
-        self.schedule_step(self.now, machine, ProcessStep::Event(NodeEvent { role, report }));
+        self.schedule_delivery(self.now, machine, Turn::Driver(NodeEvent { role, report }));
     }
 
     pub(super) fn connect_node(&mut self, machine: usize, role: NodeRole) {
-        let has_process = self.machines[machine].process.is_some();
-        let Some(node) = self.machines[machine].nodes.get_mut(&role) else { return };
+        let has_process = self.nodes[machine].process.is_some();
+        let Some(node) = self.chain.machines[machine].nodes.get_mut(&role) else { return };
         if has_process && node.is_running && self.now < node.paused_until {
-            self.queue.push(node.paused_until, Task::ConnectNode { machine, role });
+            let time = node.paused_until;
+            self.schedule_task(time, Task::ConnectNode { machine, role });
         } else if has_process && node.is_running && !node.is_connected {
             (node.is_connected, node.session) = (true, node.session + 1);
             node.pending_invalidation = None;
@@ -89,7 +91,7 @@ impl BitcoinSimulation {
     }
 
     fn disconnect_node(&mut self, machine: usize, role: NodeRole) {
-        let node = self.machines[machine].nodes.get_mut(&role);
+        let node = self.chain.machines[machine].nodes.get_mut(&role);
         if node.is_some_and(|node| std::mem::take(&mut node.is_connected)) {
             self.send_report(machine, role, NodeReport::Disconnected);
         }
@@ -97,12 +99,13 @@ impl BitcoinSimulation {
 
     pub(super) fn stop_node(&mut self, machine: usize, role: NodeRole) {
         self.disconnect_node(machine, role);
-        self.machines[machine].nodes.entry(role).and_modify(|node| node.is_running = false);
+        self.chain.machines[machine].nodes.entry(role).and_modify(|node| node.is_running = false);
     }
 
     /// Does nothing if the node is running.
     pub(super) fn start_node(&mut self, machine: usize, role: NodeRole, disk: NodeDisk) {
-        let Some(node) = self.machines[machine].nodes.get_mut(&role).filter(|it| !it.is_running)
+        let Some(node) =
+            self.chain.machines[machine].nodes.get_mut(&role).filter(|it| !it.is_running)
         else {
             return;
         };
@@ -114,20 +117,20 @@ impl BitcoinSimulation {
         (node.is_running, node.paused_until) = (true, Duration::ZERO);
         node.start_count += 1;
         if role == NodeRole::Enforcing {
-            self.checker.record_node_start(machine);
+            self.chain.checker.record_node_start(machine);
         }
-        self.queue.push(self.now + RECONNECT_DELAY, Task::ConnectNode { machine, role });
+        self.schedule_task(self.now + RECONNECT_DELAY, Task::ConnectNode { machine, role });
     }
 
     pub(super) fn pause_node(&mut self, machine: usize, role: NodeRole, duration: Duration) {
         let end = self.now + duration;
-        self.machines[machine]
+        self.chain.machines[machine]
             .nodes
             .entry(role)
             .and_modify(|it| it.paused_until = it.paused_until.max(end));
         if duration > REQUEST_TIMEOUT {
             self.disconnect_node(machine, role);
-            self.queue.push(end, Task::ConnectNode { machine, role });
+            self.schedule_task(end, Task::ConnectNode { machine, role });
         }
     }
 
@@ -137,35 +140,36 @@ impl BitcoinSimulation {
 
     /// Makes each `InvalidateBlock` of the enforcing node of `machine` take `delay` longer.
     pub fn set_invalidation_delay(&mut self, machine: usize, delay: Duration) {
-        let node = self.machines[machine].nodes.entry(NodeRole::Enforcing);
+        let node = self.chain.machines[machine].nodes.entry(NodeRole::Enforcing);
         node.and_modify(|it| it.invalidation_delay = delay);
     }
 
     /// Returns the hash in the `InvalidateBlock` that the enforcing node of `machine` has yet to execute.
     pub fn get_pending_invalidation(&self, machine: usize) -> Option<Hash> {
-        self.machines[machine].nodes[&NodeRole::Enforcing].pending_invalidation
+        self.chain.machines[machine].nodes[&NodeRole::Enforcing].pending_invalidation
     }
 
     pub(super) fn send_command(&mut self, machine: usize, command: NodeCommand) {
-        let mut time = self.now + self.rng.random_range(MIN_REQUEST_TIME..MAX_REQUEST_TIME);
+        let turn_end = self.nodes[machine].cpu.busy_until.max(self.now);
+        let mut time = turn_end + self.rng.random_range(MIN_REQUEST_TIME..MAX_REQUEST_TIME);
         let executed_height = self.get_executed_height(machine);
         if let NodeRequest::InvalidateBlock(hash) = command.request
-            && let Some(node) = self.machines[machine].nodes.get_mut(&command.role)
+            && let Some(node) = self.chain.machines[machine].nodes.get_mut(&command.role)
         {
             node.executed_height_at_invalidation = executed_height;
             node.pending_invalidation = Some(hash);
             time += node.invalidation_delay;
         }
-        self.queue.push(time, Task::RunCommand { machine, command });
+        self.schedule_task(time, Task::RunCommand { machine, command });
     }
 
     pub(super) fn run_command(&mut self, machine: usize, command: NodeCommand) {
-        let node = &self.machines[machine].nodes[&command.role];
+        let node = &self.chain.machines[machine].nodes[&command.role];
         if !node.is_connected || node.session != command.session {
             return;
         }
         if self.now < node.paused_until {
-            return self.queue.push(node.paused_until, Task::RunCommand { machine, command });
+            return self.schedule_task(node.paused_until, Task::RunCommand { machine, command });
         }
         let NodeCommand { role, lane, request, .. } = command;
         self.outcome.messages.increment("node_requests");
@@ -177,9 +181,9 @@ impl BitcoinSimulation {
                 {
                     let message =
                         format!("machine {machine} executed a checkpoint during an invalidation");
-                    self.report_error("Enforcement", message);
+                    self.report_violation("Enforcement", message);
                 }
-                let node = self.machines[machine].nodes.entry(role);
+                let node = self.chain.machines[machine].nodes.entry(role);
                 node.and_modify(|it| it.pending_invalidation = None);
                 self.outcome.coverage.increment("blocks_invalidated")
             }
@@ -193,7 +197,8 @@ impl BitcoinSimulation {
     }
 
     pub(super) fn send_announcement(&mut self, machine: usize, role: NodeRole) {
-        let node = self.machines[machine].nodes.get_mut(&role).expect("the machine has that node");
+        let node =
+            self.chain.machines[machine].nodes.get_mut(&role).expect("the machine has that node");
         let hashes = node.model.take_announcement();
         node.announce_at = self.now + ANNOUNCEMENT_INTERVAL;
         let [period, next_period] =
@@ -202,10 +207,11 @@ impl BitcoinSimulation {
             node.model.discard_announcements();
         }
         node.is_announcing = node.model.has_announcements();
-        if node.is_announcing {
-            self.queue.push(node.announce_at, Task::Announce { machine, role });
+        let NodeProcess { is_announcing, announce_at, is_connected, .. } = *node;
+        if is_announcing {
+            self.schedule_task(announce_at, Task::Announce { machine, role });
         }
-        if node.is_connected && !hashes.is_empty() {
+        if is_connected && !hashes.is_empty() {
             self.send_report(machine, role, NodeReport::TransactionsAnnounced(hashes));
         }
     }
@@ -217,13 +223,16 @@ impl BitcoinSimulation {
         role: NodeRole,
         call: impl FnOnce(&mut ModelNode) -> T,
     ) -> T {
-        let node = self.machines[machine].nodes.get_mut(&role).expect("the machine has that node");
+        let node =
+            self.chain.machines[machine].nodes.get_mut(&role).expect("the machine has that node");
         let value = call(&mut node.model);
         let (changes, reports, is_connected) =
             (node.model.take_tip_changes(), node.model.take_reports(), node.is_connected);
         if node.model.has_announcements() && !std::mem::replace(&mut node.is_announcing, true) {
-            self.queue.push(node.announce_at.max(self.now), Task::Announce { machine, role });
+            let time = node.announce_at;
+            self.schedule_task(time, Task::Announce { machine, role });
         }
+        let _inspection = self.nodes[machine].disk.start_inspection();
         self.check_tip_changes(machine, role, &changes);
         for report in reports.into_iter().filter(|_| is_connected) {
             self.send_report(machine, role, report);

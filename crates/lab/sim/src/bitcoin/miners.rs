@@ -12,7 +12,7 @@ use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::Input;
 use rand::RngExt;
 
-use super::{BitcoinSimulation, MachineConfig, MachineKind, ProcessStep, Task};
+use super::{BitcoinSimulation, MachineConfig, MachineKind, Task};
 
 const MAX_BLOCK_TRANSACTIONS: usize = 4000;
 /// Besides its first block, this one of a fork has payments. Their lock time is above the fork's height.
@@ -37,23 +37,25 @@ impl BitcoinSimulation {
     }
 
     pub(super) fn set_block_rate(&mut self, machine: usize, block_rate: f64) {
-        self.machines[machine].block_rate = block_rate;
-        self.machines[machine].mining_generation += 1;
+        self.chain.machines[machine].block_rate = block_rate;
+        self.chain.machines[machine].mining_generation += 1;
         self.schedule_block(machine);
     }
 
     fn schedule_block(&mut self, machine: usize) {
-        let (rate, generation) =
-            (self.machines[machine].block_rate, self.machines[machine].mining_generation);
+        let (rate, generation) = (
+            self.chain.machines[machine].block_rate,
+            self.chain.machines[machine].mining_generation,
+        );
         if rate > 0.0 {
             let time = self.now + self.draw_interval(rate);
-            self.queue.push(time, Task::MineBlock { machine, generation });
+            self.schedule_task(time, Task::MineBlock { machine, generation });
         }
     }
 
     pub(super) fn start_block(&mut self, parent: BlockId) -> BlockBuilder {
-        self.miners.block_count += 1;
-        BlockBuilder::new(parent, self.miners.block_count)
+        self.chain.miners.block_count += 1;
+        BlockBuilder::new(parent, self.chain.miners.block_count)
     }
 
     pub(super) fn finish_block(
@@ -62,7 +64,7 @@ impl BitcoinSimulation {
         is_valid: bool,
     ) -> (BlockId, RawBlock) {
         let (id, block) = builder.mine_block();
-        self.checker.record_block(self.now, id, block.clone(), is_valid);
+        self.chain.checker.record_block(self.now, id, block.clone(), is_valid);
         (id, block)
     }
 
@@ -108,7 +110,7 @@ impl BitcoinSimulation {
 
     fn push_mined_block(&mut self, builder: BlockBuilder, is_valid: bool) -> BlockId {
         let (id, block) = self.finish_block(builder, is_valid);
-        for machine in 0..self.machines.len() {
+        for machine in 0..self.chain.machines.len() {
             self.inject_message(
                 machine,
                 BitcoinMessage::Block { height: id.height, block: block.clone() },
@@ -118,36 +120,36 @@ impl BitcoinSimulation {
     }
 
     pub(super) fn mine_block(&mut self, machine: usize, generation: u32) {
-        if self.machines[machine].mining_generation != generation {
+        if self.chain.machines[machine].mining_generation != generation {
             return;
         }
         self.schedule_block(machine);
-        let MachineConfig { kind, bypasses_gateway, .. } = self.config.machines[machine];
+        let MachineConfig { kind, bypasses_gateway, .. } = self.chain.machines[machine].config;
         let uses_gateway = kind == MachineKind::Honest && !bypasses_gateway;
         let grant = uses_gateway.then(|| self.request_template(machine)).flatten();
         if uses_gateway && grant.is_none() {
             return self.outcome.coverage.increment("templates_refused");
         }
-        let node = &self.machines[machine].nodes[&NodeRole::Enforcing];
+        let node = &self.chain.machines[machine].nodes[&NodeRole::Enforcing];
         // A node without its one peer gives no template.
         let Some(gadget) = self.get_gadget(machine).filter(|_| node.is_responsive(self.now)) else {
             return;
         };
         let (mut parent, mut transactions) =
             (node.model.get_tip(), node.model.list_transactions(MAX_BLOCK_TRANSACTIONS));
-        if parent.height < self.genesis.anchor.height {
+        if parent.height < self.chain.genesis.anchor.height {
             return;
         }
         let is_censor = matches!(kind, MachineKind::Censor | MachineKind::RacingCensor);
         if is_censor {
             let context = gadget.get_checkpoints().get_election().get_context();
             let required =
-                context.parent.required_block.and_then(|hash| self.checker.find_block(&hash));
+                context.parent.required_block.and_then(|hash| self.chain.checker.find_block(&hash));
             let base = required
                 .filter(|it| node.model.is_candidate(&it.hash))
                 .unwrap_or(context.get_parent_pivot());
-            let own_tip = self.miners.censor_tips.get(&machine).copied();
-            let own_tip = own_tip.filter(|it| self.checker.is_ancestor(base, *it));
+            let own_tip = self.chain.miners.censor_tips.get(&machine).copied();
+            let own_tip = own_tip.filter(|it| self.chain.checker.is_ancestor(base, *it));
             (parent, transactions) = (own_tip.unwrap_or(base), Vec::new());
         }
         let coinbase_flags = grant.and_then(|it| it.signal).map(ActivationSignal::to_script);
@@ -157,7 +159,7 @@ impl BitcoinSimulation {
         if !is_censor {
             self.outcome.coverage.increment("honest_blocks");
         }
-        self.miners.censor_tips.extend(is_censor.then_some((machine, id)));
+        self.chain.miners.censor_tips.extend(is_censor.then_some((machine, id)));
         if kind == MachineKind::RacingCensor {
             return;
         }
@@ -172,24 +174,25 @@ impl BitcoinSimulation {
 
     /// Delivers each racing censor's chain up to `height`, or all of it if it leads by one block.
     fn release_withheld_blocks(&mut self, height: u64) {
-        for (censor, tip) in self.miners.censor_tips.clone() {
-            if self.config.machines[censor].kind != MachineKind::RacingCensor || tip.height < height
+        for (censor, tip) in self.chain.miners.censor_tips.clone() {
+            if self.chain.machines[censor].config.kind != MachineKind::RacingCensor
+                || tip.height < height
             {
                 continue;
             }
-            let min_height = self.checker.get_final_height() + 1;
-            let mut blocks = self.checker.list_ancestors(tip, min_height);
+            let min_height = self.chain.checker.get_final_height() + 1;
+            let mut blocks = self.chain.checker.list_ancestors(tip, min_height);
             blocks.retain(|it| {
                 (it.height <= height || tip.height == height + 1)
-                    && self.miners.released_hashes.insert(it.hash)
+                    && self.chain.miners.released_hashes.insert(it.hash)
             });
             for (id, machine) in blocks
                 .into_iter()
                 .rev()
-                .flat_map(|id| (0..self.config.machines.len()).map(move |it| (id, it)))
+                .flat_map(|id| (0..self.nodes.len()).map(move |it| (id, it)))
                 .collect::<Vec<_>>()
             {
-                let block = self.checker.get_raw_block(&id.hash);
+                let block = self.chain.checker.get_raw_block(&id.hash);
                 self.inject_message(machine, BitcoinMessage::Block { height: id.height, block });
             }
         }
@@ -197,19 +200,21 @@ impl BitcoinSimulation {
 
     /// Mines the blocks of [`super::BitcoinAction::ReleaseFork`].
     fn mine_fork(&mut self, depth: u64, lead: u64) -> Vec<RawBlock> {
-        let honest = (0..self.machines.len())
-            .filter(|it| self.config.machines[*it].kind == MachineKind::Honest);
+        let honest = (0..self.chain.machines.len())
+            .filter(|it| self.chain.machines[*it].config.kind == MachineKind::Honest);
         let Some(tip) =
             honest.map(|machine| self.get_node(machine, NodeRole::Enforcing).get_tip()).max()
         else {
             return Vec::new();
         };
-        let mut chain = self
-            .checker
-            .list_ancestors(tip, tip.height.saturating_sub(depth).max(self.genesis.anchor.height));
+        let mut chain = self.chain.checker.list_ancestors(
+            tip,
+            tip.height.saturating_sub(depth).max(self.chain.genesis.anchor.height),
+        );
         let (mut parent, mut blocks) = (chain.pop().unwrap_or(tip), Vec::new());
         let mut transactions = self.create_double_spends(&chain);
-        let displaced = chain.iter().flat_map(|block| self.checker.list_transactions(&block.hash));
+        let displaced =
+            chain.iter().flat_map(|block| self.chain.checker.list_transactions(&block.hash));
         let mut displaced_hashes = Vec::from_iter(displaced.map(|it| it.hash));
         while parent.height < tip.height + lead {
             if [0, FORK_PAYMENT_INDEX].contains(&blocks.len()) {
@@ -229,10 +234,10 @@ impl BitcoinSimulation {
 
     pub(super) fn feed_fork(&mut self, machine: usize, depth: u64, lead: u64) {
         let is_responsive =
-            self.machines[machine].nodes[&NodeRole::Enforcing].is_responsive(self.now);
-        if is_responsive && self.machines[machine].process.is_none() {
+            self.chain.machines[machine].nodes[&NodeRole::Enforcing].is_responsive(self.now);
+        if is_responsive && self.nodes[machine].process.is_none() {
             let blocks = self.mine_fork(depth, lead);
-            self.checker.record_node_start(machine);
+            self.chain.checker.record_node_start(machine);
             self.call_node(machine, NodeRole::Enforcing, |node| {
                 blocks.iter().for_each(|block| _ = node.submit_block(block))
             });
@@ -241,10 +246,11 @@ impl BitcoinSimulation {
 
     pub(super) fn release_fork(&mut self, depth: u64, lead: u64) {
         let blocks = self.mine_fork(depth, lead);
-        for machine in 0..self.machines.len() {
-            let is_nonenforcing = self.config.machines[machine].kind == MachineKind::Nonenforcing;
+        for machine in 0..self.chain.machines.len() {
+            let is_nonenforcing =
+                self.chain.machines[machine].config.kind == MachineKind::Nonenforcing;
             let role = if is_nonenforcing { NodeRole::Enforcing } else { NodeRole::Border };
-            if self.machines[machine]
+            if self.chain.machines[machine]
                 .nodes
                 .get(&role)
                 .is_some_and(|node| node.is_responsive(self.now))
@@ -263,7 +269,7 @@ impl BitcoinSimulation {
             node.list_transactions(MAX_PUSHED_TRANSACTIONS),
         );
         let Some(hash) =
-            node.get_active_hash(height).filter(|_| height >= self.genesis.anchor.height)
+            node.get_active_hash(height).filter(|_| height >= self.chain.genesis.anchor.height)
         else {
             return;
         };
@@ -293,11 +299,7 @@ impl BitcoinSimulation {
     ) {
         if let Some(&connection) = self.list_connections(machine).get(peer_index) {
             let messages = vec![message.into()];
-            self.schedule_step(
-                self.now,
-                machine,
-                ProcessStep::Input(Input::Received { connection, messages }),
-            );
+            self.schedule_input(self.now, machine, Input::Received { connection, messages });
         }
     }
 }

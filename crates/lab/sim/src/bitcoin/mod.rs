@@ -1,42 +1,38 @@
 //! Simulates pawl beside Bitcoin-family nodes: the production backend, with model nodes as its driver.
 //!
-//! A run uses the nodes, parameters, links, sync latency and deposit rate of a [`Config`]. Computation
-//! takes no simulated time.
+//! A run uses the nodes, parameters, links, hardware and deposit rate of a [`crate::Config`]. A model node
+//! uses none of its machine's CPU time.
 
 mod activation;
 mod checker;
 mod delivery;
 mod driver;
 mod gateway;
-mod host;
+mod hosting;
 mod miners;
 mod payments;
 mod scenario;
 mod setup;
 mod wallets;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 pub use crate::campaign::run_bitcoin_campaign;
 use checker::Checker;
 pub use delivery::Answer;
 use driver::NodeProcess;
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinGenesis, BitcoinMessage, BlockTransaction, NodeCommand, NodeEvent,
-    NodeRole,
+    BitcoinBackend, BitcoinGenesis, BitcoinMessage, BlockTransaction, NodeCommand, NodeRole,
 };
 use pawl_bitcoin_model::{MempoolPolicy, ModelNode};
-use pawl_certificate::{Hash, PublicKey};
+use pawl_certificate::Hash;
 use pawl_finality::inclusion::InclusionSource;
-use pawl_gadget::{ChainInput, Gadget, Input, Job, JobRunner};
-use pawl_peers::NodeId;
-use pawl_signer::SecretKey;
+use pawl_gadget::{ChainInput, Gadget};
 pub use payments::{create_child, create_conflict};
-use rand_chacha::ChaCha8Rng;
 pub use scenario::BitcoinScenario;
 pub use setup::{BitcoinConfig, MachineConfig, MachineKind};
 
-use crate::{Medium, Outcome, Partition, disk::Disk, network::Network, queue::Queue};
+use crate::{Action, Medium, Outcome, Partition, Simulator};
 
 /// The Unix time at simulated time zero.
 pub const START_TIME: Duration = Duration::from_secs(1_800_000_000);
@@ -53,6 +49,9 @@ pub enum NodeDisk {
 
 #[derive(Clone, Debug)]
 pub enum BitcoinAction {
+    /// A fault of a machine or of the links. A guard stays intact. The actions on wall clocks, rates and
+    /// stake are not supported.
+    Host(Action),
     Kill {
         machine: usize,
         is_power_loss: bool,
@@ -152,192 +151,90 @@ pub enum BitcoinAction {
     },
 }
 
-enum Task {
+pub enum Task {
     Action(BitcoinAction),
-    /// Work for the pawl process of `machine` in its `incarnation`.
-    Process {
-        machine: usize,
-        incarnation: u32,
-        step: ProcessStep,
-    },
-    RunCommand {
-        machine: usize,
-        command: NodeCommand,
-    },
-    ConnectNode {
-        machine: usize,
-        role: NodeRole,
-    },
-    CompleteDial {
-        dialer: usize,
-        incarnation: u32,
-        acceptor: usize,
-    },
-    MineBlock {
-        machine: usize,
-        generation: u32,
-    },
+    RunCommand { machine: usize, command: NodeCommand },
+    ConnectNode { machine: usize, role: NodeRole },
+    MineBlock { machine: usize, generation: u32 },
     SendDeposit,
     SendPayment,
-    Announce {
-        machine: usize,
-        role: NodeRole,
-    },
+    Announce { machine: usize, role: NodeRole },
 }
 
-enum ProcessStep {
-    Input(Input<BitcoinMessage>),
-    Event(NodeEvent),
-    /// The deadline with this time has passed.
-    Timer(Duration),
-    /// `write_position` is the number of batches that were written before the job.
-    RunJob {
-        job: Job,
-        write_position: u64,
-    },
-}
-
-struct Process {
-    gadget: Gadget<BitcoinBackend>,
-    job_runner: JobRunner,
-    /// The time of the one timer task that is not obsolete.
-    timer_at: Option<Duration>,
-    /// Consecutive timer inputs at one simulated time.
-    timer_count: (Duration, u32),
-    /// When the newest request to the guard completes.
-    guard_idle_at: Duration,
-    paused_until: Duration,
-}
-
+/// What a machine has besides its pawl process.
 struct Machine {
-    node_id: NodeId,
-    key: Option<Arc<dyn SecretKey>>,
-    disk: Disk,
-    process: Option<Process>,
-    incarnation: u32,
+    config: MachineConfig,
     nodes: BTreeMap<NodeRole, NodeProcess>,
     block_rate: f64,
     /// Counts the changes of `block_rate`.
     mining_generation: u32,
 }
 
-pub struct BitcoinSimulation {
-    config: BitcoinConfig,
+/// A running network beside Bitcoin-family nodes.
+pub type BitcoinSimulation = Simulator<BitcoinChain>;
+
+/// The model nodes, the miners, the wallets and the checkers of a [`BitcoinSimulation`].
+pub struct BitcoinChain {
     genesis: BitcoinGenesis,
-    now: Duration,
-    queue: Queue<Task>,
-    network: Network,
-    /// The machine and the newest arrival time of each open endpoint. Endpoints `2n` and `2n + 1` are one link.
-    endpoints: BTreeMap<u64, (usize, Duration)>,
-    link_count: u64,
+    /// The simulated time for which the genesis schedules the activation.
+    genesis_time: Duration,
+    payments_per_second: f64,
     machines: Vec<Machine>,
     miners: miners::Miners,
     wallets: wallets::Wallets,
     payments: payments::Payments,
     checker: Checker,
     delivery: delivery::DeliveryChecker,
-    outcome: Outcome,
-    rng: ChaCha8Rng,
 }
 
 impl BitcoinSimulation {
-    pub fn get_time(&self) -> Duration {
-        self.now
-    }
-
     pub fn get_gadget(&self, machine: usize) -> Option<&Gadget<BitcoinBackend>> {
-        self.machines[machine].process.as_ref().map(|process| &process.gadget)
+        self.nodes[machine].process.as_ref()
     }
 
     /// # Panics
     /// If `machine` has no node of `role`.
     pub fn get_node(&self, machine: usize, role: NodeRole) -> &ModelNode {
-        &self.machines[machine].nodes[&role].model
-    }
-
-    pub fn get_public_key(&self, machine: usize) -> Option<PublicKey> {
-        self.machines[machine].key.as_ref().map(|key| key.get_public_key())
+        &self.chain.machines[machine].nodes[&role].model
     }
 
     /// # Panics
     /// If no miner has found the block `hash`.
     pub fn list_transactions(&self, hash: &Hash) -> Vec<BlockTransaction> {
-        self.checker.list_transactions(hash)
-    }
-
-    /// Returns the size of the store of `machine`.
-    pub fn count_stored_bytes(&self, machine: usize) -> usize {
-        self.machines[machine].disk.lock_state().count_bytes()
+        self.chain.checker.list_transactions(hash)
     }
 
     /// Returns the longest time from the mining of a block to its first report as final.
     pub fn get_max_final_age(&self) -> Duration {
-        self.checker.max_final_age
-    }
-
-    /// Returns the faults, counts and errors so far.
-    pub fn get_outcome(&self) -> &Outcome {
-        &self.outcome
+        self.chain.checker.max_final_age
     }
 
     pub fn schedule_action(&mut self, time: Duration, action: BitcoinAction) {
-        self.queue.push(time, Task::Action(action));
-    }
-
-    pub fn run_for(&mut self, duration: Duration) {
-        let end = self.now + duration;
-        while self.outcome.errors.is_empty()
-            && let Some((time, task)) = self.queue.pop_until(end)
-        {
-            self.now = self.now.max(time);
-            match task {
-                Task::Action(action) => self.apply_action(action),
-                Task::Process { machine, incarnation, step } => {
-                    self.run_process_step(machine, incarnation, step)
-                }
-                Task::RunCommand { machine, command } => self.run_command(machine, command),
-                Task::ConnectNode { machine, role } => self.connect_node(machine, role),
-                Task::CompleteDial { dialer, incarnation, acceptor } => {
-                    self.complete_dial(dialer, incarnation, acceptor)
-                }
-                Task::MineBlock { machine, generation } => self.mine_block(machine, generation),
-                Task::SendDeposit => self.send_deposit(),
-                Task::SendPayment => self.send_payment(),
-                Task::Announce { machine, role } => self.send_announcement(machine, role),
-            }
-        }
-        self.now = end;
+        self.schedule_task(time, Task::Action(action));
     }
 
     pub fn apply_action(&mut self, action: BitcoinAction) {
         let name = match action {
-            BitcoinAction::Kill { machine, is_power_loss } => {
-                self.stop_process(machine, is_power_loss);
-                if is_power_loss { "power_loss" } else { "kill" }
+            BitcoinAction::Host(action) => return self.apply_host_action(action),
+            BitcoinAction::Kill { machine: node, is_power_loss: true } => {
+                return self.apply_host_action(Action::CutPower { node });
             }
-            BitcoinAction::Start { machine, disk } => {
-                self.start_process(machine, disk);
-                match disk {
-                    Medium::Intact => "start",
-                    Medium::Backup => "start_from_old_disk",
-                    Medium::Empty => "start_from_empty_disk",
-                }
+            BitcoinAction::Kill { machine: node, .. } => {
+                return self.apply_host_action(Action::Kill { node });
             }
-            BitcoinAction::TakeBackup { machine } => {
-                self.machines[machine].disk.lock_state().take_backup();
-                return;
+            BitcoinAction::Start { machine, disk } => return self.start_machine(machine, disk),
+            BitcoinAction::TakeBackup { machine: node } => {
+                return self.apply_host_action(Action::TakeBackup { node });
             }
-            BitcoinAction::Pause { machine, duration } => {
-                let end = self.now + duration;
-                self.machines[machine]
-                    .process
-                    .iter_mut()
-                    .for_each(|it| it.paused_until = it.paused_until.max(end));
-                "pause"
+            BitcoinAction::Pause { machine: node, duration } => {
+                return self.apply_host_action(Action::Pause { node, duration });
+            }
+            BitcoinAction::SetPartition(partition) => {
+                return self.apply_host_action(Action::SetPartition(partition));
             }
             BitcoinAction::ReportSuspension { machine, duration } => {
-                let process = self.machines[machine].process.iter_mut();
-                process.for_each(|it| it.gadget.set_suspended_time(duration));
+                let process = self.nodes[machine].process.iter_mut();
+                process.for_each(|it| it.set_suspended_time(duration));
                 "suspension"
             }
             BitcoinAction::KillNode { machine, role } => {
@@ -355,10 +252,6 @@ impl BitcoinSimulation {
             BitcoinAction::PauseNode { machine, role, duration } => {
                 self.pause_node(machine, role, duration);
                 "node_pause"
-            }
-            BitcoinAction::SetPartition(partition) => {
-                self.network.partition = partition;
-                "partition_change"
             }
             BitcoinAction::SetBlockRate { machine, block_rate } => {
                 return self.set_block_rate(machine, block_rate);
@@ -392,10 +285,11 @@ impl BitcoinSimulation {
                     .call_backend(machine, ChainInput::FetchBlock { hash, connection: None });
             }
             BitcoinAction::ProbeBlock { machine, hash } => {
-                return self.call_gadget(machine, |gadget| {
+                self.call_process(machine, |gadget, _| {
                     gadget.get_backend_mut().request_validation(hash);
                     Ok(())
                 });
+                return;
             }
             BitcoinAction::MineLargeBlock { machine, byte_count } => {
                 self.mine_large_block(machine, byte_count);
@@ -416,30 +310,31 @@ impl BitcoinSimulation {
     /// Ends all faults and attacks, waits until every deposit is final everywhere, and checks the nodes.
     pub fn finish(mut self) -> Outcome {
         let started_at = self.now;
-        self.network.partition = None;
-        self.network.conditions = Default::default();
-        self.wallets.is_stopped = true;
-        for machine in 0..self.machines.len() {
-            if self.config.machines[machine].kind != MachineKind::Honest {
+        self.chain.wallets.is_stopped = true;
+        for machine in 0..self.chain.machines.len() {
+            if self.chain.machines[machine].config.kind != MachineKind::Honest {
                 self.set_block_rate(machine, 0.0);
             }
-            for role in Vec::from_iter(self.machines[machine].nodes.keys().copied()) {
+            for role in Vec::from_iter(self.chain.machines[machine].nodes.keys().copied()) {
                 self.start_node(machine, role, NodeDisk::Flushed);
             }
             self.call_node(machine, NodeRole::Enforcing, |it| {
                 it.set_policy(MempoolPolicy::default())
             });
-            self.start_process(machine, Medium::Intact);
         }
+        self.apply_host_action(Action::Heal);
+        self.network.conditions = Default::default();
         self.expect_displaced_outcomes();
-        let (min_height, step) =
-            (self.checker.get_final_height() + 1, self.genesis.parameters.get_block_interval());
+        let (min_height, step) = (
+            self.chain.checker.get_final_height() + 1,
+            self.chain.genesis.parameters.get_block_interval(),
+        );
         while self.outcome.errors.is_empty()
             && (self.find_pending_deposit().is_some() || self.find_lag(min_height).is_some())
         {
-            if self.now > started_at + self.config.base.heal_timeout {
+            if self.now > started_at + self.config.heal_timeout {
                 let lag = self.find_lag(min_height).or_else(|| self.describe_pending_deposit());
-                self.report_error("Liveness", lag.unwrap_or_default());
+                self.report_violation("Liveness", lag.unwrap_or_default());
             }
             self.run_for(step);
         }
@@ -449,7 +344,7 @@ impl BitcoinSimulation {
         self.outcome
     }
 
-    fn report_error(&mut self, checker: &str, message: impl std::fmt::Display) {
+    fn report_violation(&mut self, checker: &str, message: impl std::fmt::Display) {
         self.outcome.errors.push(format!("{checker}: at {:?}, {message}", self.now));
     }
 }

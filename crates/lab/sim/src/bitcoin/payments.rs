@@ -8,6 +8,7 @@ use pawl_certificate::Hash;
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{BitcoinSimulation, MachineKind, Task};
+use crate::{Trigger, cost, input_queue::Turn};
 
 /// A payment has under 100 bytes, so a mempool with [`FULL_MEMPOOL_FEE_RATE`] refuses the first of these.
 const FEES: [u64; 2] = [200, 20_000];
@@ -19,8 +20,8 @@ const RECENT_COUNT: usize = 12;
 pub(super) struct Payments {
     /// Oldest first, without those of final-only wallets.
     transactions: Vec<Transaction>,
-    /// The machine and the transaction of each call. Its index is the call's id.
-    calls: Vec<(usize, Hash)>,
+    /// The transaction of each call. Its index is the call's id.
+    calls: Vec<(RawTransaction, Hash)>,
     results: Vec<Option<SubmissionResult>>,
     /// The payments of each machine's final-only wallet that its pawl has yet to report as final.
     wallet_payments: Vec<(usize, Transaction)>,
@@ -56,71 +57,84 @@ impl BitcoinSimulation {
     /// Returns an unsent payment of a new coin, which is valid on a tip from `lock_height` on.
     pub fn create_payment(&mut self, fee: u64, lock_height: u64) -> Transaction {
         let amount = FAUCET_AMOUNT - Amount::from_sat(fee);
-        create_locked_payment(self.wallets.take_outpoint(), amount, lock_height)
+        create_locked_payment(self.chain.wallets.take_outpoint(), amount, lock_height)
     }
 
     /// Calls `pawl_sendTransaction` on `machine`, and returns the id for [`Self::get_submission_result`].
     pub fn submit_transaction(&mut self, machine: usize, transaction: &Transaction) -> usize {
-        let (now, id, raw) =
-            (self.now, self.payments.calls.len(), RawTransaction::encode(transaction));
-        self.payments.calls.push((machine, self.delivery.record_transaction(transaction)));
-        self.payments.results.push(None);
-        if self.machines[machine].process.as_ref().is_some_and(|it| it.paused_until <= now) {
-            self.call_gadget(machine, |gadget| {
-                gadget
-                    .call_backend(now, |it, context| it.submit_transaction(context, id as u64, raw))
-            });
+        let id = self.chain.payments.calls.len();
+        let hash = self.chain.delivery.record_transaction(transaction);
+        self.chain.payments.calls.push((RawTransaction::encode(transaction), hash));
+        self.chain.payments.results.push(None);
+        if self.nodes[machine].is_responsive() {
+            self.request_turn(machine, Turn::Submissions(vec![id]));
         }
         id
     }
 
+    pub(super) fn deliver_submission(&mut self, machine: usize, id: usize) {
+        let raw = self.chain.payments.calls[id].0.clone();
+        self.nodes[machine].meter.add_cost(cost::SUBMISSION, 1);
+        self.call_process(machine, |gadget, now| {
+            gadget.call_backend(now, |it, context| it.submit_transaction(context, id as u64, raw))
+        });
+    }
+
     pub fn get_submission_result(&self, id: usize) -> Option<&SubmissionResult> {
-        self.payments.results[id].as_ref()
+        self.chain.payments.results[id].as_ref()
     }
 
     pub(super) fn collect_submission_results(&mut self, machine: usize) {
-        while let Some(process) = &mut self.machines[machine].process
-            && let ticket = process.gadget.get_persistence().get_durable_ticket()
-            && let Some((id, result)) = process.gadget.get_backend_mut().poll_submission(ticket)
+        while let Some(gadget) = &mut self.nodes[machine].process
+            && let ticket = gadget.get_persistence().get_durable_ticket()
+            && let Some((id, result)) = gadget.get_backend_mut().poll_submission(ticket)
         {
-            let (_, hash) = self.payments.calls[id as usize];
+            let (_, hash) = self.chain.payments.calls[id as usize];
+            if matches!(result, SubmissionResult::Acknowledged(_)) {
+                self.nodes[machine].disk.lock_state().count_trigger(Trigger::Acceptance);
+            }
             self.check_submission(machine, hash, &result);
-            if self.payments.results[id as usize].replace(result).is_some() {
-                self.report_error("Delivery", format!("machine {machine} answered {hash} twice"));
+            if self.chain.payments.results[id as usize].replace(result).is_some() {
+                self.report_violation(
+                    "Delivery",
+                    format!("machine {machine} answered {hash} twice"),
+                );
             }
         }
     }
 
     fn choose_recent_payment(&mut self) -> Option<Transaction> {
-        let transactions = &self.payments.transactions;
+        let transactions = &self.chain.payments.transactions;
         transactions[transactions.len().saturating_sub(RECENT_COUNT)..]
             .choose(&mut self.rng)
             .cloned()
     }
 
     pub(super) fn send_payment(&mut self) {
-        let machine = self.rng.random_range(0..self.machines.len());
-        if !self.wallets.is_stopped && self.config.machines[machine].kind == MachineKind::Honest {
+        let machine = self.rng.random_range(0..self.chain.machines.len());
+        if !self.chain.wallets.is_stopped
+            && self.chain.machines[machine].config.kind == MachineKind::Honest
+        {
             self.start_payment(machine);
         }
         self.broadcast_wallet_payments();
         self.check_answers();
-        let time = self.now + self.draw_interval(self.config.payments_per_second);
-        self.queue.push(time, Task::SendPayment);
+        let time = self.now + self.draw_interval(self.chain.payments_per_second);
+        self.schedule_task(time, Task::SendPayment);
     }
 
     fn start_payment(&mut self, machine: usize) {
         let fee = FEES[self.rng.random_range(0..FEES.len())];
         let height = self.get_node(machine, NodeRole::Enforcing).get_tip().height;
-        let final_only_node = self.machines[machine].nodes.get(&NodeRole::FinalOnly);
+        let final_only_node = self.chain.machines[machine].nodes.get(&NodeRole::FinalOnly);
         let final_height = final_only_node.map(|it| it.model.get_tip().height);
         let payment =
             match (self.rng.random_range(0..10), self.choose_recent_payment(), final_height) {
                 (0..=4, _, Some(final_height)) => {
                     let payment = self.create_payment(fee, final_height);
-                    let hash = self.delivery.record_transaction(&payment);
-                    self.delivery.expect_outcome(machine, hash, false);
-                    return self.payments.wallet_payments.push((machine, payment));
+                    let hash = self.chain.delivery.record_transaction(&payment);
+                    self.chain.delivery.expect_outcome(machine, hash, false);
+                    return self.chain.payments.wallet_payments.push((machine, payment));
                 }
                 (0 | 5, Some(parent), _) => create_child(&parent, fee, height),
                 (6, Some(payment), _) => create_conflict(&payment, fee),
@@ -129,7 +143,7 @@ impl BitcoinSimulation {
                     return;
                 }
                 (8, ..)
-                    if self.machines[machine].nodes[&NodeRole::Enforcing]
+                    if self.chain.machines[machine].nodes[&NodeRole::Enforcing]
                         .is_responsive(self.now) =>
                 {
                     let parent = self.create_payment(fee, height);
@@ -137,25 +151,25 @@ impl BitcoinSimulation {
                     self.call_node(machine, NodeRole::Enforcing, |node| {
                         node.send_transaction(&raw)
                     });
-                    self.delivery.record_transaction(&parent);
-                    self.payments.transactions.push(parent.clone());
+                    self.chain.delivery.record_transaction(&parent);
+                    self.chain.payments.transactions.push(parent.clone());
                     create_child(&parent, fee, height)
                 }
                 _ => self.create_payment(fee, height),
             };
         self.submit_transaction(machine, &payment);
-        self.payments.transactions.push(payment);
+        self.chain.payments.transactions.push(payment);
     }
 
     /// A wallet returns its payments to its own node's mempool, also after a restart.
     fn broadcast_wallet_payments(&mut self) {
-        for (machine, payment) in std::mem::take(&mut self.payments.wallet_payments) {
-            if self.machines[machine].nodes[&NodeRole::FinalOnly].is_responsive(self.now) {
+        for (machine, payment) in std::mem::take(&mut self.chain.payments.wallet_payments) {
+            if self.chain.machines[machine].nodes[&NodeRole::FinalOnly].is_responsive(self.now) {
                 let raw = RawTransaction::encode(&payment);
                 self.call_node(machine, NodeRole::FinalOnly, |node| node.send_transaction(&raw));
             }
-            if !self.delivery.is_final(&compute_hash(&payment)) {
-                self.payments.wallet_payments.push((machine, payment));
+            if !self.chain.delivery.is_final(&compute_hash(&payment)) {
+                self.chain.payments.wallet_payments.push((machine, payment));
             }
         }
     }
@@ -167,14 +181,14 @@ impl BitcoinSimulation {
         height: u64,
         displaced_hashes: &[Hash],
     ) -> Vec<Transaction> {
-        if self.config.payments_per_second == 0.0 {
+        if self.chain.payments_per_second == 0.0 {
             return Vec::new();
         }
         let mut parent = self.create_payment(FEES[1], height);
         let is_displaced = |it: &&Transaction| {
-            displaced_hashes.contains(&compute_hash(it)) && self.wallets.has_faucet_input(it)
+            displaced_hashes.contains(&compute_hash(it)) && self.chain.wallets.has_faucet_input(it)
         };
-        if let Some(payment) = self.payments.transactions.iter().find(is_displaced) {
+        if let Some(payment) = self.chain.payments.transactions.iter().find(is_displaced) {
             parent = Transaction { lock_time: parent.lock_time, ..create_conflict(payment, 1) };
         }
         let child = create_child(&parent, FEES[0], height);

@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     Conditions, Config, Hardware, Medium, NodeConfig, Outcome, Partition, outcome::catch_panic,
+    scenario::draw_host_faults,
 };
 
 /// The last seed of this many runs with Litecoin's default parameters.
@@ -82,6 +83,12 @@ impl BitcoinScenario {
         scenario.config.payments_per_second = draw_item(rng, &[0.5, 3.0]);
         for _ in 0..rng.random_range(0..6) {
             scenario.add_mempool_fault(rng);
+        }
+        // Odd seeds leave the links and disks alone, which lets more blocks become final under attack.
+        let host_faults = draw_host_faults(&mut scenario.config.base, duration);
+        if seed.is_multiple_of(2) {
+            let actions = host_faults.into_iter().map(|(time, it)| (time, BitcoinAction::Host(it)));
+            scenario.actions.extend(actions);
         }
         scenario.actions.retain(|(time, _)| *time < duration);
         scenario.actions.sort_by_key(|(time, _)| *time);

@@ -1,23 +1,21 @@
 //! Builds the existing chain, the genesis and the machines.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use pawl_adversary::FakeSecretKey;
-use pawl_bitcoin::{BitcoinGenesis, GenesisStake, Network as WorkChain, NodeRole, StakeLock};
+use pawl_bitcoin::{
+    BitcoinGenesis, GenesisStake, Network as WorkChain, NodeRole, RawBlock, StakeLock,
+};
 use pawl_bitcoin_model::{BlockBuilder, ModelNode};
 use pawl_certificate::{Amount, hash_value};
-use pawl_peers::NodeId;
-use pawl_signer::{SecretKey, Signer, create_registration};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
+use pawl_signer::create_registration;
 
 use super::{
-    BitcoinSimulation, Machine, START_TIME, Task,
+    BitcoinChain, BitcoinSimulation, Machine, START_TIME, Task,
     checker::Checker,
     driver::NodeProcess,
     wallets::{Wallets, create_owner},
 };
-use crate::{Config, Medium, Outcome, cost::CpuMeter, disk::Disk, network::Network, queue::Queue};
+use crate::{Config, Medium, node::Node};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum MachineKind {
@@ -78,95 +76,86 @@ pub(super) fn compute_lock_time(end: Option<Duration>) -> u32 {
     end.map_or(u32::MAX, |end| (START_TIME + end).as_secs() as u32)
 }
 
+/// `history` is the existing chain from height 1 to the anchor.
+fn create_machine(config: &MachineConfig, history: &[RawBlock]) -> Machine {
+    let mut nodes = BTreeMap::from([(NodeRole::Enforcing, NodeProcess::new(history))]);
+    nodes.extend(config.has_border_node.then(|| (NodeRole::Border, NodeProcess::new(history))));
+    nodes.extend(config.has_final_only_node.then(|| (NodeRole::FinalOnly, NodeProcess::new(&[]))));
+    Machine { config: config.clone(), nodes, block_rate: 0.0, mining_generation: 0 }
+}
+
+fn create_stakes(config: &BitcoinConfig, nodes: &[Node<BitcoinChain>]) -> Vec<GenesisStake> {
+    let base = &config.base;
+    let create_stake = |index: usize| {
+        let stake = base.nodes[index].stake;
+        let key = nodes[index].key.as_deref().filter(|_| stake > 0)?;
+        let lock = StakeLock {
+            owner_key: create_owner(index).get_owner_key(),
+            lock_time: compute_lock_time(config.machines[index].lock_end),
+        };
+        Some(GenesisStake {
+            transaction_hash: hash_value("pawl/simulated-key", &(base.seed, index as u64)),
+            output_index: 0,
+            amount: Amount(stake * base.parameters.minimum_stake.0),
+            registration: create_registration(key, &lock.owner_key.compute_address()),
+            lock,
+        })
+    };
+    (0..nodes.len()).filter_map(create_stake).collect()
+}
+
+fn create_chain(config: &BitcoinConfig, nodes: &[Node<BitcoinChain>]) -> BitcoinChain {
+    let mut anchor = ModelNode::default().get_tip();
+    let mut history = Vec::new();
+    for _ in 0..config.anchor_height {
+        let block;
+        (anchor, block) = BlockBuilder::new(anchor, 0).mine_block();
+        history.push(block);
+    }
+    let genesis = BitcoinGenesis {
+        version: config.base.genesis_version,
+        name: format!("simulation {}", config.base.seed),
+        work_chain: WorkChain::BitcoinRegtest,
+        anchor,
+        time_ms: (START_TIME + config.genesis_time).as_millis() as u64,
+        parameters: config.base.parameters,
+        stakes: create_stakes(config, nodes),
+        recovery: None,
+    };
+    genesis.validate().expect("the configuration must give a valid genesis");
+    BitcoinChain {
+        genesis,
+        genesis_time: config.genesis_time,
+        payments_per_second: config.payments_per_second,
+        machines: config.machines.iter().map(|it| create_machine(it, &history)).collect(),
+        miners: Default::default(),
+        wallets: Wallets::new(&history[0]),
+        payments: Default::default(),
+        delivery: Default::default(),
+        checker: Checker::new(&history, nodes.len()),
+    }
+}
+
 impl BitcoinSimulation {
     /// Creates a network at time zero, with all processes started.
     ///
     /// # Panics
     /// If `config` gives an invalid genesis.
     pub fn new(config: BitcoinConfig) -> Self {
-        let base = &config.base;
-        let mut rng = ChaCha8Rng::seed_from_u64(base.seed);
-        let mut anchor = ModelNode::default().get_tip();
-        let mut history = Vec::new();
-        for _ in 0..config.anchor_height {
-            let block;
-            (anchor, block) = BlockBuilder::new(anchor, 0).mine_block();
-            history.push(block);
+        let mut simulation = Self::create_host(config.base.clone(), |_, nodes, _, _| {
+            let chain = create_chain(&config, nodes);
+            let chain_id = chain.genesis.compute_chain_id();
+            (chain, chain_id)
+        });
+        for (machine, node) in config.base.nodes.iter().enumerate() {
+            simulation.start_machine(machine, Medium::Intact);
+            simulation.set_block_rate(machine, node.block_rate);
         }
-        let (mut machines, mut stakes) = (Vec::new(), Vec::new());
-        for (index, (node, settings)) in base.nodes.iter().zip(&config.machines).enumerate() {
-            let seed = hash_value("pawl/simulated-key", &(base.seed, index as u64));
-            let key = node
-                .has_key
-                .then(|| Arc::new(FakeSecretKey::from_seed(&seed.0)) as Arc<dyn SecretKey>);
-            if let Some(key) = key.as_deref().filter(|_| node.stake > 0) {
-                let lock = StakeLock {
-                    owner_key: create_owner(index).get_owner_key(),
-                    lock_time: compute_lock_time(settings.lock_end),
-                };
-                stakes.push(GenesisStake {
-                    transaction_hash: seed,
-                    output_index: 0,
-                    amount: Amount(node.stake * base.parameters.minimum_stake.0),
-                    registration: create_registration(key, &lock.owner_key.compute_address()),
-                    lock,
-                });
-            }
-            let mut nodes = BTreeMap::from([(NodeRole::Enforcing, NodeProcess::new(&history))]);
-            nodes.extend(
-                settings.has_border_node.then(|| (NodeRole::Border, NodeProcess::new(&history))),
-            );
-            nodes.extend(
-                settings.has_final_only_node.then(|| (NodeRole::FinalOnly, NodeProcess::new(&[]))),
-            );
-            let guard = key.as_ref().map(|key| Signer::create_guard_record(&key.get_public_key()));
-            machines.push(Machine {
-                node_id: NodeId(key.as_ref().map_or(seed.0, |key| key.derive_transport_seed())),
-                key,
-                disk: Disk::new(guard, CpuMeter::default(), ChaCha8Rng::from_rng(&mut rng)),
-                process: None,
-                incarnation: 0,
-                nodes,
-                block_rate: 0.0,
-                mining_generation: 0,
-            });
+        simulation.schedule_task(Duration::ZERO, Task::SendDeposit);
+        if config.payments_per_second > 0.0 {
+            simulation.schedule_task(Duration::ZERO, Task::SendPayment);
         }
-        let genesis = BitcoinGenesis {
-            version: base.genesis_version,
-            name: format!("simulation {}", base.seed),
-            work_chain: WorkChain::BitcoinRegtest,
-            anchor,
-            time_ms: (START_TIME + config.genesis_time).as_millis() as u64,
-            parameters: base.parameters,
-            stakes,
-            recovery: None,
-        };
-        genesis.validate().expect("the configuration must give a valid genesis");
-        let mut simulation = Self {
-            now: Duration::ZERO,
-            queue: Queue::new(),
-            network: Network::new(base, ChaCha8Rng::from_rng(&mut rng)),
-            endpoints: BTreeMap::new(),
-            link_count: 0,
-            miners: Default::default(),
-            wallets: Wallets::new(&history[0]),
-            payments: Default::default(),
-            delivery: Default::default(),
-            checker: Checker::new(&history, machines.len()),
-            outcome: Outcome::default(),
-            machines,
-            genesis,
-            config,
-            rng,
-        };
-        for machine in 0..simulation.machines.len() {
-            simulation.start_process(machine, Medium::Intact);
-            simulation.set_block_rate(machine, simulation.config.base.nodes[machine].block_rate);
-        }
-        simulation.queue.push(Duration::ZERO, Task::SendDeposit);
-        if simulation.config.payments_per_second > 0.0 {
-            simulation.queue.push(Duration::ZERO, Task::SendPayment);
-        }
+        simulation.start_probes();
         simulation
     }
 }

@@ -80,55 +80,57 @@ impl Wallets {
 
 impl BitcoinSimulation {
     pub(super) fn send_deposit(&mut self) {
-        let traffic = &self.config.base.traffic;
+        let traffic = &self.config.traffic;
         let (rate, account_count) = (traffic.deposits_per_second, traffic.account_count);
-        if rate > 0.0 && !self.wallets.is_stopped {
+        if rate > 0.0 && !self.chain.wallets.is_stopped {
             let outputs = (0..self.rng.random_range(1..=MAX_DEPOSIT_OUTPUTS)).map(|_| {
                 create_output(
                     self.rng.random_range(0..account_count),
                     self.rng.random_range(1..1_000_000),
                 )
             });
-            let transaction = create_payment(self.wallets.take_outpoint(), outputs.collect());
-            self.wallets.add_deposit(self.now, transaction);
+            let transaction = create_payment(self.chain.wallets.take_outpoint(), outputs.collect());
+            self.chain.wallets.add_deposit(self.now, transaction);
         }
         self.broadcast_deposits();
         let time = self.now + self.draw_interval(if rate > 0.0 { rate } else { 1.0 });
-        self.queue.push(time, Task::SendDeposit);
+        self.schedule_task(time, Task::SendDeposit);
     }
 
     /// Like a wallet, sends a deposit again only after the node that accepted it has lost its mempool.
     fn broadcast_deposits(&mut self) {
-        let mut hashes = std::mem::take(&mut self.wallets.pending_hashes);
+        let mut hashes = std::mem::take(&mut self.chain.wallets.pending_hashes);
         hashes.retain(|hash| {
-            self.wallets.deposits[hash].final_at.is_none()
-                && !self.wallets.deposits[hash].is_double_spent
+            self.chain.wallets.deposits[hash].final_at.is_none()
+                && !self.chain.wallets.deposits[hash].is_double_spent
         });
         for hash in &hashes {
-            let get_node = |machine: usize| &self.machines[machine].nodes[&NodeRole::Enforcing];
-            let deposit = &self.wallets.deposits[hash];
+            let get_node =
+                |machine: usize| &self.chain.machines[machine].nodes[&NodeRole::Enforcing];
+            let deposit = &self.chain.wallets.deposits[hash];
             if deposit.entry.is_some_and(|(machine, count)| get_node(machine).start_count == count)
             {
                 continue;
             }
-            let machine = self.rng.random_range(0..self.machines.len());
+            let machine = self.rng.random_range(0..self.chain.machines.len());
             let (node, raw) = (get_node(machine), RawTransaction::encode(&deposit.transaction));
             let is_stake_lock = deposit.transaction.output[0].script_pubkey.is_p2wsh();
             if node.is_responsive(self.now)
-                && self.config.machines[machine].kind == MachineKind::Honest
+                && self.chain.machines[machine].config.kind == MachineKind::Honest
                 // `pawl stake lock` first asks the pawl node.
-                && (!is_stake_lock || self.machines[machine].process.is_some())
+                && (!is_stake_lock || self.nodes[machine].process.is_some())
             {
                 let entry = (machine, node.start_count);
                 let result = self
                     .call_node(machine, NodeRole::Enforcing, |node| node.send_transaction(&raw));
-                self.wallets
+                self.chain
+                    .wallets
                     .deposits
                     .entry(*hash)
                     .and_modify(|it| it.entry = result.map(|_| entry));
             }
         }
-        self.wallets.pending_hashes = hashes;
+        self.chain.wallets.pending_hashes = hashes;
     }
 
     /// Returns transactions that conflict with the first deposits in `blocks`, which are newest first.
@@ -136,13 +138,15 @@ impl BitcoinSimulation {
         let hashes = blocks
             .iter()
             .rev()
-            .flat_map(|block| self.checker.list_transactions(&block.hash))
+            .flat_map(|block| self.chain.checker.list_transactions(&block.hash))
             .map(|it| it.hash);
         let hashes = Vec::from_iter(
-            hashes.filter(|hash| self.wallets.deposits.contains_key(hash)).take(MAX_DOUBLE_SPENDS),
+            hashes
+                .filter(|hash| self.chain.wallets.deposits.contains_key(hash))
+                .take(MAX_DOUBLE_SPENDS),
         );
         let create_conflict = |hash| {
-            let deposit = self.wallets.deposits.get_mut(hash).expect("it was just found");
+            let deposit = self.chain.wallets.deposits.get_mut(hash).expect("it was just found");
             deposit.is_double_spent |= deposit.final_at.is_none();
             Transaction { output: vec![create_output(u64::MAX, 1)], ..deposit.transaction.clone() }
         };
@@ -150,21 +154,22 @@ impl BitcoinSimulation {
     }
 
     pub(super) fn lock_stake(&mut self, machine: usize, amount: u64, end: Duration) {
-        let (owner, (hash, index)) = (create_owner(machine), self.wallets.take_outpoint());
-        let key = self.machines[machine].key.as_deref().expect("a staker needs has_key");
+        let (owner, (hash, index)) = (create_owner(machine), self.chain.wallets.take_outpoint());
+        let key = self.nodes[machine].key.as_deref().expect("a staker needs has_key");
         let registration = create_registration(key, &owner.get_owner_key().compute_address());
         let funding = (OutPoint::new(to_node_hash(hash), index), Amount(amount));
         let transaction =
             owner.create_lock(funding, &registration, compute_lock_time(Some(end)), FeeRate::ZERO);
-        self.wallets
+        self.chain
+            .wallets
             .add_deposit(self.now, transaction.expect("amount must be above the dust limit"));
     }
 
     pub(super) fn report_double_signer(&mut self, machine: usize, offender: usize) {
-        let key = self.machines[offender].key.as_deref().expect("an offender needs has_key");
+        let key = self.nodes[offender].key.as_deref().expect("an offender needs has_key");
         let first = Checkpoint {
             height: 1,
-            ..Checkpoint::create_genesis(self.genesis.compute_chain_id(), Hash::ZERO)
+            ..Checkpoint::create_genesis(self.chain.genesis.compute_chain_id(), Hash::ZERO)
         };
         let second = Checkpoint { round: 1, ..first.clone() };
         let [first_signature, second_signature] =

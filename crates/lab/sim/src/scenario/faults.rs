@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Each adds one episode of faults that starts at the given time.
-const EPISODES: &[fn(&mut Generator, Duration)] = &[
+pub(super) const EPISODES: &[fn(&mut Generator, Duration)] = &[
     Generator::add_bad_links,
     Generator::add_node_lag,
     Generator::add_partitions,
@@ -28,10 +28,21 @@ const EPISODES: &[fn(&mut Generator, Duration)] = &[
     Generator::add_corruption,
 ];
 
+/// The episodes that a run beside Bitcoin-family nodes adds to its own restarts, pauses and lost disks.
+pub(super) const HOST_EPISODES: &[fn(&mut Generator, Duration)] = &[
+    Generator::add_bad_links,
+    Generator::add_node_lag,
+    Generator::add_partitions,
+    Generator::add_connection_resets,
+    Generator::add_disk_faults,
+    Generator::add_vote_loss,
+    Generator::add_outage_at_step,
+];
+
 impl Generator {
-    pub(super) fn add_faults(&mut self) {
+    pub(super) fn add_faults(&mut self, episodes: &[fn(&mut Generator, Duration)]) {
         let enabled_probability = self.draw_item(&[0.2, 0.5, 0.5, 1.0]);
-        for add_episode in EPISODES {
+        for add_episode in episodes {
             if self.draw_bool(enabled_probability) {
                 for _ in 0..self.draw_magnitude(1.0..8.0) as u32 {
                     let start = self.draw_time();

@@ -76,6 +76,25 @@ impl Generator {
     }
 }
 
+/// Draws the hardware in `config`, and returns faults of links, disks and hardware before `duration`.
+pub(crate) fn draw_host_faults(config: &mut Config, duration: Duration) -> Vec<(Duration, Action)> {
+    let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+    // Streams 0 to 2 belong to the simulation, its scenario and the Sybil peers.
+    rng.set_stream(3);
+    let mut generator = Generator {
+        rng,
+        scale: Scale::Small,
+        config: config.clone(),
+        actions: Vec::new(),
+        duration,
+        block_rate: config.nodes.iter().map(|node| node.block_rate).sum(),
+    };
+    generator.add_faults(faults::HOST_EPISODES);
+    generator.add_slow_hardware();
+    *config = generator.config;
+    generator.actions
+}
+
 impl Scenario {
     pub fn from_seed(seed: u64, scale: Scale) -> Self {
         Self::from_seed_and_version(seed, scale, pawl_certificate::PROTOCOL_VERSION)
@@ -94,7 +113,7 @@ impl Scenario {
             generator.add_lagging_miner();
         }
         generator.add_malicious_miner();
-        generator.add_faults();
+        generator.add_faults(faults::EPISODES);
         generator.add_slow_hardware();
         generator.add_proposer_guard_losses();
         generator.add_protocol_changes(newest_version);

@@ -15,8 +15,8 @@ use pawl_chain::Genesis;
 use pawl_history::{Event, Id};
 use pawl_signer::{GuardRecord, Signer};
 
-use super::Simulation;
-use crate::{Action, node::Node};
+use super::{Node, Simulation};
+use crate::Action;
 
 /// A committee, and the nodes whose keys may misbehave in it.
 struct Term {
@@ -77,7 +77,10 @@ impl Simulation {
     }
 
     fn count_faulty_seats(&self, term: &Term) -> u32 {
-        self.count_seats(term, term.malicious_owners.iter().chain(self.budget.lost_guards.keys()))
+        self.count_seats(
+            term,
+            term.malicious_owners.iter().chain(self.chain.budget.lost_guards.keys()),
+        )
     }
 
     /// Returns whether the key of `owner` can be faulty in `term`, in addition to those that are.
@@ -88,7 +91,7 @@ impl Simulation {
 
     /// Fills the newest term's budget with malicious keys.
     pub(super) fn assign_malicious_keys(&mut self) {
-        let mut term = self.budget.terms.pop().expect("there is always a current term");
+        let mut term = self.chain.budget.terms.pop().expect("there is always a current term");
         for (owner, node) in self.nodes.iter().enumerate() {
             let is_owner = node.key.is_some() && self.config.get_key_owner(owner) == owner;
             if is_owner && !node.is_honest && self.is_within_budget(&term, owner) {
@@ -99,7 +102,7 @@ impl Simulation {
         if 10 * seats >= 3 * total {
             self.outcome.coverage.increment("terms_with_30_percent_faulty_seats");
         }
-        self.budget.terms.push(term);
+        self.chain.budget.terms.push(term);
     }
 
     /// Follows the committees of `node`, if it is the first to execute its height.
@@ -108,37 +111,45 @@ impl Simulation {
             return;
         };
         let height = election.get_context().parent.height;
-        if height <= self.executed_height {
+        if height <= self.chain.executed_height {
             return;
         }
-        self.executed_height = height;
+        self.chain.executed_height = height;
         let current = election.get_context().committee.clone();
         let committees = [Some(current.clone()), election.get_upcoming_committee().cloned()];
         // Without a bound on faulty seats, nodes may be on different chains.
         let engine =
             self.nodes[node].get_engine().filter(|_| self.config.max_faulty_seats.is_some());
-        if let Some((name, description)) =
-            engine.and_then(|it| self.stake_checker.check_handoff(it, self.genesis.version))
+        if let Some((name, description)) = engine
+            .and_then(|it| self.chain.stake_checker.check_handoff(it, self.chain.genesis.version))
         {
             self.report_error(name, node, description);
         }
         let owners = Vec::from_iter((0..self.nodes.len()).map(|it| self.config.get_key_owner(it)));
         let could_misbehave =
-            Vec::from_iter(owners.iter().map(|&it| self.budget.may_misbehave(it)));
+            Vec::from_iter(owners.iter().map(|&it| self.chain.budget.may_misbehave(it)));
         let get_term = |committee: &Committee| committee.get_record().term;
         for committee in committees.into_iter().flatten() {
-            if self.budget.terms.iter().all(|term| get_term(&term.committee) < get_term(&committee))
+            if self
+                .chain
+                .budget
+                .terms
+                .iter()
+                .all(|term| get_term(&term.committee) < get_term(&committee))
             {
-                self.budget.terms.push(Term { committee, malicious_owners: BTreeSet::new() });
+                self.chain.budget.terms.push(Term { committee, malicious_owners: BTreeSet::new() });
                 self.restore_excess_guards();
                 self.assign_malicious_keys();
             }
         }
-        let ended_terms =
-            self.budget.terms.extract_if(.., |term| get_term(&term.committee) < get_term(&current));
-        self.budget.past_terms.extend(ended_terms);
+        let ended_terms = self
+            .chain
+            .budget
+            .terms
+            .extract_if(.., |term| get_term(&term.committee) < get_term(&current));
+        self.chain.budget.past_terms.extend(ended_terms);
         for (index, owner) in owners.into_iter().enumerate() {
-            if self.budget.may_misbehave(owner) != could_misbehave[index]
+            if self.chain.budget.may_misbehave(owner) != could_misbehave[index]
                 && !self.nodes[index].is_honest
             {
                 self.outcome.coverage.increment("malicious_role_changes");
@@ -147,7 +158,7 @@ impl Simulation {
                 // `create_process` sets the same bound.
                 if index != owner
                     && !could_misbehave[index]
-                    && let Some(height) = self.budget.find_last_honest_height(owner)
+                    && let Some(height) = self.chain.budget.find_last_honest_height(owner)
                 {
                     self.replace_guard(index, height);
                 }
@@ -159,12 +170,17 @@ impl Simulation {
     /// Repairs lost guards while they alone exceed the newest term's budget.
     fn restore_excess_guards(&mut self) {
         let limit = self.config.max_faulty_seats.unwrap_or(u32::MAX);
-        while self.budget.terms.last().is_some_and(|term| self.count_faulty_seats(term) > limit)
-            && let Some((node, _)) = self.budget.lost_guards.pop_first()
+        while self
+            .chain
+            .budget
+            .terms
+            .last()
+            .is_some_and(|term| self.count_faulty_seats(term) > limit)
+            && let Some((node, _)) = self.chain.budget.lost_guards.pop_first()
         {
             self.outcome.coverage.increment("guards_repaired");
-            let previous_index = self.budget.terms.len() - 2;
-            self.budget.terms[previous_index].malicious_owners.insert(node);
+            let previous_index = self.chain.budget.terms.len() - 2;
+            self.chain.budget.terms[previous_index].malicious_owners.insert(node);
             self.restart_with_repaired_guard(node, true);
         }
     }
@@ -173,7 +189,7 @@ impl Simulation {
     /// term, so that the key is faulty until then and correct from then on.
     fn restart_with_repaired_guard(&mut self, node: usize, needs_repair: bool) {
         self.stop_process(node, false);
-        if let Some(term) = self.budget.terms.last().filter(|_| needs_repair) {
+        if let Some(term) = self.chain.budget.terms.last().filter(|_| needs_repair) {
             self.replace_guard(node, term.committee.get_record().first_height - 1);
         }
         self.schedule_action(self.now, Action::start_intact(node));
@@ -199,22 +215,28 @@ impl Simulation {
             replacement.as_ref().and_then(|bytes| GuardRecord::from_bytes(bytes, &key).ok());
         let first_height = record.map_or(u64::MAX, |record| record.height);
         let is_exposed = |term: &Term| term.committee.get_record().last_height >= first_height;
-        let mut terms =
-            self.budget.past_terms.iter().filter(|term| is_exposed(term)).chain(&self.budget.terms);
-        if self.budget.lost_guards.contains_key(&node)
+        let mut terms = self
+            .chain
+            .budget
+            .past_terms
+            .iter()
+            .filter(|term| is_exposed(term))
+            .chain(&self.chain.budget.terms);
+        if self.chain.budget.lost_guards.contains_key(&node)
             || !terms.all(|term| self.is_within_budget(term, node))
         {
             return;
         }
-        for term in self.budget.past_terms.iter_mut().filter(|term| is_exposed(term)) {
+        for term in self.chain.budget.past_terms.iter_mut().filter(|term| is_exposed(term)) {
             term.malicious_owners.insert(node);
         }
         self.nodes[node].disk.lock_state().guard = replacement;
         // The key may have voted at the two heights after the newest that any node has executed.
-        self.budget.lost_guards.insert(node, self.executed_height + 2);
+        self.chain.budget.lost_guards.insert(node, self.chain.executed_height + 2);
         self.outcome.faults.increment(if is_rollback { "old_guard" } else { "missing_guard" });
         if is_rollback {
-            self.recorder
+            self.chain
+                .recorder
                 .record_event(self.now, Event::GuardRolledBack { key: Id::from_bytes(&key.0) });
         }
     }
@@ -225,13 +247,13 @@ impl Simulation {
         if self.config.max_faulty_seats.is_none() {
             return true;
         }
-        let (mut height, mut blocks) = (self.final_height, Vec::new());
+        let (mut height, mut blocks) = (self.chain.final_height, Vec::new());
         for record in self.nodes.iter().filter_map(Node::read_guard) {
             height = height.max(record.height.saturating_sub(1));
             let prepared = record.prepared.map(|value| value.checkpoint);
             let voted = prepared.into_iter().chain(record.lock.map(|lock| lock.checkpoint));
             // The required block of the final checkpoint is not final itself.
-            let open = voted.filter(|checkpoint| checkpoint.height >= self.final_height);
+            let open = voted.filter(|checkpoint| checkpoint.height >= self.chain.final_height);
             blocks.extend(open.flat_map(|it| it.required_block.into_iter().chain([it.pivot_hash])));
         }
         (0..self.nodes.len()).any(|other| {
@@ -252,16 +274,17 @@ impl Simulation {
 
     /// Returns the seats of the keys that have recovered from the loss of a guard to the budget.
     pub(super) fn release_recovered_guards(&mut self) {
-        for node in Vec::from_iter(self.budget.lost_guards.keys().copied()) {
+        for node in Vec::from_iter(self.chain.budget.lost_guards.keys().copied()) {
             if let Some(status) = self.query_status(node)
                 && status.signer.is_some_and(|signer| signer.state == SignerState::Active)
                 && self
+                    .chain
                     .budget
                     .lost_guards
                     .get(&node)
                     .is_some_and(|it| *it < status.checkpoint_height)
             {
-                self.budget.lost_guards.remove(&node);
+                self.chain.budget.lost_guards.remove(&node);
                 self.outcome.coverage.increment("guard_recoveries");
             }
         }
@@ -274,15 +297,16 @@ impl Simulation {
         let lacks_quorum = |term: &Term| {
             3 * self.count_seats(term, &owners) <= 2 * term.committee.get_total_seats()
         };
-        let is_lost = self.budget.terms.iter().all(lacks_quorum);
-        if std::mem::replace(&mut self.budget.is_quorum_lost, is_lost) != is_lost {
+        let is_lost = self.chain.budget.terms.iter().all(lacks_quorum);
+        if std::mem::replace(&mut self.chain.budget.is_quorum_lost, is_lost) != is_lost {
             // The miners may be stopped too, so no gap between blocks is too long.
             let lost = Event::QuorumLost { max_block_gap_ms: u32::MAX.into() };
-            self.recorder
+            self.chain
+                .recorder
                 .record_event(self.now, if is_lost { lost } else { Event::QuorumRestored });
             self.outcome
                 .coverage
-                .add_count("quorum_losses", (is_lost && self.final_height > 0).into());
+                .add_count("quorum_losses", (is_lost && self.chain.final_height > 0).into());
         }
     }
 }

@@ -5,21 +5,15 @@ use std::{sync::Arc, time::Duration};
 use pawl_certificate::{Announcement, Checkpoint, Committee, Seats};
 
 use super::Simulation;
+use crate::host::MAX_CLOCK_ORIGIN;
 
 /// The Unix time at simulated time zero. Random steps of the wall clock land on both sides of it.
 /// It exceeds the trusting period.
 pub(crate) const START_TIME: Duration = Duration::from_secs(1_000_000);
-/// Bounds the reading of a monotonic clock at simulated time zero, which each start draws again.
-pub(super) const MAX_CLOCK_ORIGIN: Duration = Duration::from_secs(1000);
 const MAX_TIME_LEAD: Duration = Duration::from_secs(600);
 const MAX_TIME_LAG: Duration = Duration::from_secs(86_400);
 
 impl Simulation {
-    pub(super) fn list_approved_changes(&self, node: usize) -> Vec<Announcement> {
-        let changes = self.config.changes.iter().filter(|(_, nodes)| nodes.contains(&node));
-        changes.map(|(change, _)| *change).collect()
-    }
-
     /// A handoff needs a quorum whose clocks are within a day (rule U2).
     pub(super) fn correct_wall_clocks(&mut self) {
         for node in &mut self.nodes {
@@ -39,13 +33,14 @@ impl Simulation {
     ) {
         let Checkpoint { height, time_ms, .. } = *checkpoint;
         if self
+            .chain
             .final_checkpoint
             .as_ref()
             .is_some_and(|(checked_height, ..)| height <= *checked_height)
         {
             return;
         }
-        let parent = self.final_checkpoint.replace((height, time_ms, committee.clone()));
+        let parent = self.chain.final_checkpoint.replace((height, time_ms, committee.clone()));
         let Some((parent_height, parent_time_ms, previous)) = parent else { return };
         // Crashes can omit events, so `parent` may be an earlier ancestor. Each quorum check applies
         // only if the committee that decided is known.
@@ -72,7 +67,7 @@ impl Simulation {
                 (change.version, change.get_effective_parameters()) == (record.version, parameters)
             };
             if !self.is_supported_by_quorum(&previous, |node| {
-                self.list_approved_changes(node).iter().any(is_change)
+                self.config.list_approved_changes(node).iter().any(is_change)
             }) {
                 self.report_error(
                     "Approval",

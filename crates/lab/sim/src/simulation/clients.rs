@@ -1,12 +1,16 @@
 //! The clients that send transactions.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, HashSet},
+    mem,
+    time::Duration,
+};
 
-use pawl_certificate::{Address, Amount, PublicKey, hash_value};
+use pawl_certificate::{Address, Amount, Hash, PublicKey, hash_value};
 use pawl_chain::{
     AccountKey, Action, Transaction, TransactionError, ledger::StateView, mempool::TransactionState,
 };
-use pawl_engine::Engine;
+use pawl_engine::{Engine, Protocol, SubmissionId};
 use pawl_history::{Event, Id, Submission};
 use pawl_observer::describe_transfer;
 use pawl_signer::create_registration;
@@ -42,11 +46,15 @@ pub(super) struct Clients {
     generation: u32,
     /// All nodes if empty.
     entry_nodes: Vec<usize>,
+    /// For each node, the requests that its engine has yet to answer.
+    submissions: Vec<BTreeMap<SubmissionId, Vec<usize>>>,
+    /// For each node, the transactions whose verification has been charged.
+    charged_transactions: Vec<HashSet<Hash>>,
     pub rng: ChaCha8Rng,
 }
 
 impl Clients {
-    pub fn new(accounts: Vec<AccountKey>, rng: ChaCha8Rng) -> Self {
+    pub fn new(accounts: Vec<AccountKey>, node_count: usize, rng: ChaCha8Rng) -> Self {
         let nonces = vec![0; accounts.len()];
         Self {
             accounts,
@@ -55,6 +63,8 @@ impl Clients {
             pending_locks: Vec::new(),
             generation: 0,
             entry_nodes: Vec::new(),
+            submissions: vec![BTreeMap::new(); node_count],
+            charged_transactions: vec![HashSet::new(); node_count],
             rng,
         }
     }
@@ -67,32 +77,34 @@ impl Clients {
 impl Simulation {
     /// Makes clients send their transactions only to `nodes`.
     pub fn set_entry_nodes(&mut self, nodes: &[usize]) {
-        self.clients.entry_nodes = nodes.to_vec();
+        self.chain.clients.entry_nodes = nodes.to_vec();
     }
 
     pub(super) fn set_deposit_rate(&mut self, deposits_per_second: f64) {
         self.config.traffic.deposits_per_second = deposits_per_second;
-        self.clients.generation += 1;
+        self.chain.clients.generation += 1;
         self.schedule_deposit();
     }
 
     fn schedule_deposit(&mut self) {
-        let sample = -(1.0 - self.clients.rng.random::<f64>()).ln();
+        let sample = -(1.0 - self.chain.clients.rng.random::<f64>()).ln();
         if let Ok(gap) =
             Duration::try_from_secs_f64(sample / self.config.traffic.deposits_per_second)
         {
-            self.queue
-                .push(self.now + gap, Task::CreateDeposit { generation: self.clients.generation });
+            self.schedule_task(
+                self.now + gap,
+                Task::CreateDeposit { generation: self.chain.clients.generation },
+            );
         }
     }
 
     pub(super) fn continue_traffic(&mut self, generation: u32) {
-        if generation == self.clients.generation {
+        if generation == self.chain.clients.generation {
             // A log-uniform index approximates a Zipf distribution.
             let bound = (self.config.traffic.account_count + 1) as f64;
-            let sender = bound.powf(self.clients.rng.random()) as u64 - 1;
+            let sender = bound.powf(self.chain.clients.rng.random()) as u64 - 1;
             let is_double_spent =
-                self.clients.rng.random_bool(self.config.traffic.double_spend_probability);
+                self.chain.clients.rng.random_bool(self.config.traffic.double_spend_probability);
             self.send_deposit(sender, is_double_spent);
             self.schedule_deposit();
         }
@@ -105,13 +117,13 @@ impl Simulation {
                 pawl_adversary::Strategy::PrivateFork(fork) if fork.double_spend_accounts.contains(&sender)))
         });
         for is_conflicting in [false, true].into_iter().take(1 + usize::from(is_double_spent)) {
-            let index = self.clients.requests.len() as u64;
+            let index = self.chain.clients.requests.len() as u64;
             let recipient = Address(hash_value("pawl/simulated-recipient", &(index % 16)).0);
-            let amount = Amount(self.clients.rng.random_range(1..1_000_000));
+            let amount = Amount(self.chain.clients.rng.random_range(1..1_000_000));
             let action = Action::Transfer { recipient, amount, memo: index.to_string() };
-            self.clients.nonces[sender as usize] -= u64::from(is_conflicting);
+            self.chain.clients.nonces[sender as usize] -= u64::from(is_conflicting);
             let index = self.create_request(sender, action);
-            let request = &mut self.clients.requests[index];
+            let request = &mut self.chain.clients.requests[index];
             (request.is_double_spent, request.is_conflicting) =
                 (is_double_spent || is_attacked, is_conflicting);
             self.submit_request(index);
@@ -119,7 +131,7 @@ impl Simulation {
     }
 
     fn create_request(&mut self, sender: u64, action: Action) -> usize {
-        let Clients { accounts, nonces, requests, .. } = &mut self.clients;
+        let Clients { accounts, nonces, requests, .. } = &mut self.chain.clients;
         let nonce = &mut nonces[sender as usize];
         let transaction =
             accounts[sender as usize].sign_transaction(&self.chain_id, *nonce, action);
@@ -137,11 +149,11 @@ impl Simulation {
     pub(super) fn create_lock_request(&mut self, node: usize, stake: u64) -> usize {
         let account = get_stake_account(&self.config, node);
         let key = self.nodes[node].key.clone().expect("a node that locks stake needs has_key");
-        let owner = self.clients.accounts[account as usize].get_address();
+        let owner = self.chain.clients.accounts[account as usize].get_address();
         let registration = Box::new(create_registration(&*key, &owner));
         let amount = Amount(stake * self.config.parameters.minimum_stake.0);
         let request = self.create_request(account, Action::LockStake { amount, registration });
-        self.clients.pending_locks.push((request, key.get_public_key()));
+        self.chain.clients.pending_locks.push((request, key.get_public_key()));
         request
     }
 
@@ -158,16 +170,18 @@ impl Simulation {
     pub(super) fn draw_responsive_node(&mut self) -> Option<usize> {
         let candidates = self.nodes.iter().enumerate();
         let candidates = candidates.filter(|(_, node)| node.is_honest && node.is_responsive());
-        candidates.map(|(index, _)| index).choose(&mut self.clients.rng)
+        candidates.map(|(index, _)| index).choose(&mut self.chain.clients.rng)
     }
 
     /// Sends the request to a random node, and retries until one accepts it or its nonce is final.
     pub(super) fn submit_request(&mut self, index: usize) {
-        let node = if self.clients.entry_nodes.is_empty() {
+        let node = if self.chain.clients.entry_nodes.is_empty() {
             self.draw_responsive_node()
         } else {
-            let nodes = self.clients.entry_nodes.iter().copied();
-            nodes.filter(|node| self.nodes[*node].is_responsive()).choose(&mut self.clients.rng)
+            let nodes = self.chain.clients.entry_nodes.iter().copied();
+            nodes
+                .filter(|node| self.nodes[*node].is_responsive())
+                .choose(&mut self.chain.clients.rng)
         };
         match node {
             Some(node) => self.request_turn(node, Turn::Submissions(vec![index])),
@@ -175,16 +189,31 @@ impl Simulation {
         }
     }
 
+    pub(super) fn charge_transactions(&mut self, node: usize, transactions: &[Transaction]) {
+        let charged = &mut self.chain.clients.charged_transactions[node];
+        let new_count = transactions.iter().filter(|it| charged.insert(it.get_hash())).count();
+        self.nodes[node].meter.add_cost(cost::TRANSACTION, new_count);
+    }
+
+    /// Fails the unanswered requests of a process that has ended.
+    pub(super) fn fail_requests(&mut self, node: usize, queued_requests: Vec<usize>) {
+        let submitted =
+            mem::take(&mut self.chain.clients.submissions[node]).into_values().flatten();
+        for request in submitted.chain(queued_requests) {
+            self.finish_request(request, node, Err(None));
+        }
+    }
+
     pub(super) fn deliver_requests(&mut self, node: usize, requests: &[usize]) {
         let transactions =
-            Vec::from_iter(requests.iter().map(|&index| self.clients.get_transaction(index)));
+            Vec::from_iter(requests.iter().map(|&index| self.chain.clients.get_transaction(index)));
         self.nodes[node].meter.add_cost(cost::SUBMISSION, transactions.len());
-        self.nodes[node].charge_transactions(&transactions);
+        self.charge_transactions(node, &transactions);
         let reading = self.nodes[node].read_clock(self.now);
         let engine = self.nodes[node].get_engine().expect("only a running process has turns");
         let result = engine.submit_transactions(reading, &transactions);
         match result {
-            Ok(id) => drop(self.nodes[node].submissions.insert(id, requests.to_vec())),
+            Ok(id) => drop(self.chain.clients.submissions[node].insert(id, requests.to_vec())),
             Err(_) => {
                 requests.iter().for_each(|&index| self.finish_request(index, node, Err(None)))
             }
@@ -197,7 +226,7 @@ impl Simulation {
             self.nodes[node].get_engine().and_then(Engine::poll_submission)
         {
             let requests =
-                self.nodes[node].submissions.remove(&id).expect("each id has one result");
+                self.chain.clients.submissions[node].remove(&id).expect("each id has one result");
             assert_eq!(requests.len(), results.len(), "submission {id} of node {node}");
             for (index, result) in requests.into_iter().zip(results) {
                 if matches!(result, Err(TransactionError::Overloaded { .. })) {
@@ -218,7 +247,7 @@ impl Simulation {
         if is_accepted {
             self.nodes[node].disk.lock_state().count_trigger(Trigger::Acceptance);
         }
-        let request = &mut self.clients.requests[index];
+        let request = &mut self.chain.clients.requests[index];
         request.accepting_node = is_accepted.then_some(node);
         let body = request.transaction.get_body();
         let is_nonce_final = |engine: &mut Engine| {
@@ -229,42 +258,46 @@ impl Simulation {
             && !request.is_conflicting
             && !self.nodes[node].get_engine().is_some_and(is_nonce_final)
         {
-            self.queue.push(
+            self.schedule_task(
                 self.now + retry_delay.unwrap_or(RETRY_INTERVAL),
                 Task::Submit { request: index },
             );
         }
+        let request = &self.chain.clients.requests[index];
         if let Some(transfer) = describe_transfer(node, &request.transaction) {
             let is_double_spent = request.is_double_spent;
             let submission =
                 Submission { is_deposit: true, is_accepted, is_double_spent, ..transfer };
-            self.recorder.record_event(request.created_at, Event::Submitted(submission));
+            self.chain.recorder.record_event(request.created_at, Event::Submitted(submission));
         }
     }
 
     /// Sends again what only the replaced disk of `node` may have held. No other fault makes a
     /// client repeat an accepted transaction.
     pub(super) fn resubmit_requests_of(&mut self, node: usize) {
-        for (index, request) in self.clients.requests.iter_mut().enumerate() {
+        for index in 0..self.chain.clients.requests.len() {
+            let request = &mut self.chain.clients.requests[index];
             if request.accepting_node.take_if(|accepting_node| *accepting_node == node).is_some() {
-                self.queue.push(self.now + RETRY_INTERVAL, Task::Submit { request: index });
+                self.schedule_task(self.now + RETRY_INTERVAL, Task::Submit { request: index });
             }
         }
     }
 
     /// Records the `lock_stake` transactions that are final on `node`.
     pub(super) fn record_final_locks(&mut self, node: usize) {
-        for (request, key) in self.clients.pending_locks.clone() {
-            let hash = self.clients.requests[request].transaction.get_hash();
+        for (request, key) in self.chain.clients.pending_locks.clone() {
+            let hash = self.chain.clients.requests[request].transaction.get_hash();
             let state = self.call_process(node, |process, _| {
                 let engine = process.get_engine();
                 Ok(engine.get_mempool().get_transaction_state(engine.get_ledger(), &hash)?)
             });
             if let Some(TransactionState::Final { checkpoint_height, .. }) = state.flatten() {
-                self.clients.pending_locks.retain(|&(other, _)| other != request);
+                self.chain.clients.pending_locks.retain(|&(other, _)| other != request);
                 self.outcome.coverage.increment("stake_locks_final");
                 let key = Id::from_bytes(&key.0);
-                self.recorder.record_event(self.now, Event::StakeLocked { key, checkpoint_height });
+                self.chain
+                    .recorder
+                    .record_event(self.now, Event::StakeLocked { key, checkpoint_height });
             }
         }
     }

@@ -8,6 +8,7 @@ use pawl_chain::{
     ledger::{Ledger, StateView},
     mempool::TransactionState,
 };
+use pawl_engine::Protocol;
 use pawl_observer::describe_credit;
 
 use super::Simulation;
@@ -55,8 +56,8 @@ impl Simulation {
     /// Lets the consumers of `node` credit what it reports final.
     pub(super) fn credit_deposits(&mut self, node: usize) {
         let height = self.nodes[node].final_height;
-        for index in 0..self.consumers.len() {
-            let Consumer { node: source, cursor, .. } = self.consumers[index];
+        for index in 0..self.chain.consumers.len() {
+            let Consumer { node: source, cursor, .. } = self.chain.consumers[index];
             if source != node || cursor >= height || !self.nodes[node].is_responsive() {
                 continue;
             }
@@ -71,14 +72,14 @@ impl Simulation {
                 return;
             };
             let Some(pages) = pages else { continue };
-            let consumer = &mut self.consumers[index];
+            let consumer = &mut self.chain.consumers[index];
             (consumer.cursor, consumer.advanced_at) = (height, self.now);
             for (checkpoint_height, receipts) in pages.into_iter().filter(|page| page.0 <= height) {
                 for receipt in receipts.iter().filter(|it| is_deposit(it)) {
                     consumer.credited.insert(receipt.transaction_hash, checkpoint_height);
                     *consumer.balances.entry(receipt.recipient).or_default() += receipt.amount.0;
                     let event = describe_credit(index as u32, receipt, checkpoint_height);
-                    self.recorder.record_event(self.now, event);
+                    self.chain.recorder.record_event(self.now, event);
                 }
             }
         }
@@ -90,9 +91,10 @@ impl Simulation {
         if self.config.nodes[node].retention.is_some() {
             return self.audit_pruned_ledger(node);
         }
-        self.consumers.push(Consumer::new(node));
+        self.chain.consumers.push(Consumer::new(node));
         self.credit_deposits(node);
-        let Some((engine, consumer)) = self.nodes[node].get_engine().zip(self.consumers.last())
+        let Some((engine, consumer)) =
+            self.nodes[node].get_engine().zip(self.chain.consumers.last())
         else {
             return;
         };
@@ -124,7 +126,8 @@ impl Simulation {
 
     /// Compares the final balances of `node`, which lacks old receipts, with the first consumer's credits.
     fn audit_pruned_ledger(&mut self, node: usize) {
-        let Some((engine, consumer)) = self.nodes[node].get_engine().zip(self.consumers.first())
+        let Some((engine, consumer)) =
+            self.nodes[node].get_engine().zip(self.chain.consumers.first())
         else {
             return;
         };
@@ -145,9 +148,9 @@ impl Simulation {
 
     /// Moves each consumer whose node is down or behind to another node.
     pub(super) fn check_consumers(&mut self) {
-        for index in 0..self.consumers.len() {
-            let consumer = &mut self.consumers[index];
-            if consumer.cursor >= self.final_height {
+        for index in 0..self.chain.consumers.len() {
+            let consumer = &mut self.chain.consumers[index];
+            if consumer.cursor >= self.chain.final_height {
                 consumer.advanced_at = self.now;
             }
             let is_stalled = self.now > consumer.advanced_at + FAILOVER_TIMEOUT;
@@ -155,9 +158,9 @@ impl Simulation {
                 && let Some(node) = self.draw_responsive_node()
             {
                 self.outcome.coverage.increment("consumer_failovers");
-                self.consumers[index].node = node;
+                self.chain.consumers[index].node = node;
             }
-            self.credit_deposits(self.consumers[index].node);
+            self.credit_deposits(self.chain.consumers[index].node);
         }
     }
 }

@@ -34,8 +34,8 @@ impl Simulation {
         let probability = self.network.conditions.corruption_probability;
         let is_attack = probability > 0.0
             && self.nodes[receiver].is_honest
-            && (self.is_malicious_miner(sender)
-                || self.budget.may_misbehave(self.config.get_key_owner(sender))
+            && (self.config.is_malicious_miner(sender)
+                || self.chain.budget.may_misbehave(self.config.get_key_owner(sender))
                     && !self.nodes[sender].is_honest);
         let rng = &mut self.network.rng;
         if !is_attack || !rng.random_bool(probability) {
@@ -67,10 +67,10 @@ impl Simulation {
             self.network.next_header_corruption_at = self.now + HEADER_CORRUPTION_INTERVAL;
         }
         for header in new_headers {
-            let observer = &self.nodes[sender].observer;
+            let observer = &self.chain.observers[sender];
             let event =
                 observer.describe_block(&header.compute_hash(), &header.parent_hash, header.height);
-            self.recorder.record_event(self.now, event);
+            self.chain.recorder.record_event(self.now, event);
         }
         self.outcome.faults.increment("corrupted_frame");
         *messages = corrupted;

@@ -15,7 +15,8 @@ use pawl_certificate::Committee;
 use pawl_engine::{LeaseMessage, LeaseProofMessage, LinkMessage, Message};
 use pawl_signer::compute_lease_hash;
 
-use super::{Simulation, sybil_peers::create_false_echo};
+use super::Simulation;
+use crate::host::create_false_echo;
 
 /// The bound in docs/rpc.md.
 const MAX_STALENESS: Duration = Duration::from_secs(5);
@@ -63,7 +64,7 @@ impl FreshnessChecker {
 impl Simulation {
     /// Samples each node's height, and whether it has a fault. Runs once a second.
     pub(super) fn sample_freshness(&mut self) {
-        let (network, checker) = (&self.network, &mut self.freshness);
+        let (network, checker) = (&self.network, &mut self.chain.freshness);
         let has_network_fault = network.partition.is_some()
             || network.filter.is_some()
             || network.conditions.loss_probability > 0.0
@@ -121,7 +122,7 @@ impl Simulation {
                 let quorum_time = self.find_successor_time_of_quorum(node, status);
                 quorum_time.into_iter().chain(self.find_successor_time_of_peers(node, height)).min()
             }
-            false => self.freshness.network_times.get_successor_time(height),
+            false => self.chain.freshness.network_times.get_successor_time(height),
         };
         let Some(superseded_at) = superseded_at else { return };
         self.outcome.coverage.add_count("freshness_checks_with_faulty_keys", has_faulty_key.into());
@@ -149,7 +150,7 @@ impl Simulation {
         let height = status.checkpoint_height;
         let committee = self.get_engine(node)?.get_checkpoints().get_committee().clone();
         let mut term = committee.get_record().term;
-        self.freshness.committees.entry(term).or_insert_with(|| committee.clone());
+        self.chain.freshness.committees.entry(term).or_insert_with(|| committee.clone());
         // A restored guard makes an honest key attest falsely.
         if !committee.covers_height(height + 1) || self.outcome.faults.get_count("old_guard") > 0 {
             return None;
@@ -160,12 +161,13 @@ impl Simulation {
         let mut time = Duration::ZERO;
         // A lease from before a handoff rests on the seats of the previous committee.
         loop {
-            let committee = self.freshness.committees.get(&term)?.clone();
+            let committee = self.chain.freshness.committees.get(&term)?.clone();
             time = time.max(self.find_quorum_time(&committee, height)?);
             let Some(before_handoff) = committee.get_record().first_height.checked_sub(2) else {
                 return Some(time);
             };
-            let handoff_at = self.freshness.node_times[node].get_successor_time(before_handoff);
+            let handoff_at =
+                self.chain.freshness.node_times[node].get_successor_time(before_handoff);
             if issued_at >= handoff_at.unwrap_or(self.now) {
                 return Some(time);
             }
@@ -178,7 +180,7 @@ impl Simulation {
         let mut times = BTreeMap::new();
         for (index, machine) in self.nodes.iter().enumerate() {
             let Some(key) = self.get_public_key(index) else { continue };
-            let time = self.freshness.node_times[index].get_successor_time(height);
+            let time = self.chain.freshness.node_times[index].get_successor_time(height);
             let time = time.filter(|_| machine.is_honest).unwrap_or(Duration::MAX);
             let latest_time = times.entry(key).or_insert(time);
             *latest_time = time.max(*latest_time);
@@ -197,7 +199,7 @@ impl Simulation {
 
     /// Returns since when an honest peer has had the checkpoint after `height`, and could send it to `node`.
     fn find_successor_time_of_peers(&self, node: usize, height: u64) -> Option<Duration> {
-        let FreshnessChecker { node_times, fault_times, .. } = &self.freshness;
+        let FreshnessChecker { node_times, fault_times, .. } = &self.chain.freshness;
         let peers = self.transport.iter_subscriptions(node);
         let times =
             peers.filter(|(peer, _)| self.nodes[*peer].is_honest).filter_map(|(peer, time)| {

@@ -28,7 +28,7 @@ impl Simulation {
             if !simulation.is_everything_credited(&mut credited_count) {
                 return false;
             }
-            let height = *final_height.get_or_insert(simulation.final_height);
+            let height = *final_height.get_or_insert(simulation.chain.final_height);
             honest_nodes.iter().all(|&node| simulation.is_recovered(node, height))
         });
         if !is_settled && self.outcome.errors.is_empty() {
@@ -40,8 +40,8 @@ impl Simulation {
             self.audit_ledger(node);
         }
         let live_nodes = honest_nodes.into_iter().map(|node| node as u32).collect();
-        let consumer_count = self.consumers.len() as u32;
-        self.recorder.record_event(self.now, Event::Ended { live_nodes, consumer_count });
+        let consumer_count = self.chain.consumers.len() as u32;
+        self.chain.recorder.record_event(self.now, Event::Ended { live_nodes, consumer_count });
         self.create_outcome()
     }
 
@@ -51,7 +51,7 @@ impl Simulation {
         self.set_deposit_rate(0.0);
         let mut credited_count = 0;
         if !self.wait_until(timeout, |it| it.is_everything_credited(&mut credited_count)) {
-            let request_count = self.clients.requests.len();
+            let request_count = self.chain.clients.requests.len();
             self.outcome.errors.push(format!(
                 "Stall: request {credited_count} of {request_count} is not credited after {timeout:?}"
             ));
@@ -60,22 +60,22 @@ impl Simulation {
 
     /// Judges the run so far, without a healed phase. P6 is then reported as violated.
     pub fn create_outcome(mut self) -> Outcome {
-        self.outcome.report = self.recorder.checker.create_report();
+        self.outcome.report = self.chain.recorder.checker.create_report();
         self.outcome.duration = self.now;
-        self.outcome.fingerprint = self.recorder.fingerprint;
+        self.outcome.fingerprint = self.chain.recorder.fingerprint;
         self.outcome
     }
 
     /// `credited_count` is the length of the prefix of the requests that is known to be settled.
     fn is_everything_credited(&self, credited_count: &mut usize) -> bool {
-        let settled = self.clients.requests[*credited_count..].iter().take_while(|request| {
+        let settled = self.chain.clients.requests[*credited_count..].iter().take_while(|request| {
             let (hash, body) = (request.transaction.get_hash(), request.transaction.get_body());
             request.is_double_spent
                 || !matches!(body.action, ChainAction::Transfer { .. })
-                || self.consumers.iter().all(|consumer| consumer.credited.contains_key(&hash))
+                || self.chain.consumers.iter().all(|consumer| consumer.credited.contains_key(&hash))
         });
         *credited_count += settled.count();
-        *credited_count == self.clients.requests.len()
+        *credited_count == self.chain.clients.requests.len()
     }
 
     /// Returns whether `node` has finalized `height` and, if its key has stake, votes again.

@@ -3,36 +3,22 @@
 use std::time::Duration;
 
 use pawl_adversary::Activity;
-use pawl_agreement::VoteKind;
 use pawl_api::Status;
 use pawl_certificate::Certificate;
-use pawl_engine::{ConnectionId, Event};
+use pawl_engine::{Event, Protocol};
 use pawl_history::Event as HistoryEvent;
 
 use super::Simulation;
-use crate::{Role, Trigger};
-
-/// The starts of the reasons for which one honest node may disconnect another.
-const BENIGN_DISCONNECT_REASONS: &[&str] = &[
-    "no message for",
-    "the link is no longer needed",
-    "too many",
-    "the handshake timed out",
-    "the peer has no room",
-    "no room for",
-    "connected to itself",
-    "duplicate link",
-];
 
 impl Simulation {
     /// `turn_end` is when the turn that emitted `event` ends, and its frames leave.
     pub(super) fn observe_event(&mut self, node: usize, event: Event, turn_end: Duration) {
         let is_honest = self.nodes[node].is_honest;
-        for event in self.nodes[node].observer.describe_event(&event) {
+        for event in self.chain.observers[node].describe_event(&event) {
             // A block exists from the end of the turn that mines it, and its delay starts no earlier.
             let is_block = matches!(event, HistoryEvent::BlockMined { .. });
             let time = if is_block { turn_end } else { self.now };
-            self.recorder.record_event(time.max(self.now), event);
+            self.chain.recorder.record_event(time.max(self.now), event);
         }
         if let Event::BlockMined { hash, .. } | Event::BlockReceived { hash, .. } = event {
             self.nodes[node].disk.lock_state().record_block(hash);
@@ -41,8 +27,8 @@ impl Simulation {
             Event::BlockMined { transaction_count, .. } => {
                 self.outcome.coverage.add_count("mined_transactions", transaction_count as u64);
             }
-            Event::BlockReceived { hash, .. } if !self.is_malicious_miner(node) => {
-                self.recorder.record_receipt(self.now, &hash)
+            Event::BlockReceived { hash, .. } if !self.config.is_malicious_miner(node) => {
+                self.chain.recorder.record_receipt(self.now, &hash)
             }
             Event::Reorg { depth } if is_honest => {
                 self.outcome.coverage.increment(if depth < 10 {
@@ -57,21 +43,12 @@ impl Simulation {
             }
             Event::ForkRefused(_) if is_honest => self.outcome.coverage.increment("forks_refused"),
             Event::Finalized { certificate, committee } => {
-                self.nodes[node].final_height = certificate.checkpoint.height;
-                self.nodes[node].disk.lock_state().count_trigger(Trigger::FinalityReport);
                 if is_honest {
-                    self.recorder.record_certificate(self.now, &certificate, &committee);
+                    self.chain.recorder.record_certificate(self.now, &certificate, &committee);
                 }
                 self.check_signer_policies(node, &certificate.checkpoint, &committee);
-                if certificate.checkpoint.height > self.final_height {
+                if certificate.checkpoint.height > self.chain.final_height {
                     self.observe_new_checkpoint(&certificate);
-                }
-            }
-            Event::Signed { kind, .. } => {
-                let mut disk = self.nodes[node].disk.lock_state();
-                disk.count_trigger(Trigger::Signature);
-                if kind == VoteKind::Propose {
-                    disk.count_trigger(Trigger::Proposal);
                 }
             }
             Event::MemberIgnored { member, reason } => {
@@ -88,20 +65,18 @@ impl Simulation {
             Event::Conflict { reason } if is_honest => {
                 self.outcome.coverage.increment("conflicts");
                 let (description, nodes) = (reason.to_string(), vec![node as u32]);
-                self.recorder.record_event(self.now, HistoryEvent::Fault { description, nodes });
+                self.chain
+                    .recorder
+                    .record_event(self.now, HistoryEvent::Fault { description, nodes });
             }
             _ => {}
         }
     }
 
-    pub(super) fn is_malicious_miner(&self, node: usize) -> bool {
-        matches!(self.config.nodes[node].role, Role::MaliciousMiner(_))
-    }
-
     fn observe_new_checkpoint(&mut self, certificate: &Certificate) {
         let checkpoint = &certificate.checkpoint;
-        self.final_height = checkpoint.height;
-        self.freshness.record_height(self.now, checkpoint.height);
+        self.chain.final_height = checkpoint.height;
+        self.chain.freshness.record_height(self.now, checkpoint.height);
         if checkpoint.required_block.is_some() {
             self.outcome.defense_start.get_or_insert(self.now);
         }
@@ -118,53 +93,22 @@ impl Simulation {
         }
     }
 
-    /// Runs after the outputs of an input with which `node` finalized a checkpoint.
-    pub(super) fn handle_new_finality(&mut self, node: usize) {
-        if self.nodes[node].is_honest {
-            self.record_final_locks(node);
-            self.check_pruning(node);
-            self.credit_deposits(node);
-        }
-    }
-
-    /// An honest node must never blame another for what it sent.
-    pub(super) fn observe_disconnect(
-        &mut self,
-        node: usize,
-        connection: ConnectionId,
-        reason: &str,
-    ) {
-        let remote = self.transport.get_remote_node(connection);
-        if BENIGN_DISCONNECT_REASONS.iter().any(|start| reason.starts_with(start)) {
-            return;
-        }
-        if !self.nodes[remote].is_honest {
-            self.outcome.coverage.increment("malicious_peers_disconnected");
-        } else if self.nodes[node].is_honest && self.config.max_faulty_seats.is_some() {
-            self.report_error(
-                "FalseBlame",
-                node,
-                format!("disconnected honest node {remote}: {reason}"),
-            );
-        }
-    }
-
     pub(super) fn collect_adversary_reports(&mut self, node: usize) {
         while let Some(report) = self.nodes[node].process.as_mut().and_then(|it| it.poll_report()) {
             self.print_trace(node, &report);
-            if let Some(event) = self.nodes[node].observer.describe_activity(&report.activity) {
-                self.recorder.record_event(self.now, event);
+            if let Some(event) = self.chain.observers[node].describe_activity(&report.activity) {
+                self.chain.recorder.record_event(self.now, event);
             }
             let name = match report.activity {
                 Activity::BlockMined { block, .. } => {
                     // A signer may be honest in a later term, so its own blocks count as public.
-                    if self.is_malicious_miner(node) {
-                        self.recorder.withhold_block(block.hash);
+                    if self.config.is_malicious_miner(node) {
+                        self.chain.recorder.withhold_block(block.hash);
                     }
                     continue;
                 }
                 Activity::CheckpointSigned { height, .. } => {
-                    if self.budget.is_honest_at(node, height) {
+                    if self.chain.budget.is_honest_at(node, height) {
                         let message =
                             format!("forged votes at height {height}, outside the budget");
                         self.report_error("FaultBound", node, message);
@@ -195,15 +139,15 @@ impl Simulation {
         self.record_unreported_certificates(node, status.checkpoint_height)?;
         self.nodes[node].final_height = status.checkpoint_height;
         // A crash may have omitted the event.
-        self.final_height = self.final_height.max(status.checkpoint_height);
-        self.freshness.record_height(self.now, status.checkpoint_height);
+        self.chain.final_height = self.chain.final_height.max(status.checkpoint_height);
+        self.chain.freshness.record_height(self.now, status.checkpoint_height);
         // A client's query waits until the executed checkpoints are durable.
         if is_durable && self.nodes[node].is_honest {
             self.check_freshness(node, &status);
         }
         if self.nodes[node].is_honest {
-            let event = self.nodes[node].observer.describe_status(&status);
-            self.recorder.record_event(self.now, event);
+            let event = self.chain.observers[node].describe_status(&status);
+            self.chain.recorder.record_event(self.now, event);
         }
         Some(status)
     }
@@ -218,20 +162,9 @@ impl Simulation {
                 Ok(chain.get_certificate(height)?.zip(chain.get_committee(height)?))
             })?;
             if let Some((certificate, committee)) = stored {
-                self.recorder.record_certificate(self.now, &certificate, &committee);
+                self.chain.recorder.record_certificate(self.now, &certificate, &committee);
             }
         }
         Some(())
-    }
-
-    /// Queries one random node, and restarts those whose disk has failed under a running process.
-    pub(super) fn probe_nodes(&mut self) {
-        if let Some(node) = self.draw_responsive_node() {
-            self.query_status(node);
-        }
-        self.release_recovered_guards();
-        for node in 0..self.nodes.len() {
-            self.stop_failing_node(node);
-        }
     }
 }

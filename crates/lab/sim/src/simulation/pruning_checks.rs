@@ -16,14 +16,14 @@ impl Simulation {
     pub(super) fn reset_pruning_check(&mut self, node: usize) {
         let Some(engine) = self.nodes[node].get_engine() else { return };
         let first_height = engine.get_certificates().get_first_retained_height();
-        self.pruning_checker.initial_heights.insert(node, first_height);
+        self.chain.pruning_checker.initial_heights.insert(node, first_height);
         self.check_pruning(node);
     }
 
     pub(super) fn check_pruning(&mut self, node: usize) {
         let is_honest = self.nodes[node].is_honest;
         let Some(engine) = self.nodes[node].get_engine().filter(|_| is_honest) else { return };
-        let PruningChecker { archived_height, initial_heights } = &mut self.pruning_checker;
+        let PruningChecker { archived_height, initial_heights } = &mut self.chain.pruning_checker;
         if self.config.nodes[node].retention.is_none() {
             *archived_height = engine.get_checkpoints().get_executed().height.max(*archived_height);
             return;

@@ -45,7 +45,7 @@ fn fork_of_20000_blocks_reaches_no_enforcing_node() {
     config.machines[4].kind = MachineKind::Nonenforcing;
     let mut simulation = BitcoinSimulation::new(config);
     simulation.run_for(seconds(30));
-    let stored_bytes = simulation.count_stored_bytes(0);
+    let stored_bytes = simulation.count_disk_bytes(0);
     simulation.apply_action(BitcoinAction::ReleaseFork { depth: 30, lead: 20_000 });
     simulation.run_for(seconds(20));
 
@@ -55,7 +55,7 @@ fn fork_of_20000_blocks_reaches_no_enforcing_node() {
         assert!(simulation.get_node(machine, NodeRole::Enforcing).count_blocks() < 300);
         assert!(get_status(&simulation, machine).finality_lag_ms < 3000);
     }
-    assert!(simulation.count_stored_bytes(0) < 2 * stored_bytes);
+    assert!(simulation.count_disk_bytes(0) < 2 * stored_bytes);
     let forks = simulation.get_gadget(0).unwrap().get_backend().get_refused_forks();
     assert!(forks.iter().any(|fork| fork.tip_height > 20_000), "{forks:?}");
     finish_run(simulation);

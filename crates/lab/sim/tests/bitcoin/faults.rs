@@ -124,9 +124,9 @@ fn empty_machine_gets_the_anchors_ancestors_and_the_blocks_that_only_nodes_keep(
     simulation.apply_action(Kill { machine: 4, is_power_loss: false });
     simulation.apply_action(KillNode { machine: 4, role: ENFORCING });
     simulation.run_for(seconds(3595));
-    let stored_bytes = simulation.count_stored_bytes(0);
+    let stored_bytes = simulation.count_disk_bytes(0);
     simulation.run_for(seconds(10));
-    assert!(simulation.count_stored_bytes(0) < stored_bytes, "the hourly flush frees the bodies");
+    assert!(simulation.count_disk_bytes(0) < stored_bytes, "the hourly flush frees the bodies");
 
     let final_height = get_status(&simulation, 0).finalized_height;
     simulation.apply_action(StartNode { machine: 4, role: ENFORCING, disk: NodeDisk::Empty });
@@ -210,11 +210,11 @@ fn process_that_restarts_within_each_flush_interval_deletes_final_bodies() {
     let mut simulation = BitcoinSimulation::new(create_config(seconds(3), 0));
     for _ in 0..2 {
         simulation.run_for(seconds(30));
-        let stored_bytes = simulation.count_stored_bytes(0);
+        let stored_bytes = simulation.count_disk_bytes(0);
         simulation.apply_action(Kill { machine: 0, is_power_loss: false });
         simulation.apply_action(Start { machine: 0, disk: Medium::Intact });
         simulation.run_for(seconds(1));
-        assert!(simulation.count_stored_bytes(0) < stored_bytes);
+        assert!(simulation.count_disk_bytes(0) < stored_bytes);
     }
     finish_run(simulation);
 }

@@ -48,7 +48,7 @@ fn finish_run(simulation: BitcoinSimulation) -> Outcome {
 
 #[test]
 fn random_faults_break_no_promise() {
-    let campaign = run_bitcoin_campaign(0..8, |_, _| true);
+    let campaign = run_bitcoin_campaign(0..12, |_, _| true);
     assert!(campaign.failed_seeds.is_empty(), "{:#?}", campaign.failed_seeds);
     for name in [
         "forks_refused",
@@ -60,6 +60,9 @@ fn random_faults_break_no_promise() {
         "transactions_failed",
     ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
+    }
+    for name in ["connection_resets", "crash_at_write", "disk_error", "slow_disk", "vote_loss"] {
+        assert!(campaign.faults.get_count(name) > 0, "no seed injected {name}");
     }
 }
 

@@ -48,7 +48,7 @@ fn flood_of_invalid_messages_costs_the_node_bounded_work_and_delays_no_deposit()
     simulation.run_for(seconds(10));
     let (request_count, stored_bytes) = (
         simulation.get_outcome().messages.get_count("node_requests"),
-        simulation.count_stored_bytes(0),
+        simulation.count_disk_bytes(0),
     );
     for index in 0..5000 {
         for message in create_messages(simulation.get_node(0, NodeRole::Enforcing).get_tip(), index)
@@ -59,7 +59,7 @@ fn flood_of_invalid_messages_costs_the_node_bounded_work_and_delays_no_deposit()
     }
     let added_count = simulation.get_outcome().messages.get_count("node_requests") - request_count;
     assert!(added_count < 2000, "50,000 messages caused {added_count} requests");
-    assert!(simulation.count_stored_bytes(0) < stored_bytes + 100_000);
+    assert!(simulation.count_disk_bytes(0) < stored_bytes + 100_000);
     assert!(get_status(&simulation, 0).finality_lag_ms < 3000);
     let wait = finish_run(simulation).report.compute_excess_wait(10_000_000..);
     assert!(wait.max < 5.0, "{wait:?}");

@@ -10,6 +10,7 @@ use pawl_adversary::{
 use pawl_certificate::hash_value;
 use pawl_chain::Transaction;
 use pawl_engine::Engine;
+use pawl_engine::Protocol;
 use pawl_node::{StartContext, signer_files::unlock_keystore};
 use pawl_signer::SecretKey;
 
@@ -55,7 +56,7 @@ impl Change {
                 miner.add_private_transactions(vec![transaction]);
             }
             (Change::SetHashRate(hash_rate), participant) => {
-                participant.get_protocol_mut().get_engine().set_hash_rate(now, hash_rate);
+                participant.get_engine().set_hash_rate(now, hash_rate);
             }
             (Change::SetClockOffset { offset_ms }, participant) => {
                 let offset = Duration::from_millis(offset_ms.unsigned_abs());
@@ -64,7 +65,7 @@ impl Change {
                 } else {
                     unix_origin + offset
                 };
-                participant.get_protocol_mut().get_engine().set_unix_time_origin(origin);
+                participant.get_engine().set_unix_time_origin(origin);
             }
             _ => {}
         }

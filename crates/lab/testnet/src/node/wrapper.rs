@@ -132,11 +132,11 @@ impl ScenarioNode {
 
     fn deliver_input(&mut self, input: Input) -> Result<(), EngineError> {
         let time = self.get_time();
-        let protocol = self.participant.get_protocol_mut();
+        let protocol = &mut self.participant;
         protocol.handle_input(time.saturating_sub(self.origin), input)?;
         if self.records_tips {
             let end_time = self.get_time();
-            let engine = self.participant.get_protocol_mut().get_engine();
+            let engine = self.participant.get_engine();
             self.observer.record_tip(end_time, end_time - time, engine);
         }
         self.collect_outputs();
@@ -146,7 +146,7 @@ impl ScenarioNode {
     /// Records the participant's outputs and passes them to the shaper.
     fn collect_outputs(&mut self) {
         let time = self.get_time();
-        while let Some(output) = self.participant.get_protocol_mut().poll_output() {
+        while let Some(output) = self.participant.poll_output() {
             match &output {
                 Output::Event(event) => self.observer.observe_event(time, event),
                 Output::Send { messages, .. } => {
@@ -203,13 +203,13 @@ impl ScenarioNode {
             self.apply_change(time, change);
         }
         if self.next_view_time <= time {
-            let engine = self.participant.get_protocol_mut().get_engine();
+            let engine = self.participant.get_engine();
             self.observer.record_view(time, self.next_view_time - self.run_start, engine)?;
             self.schedule_view(time);
         }
         if self.next_sample_time <= time {
             let now = self.get_time().saturating_sub(self.origin);
-            let status = self.participant.get_protocol_mut().get_engine().report_status(now)?;
+            let status = self.participant.get_engine().report_status(now)?;
             self.collect_outputs();
             self.observer.record_sample(self.get_time(), &status).map_err(convert_error)?;
             for ((fault_index, counter), count) in self.shaper.take_counts() {
@@ -223,6 +223,9 @@ impl ScenarioNode {
 }
 
 impl Protocol for ScenarioNode {
+    type Backend = pawl_engine::DagBackend;
+    type Engine = Engine;
+
     fn handle_input(&mut self, _now: Duration, input: Input) -> Result<(), EngineError> {
         self.failure.take().map_or(Ok(()), Err)?;
         let time = self.get_time();
@@ -236,8 +239,7 @@ impl Protocol for ScenarioNode {
             self.shaper.push_input(time, input);
         } else if self.get_task_deadline() <= time {
             self.run_due_tasks(time)?;
-        } else if self.participant.get_protocol().get_deadline() <= time.saturating_sub(self.origin)
-        {
+        } else if self.participant.get_deadline() <= time.saturating_sub(self.origin) {
             self.deliver_input(input)?;
         }
         self.drain_shaper()
@@ -258,10 +260,10 @@ impl Protocol for ScenarioNode {
         }
         let own_time =
             self.get_task_deadline().min(self.shaper.get_deadline().unwrap_or(Duration::MAX));
-        own_time.saturating_sub(self.origin).min(self.participant.get_protocol().get_deadline())
+        own_time.saturating_sub(self.origin).min(self.participant.get_deadline())
     }
 
     fn get_engine(&mut self) -> &mut Engine {
-        self.participant.get_protocol_mut().get_engine()
+        self.participant.get_engine()
     }
 }

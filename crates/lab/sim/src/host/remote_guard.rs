@@ -6,10 +6,10 @@ use std::{
     time::Duration,
 };
 
-use pawl_engine::{Completion, EngineError, Input, Protocol};
+use pawl_gadget::{Completion, EngineError, Input, Protocol};
 use pawl_signer::{GuardClient, GuardEvent, GuardServer, SignRequest, Signer};
 
-use super::{Simulation, Task};
+use super::{SimulatedChain, Simulator, Task};
 
 const LINK_DELAY: Duration = Duration::from_millis(2);
 /// The time after which a node gives up a call that was lost.
@@ -43,7 +43,7 @@ impl RemoteGuard {
     pub fn deliver_events(
         &mut self,
         node: usize,
-        process: &mut dyn Protocol,
+        process: &mut impl Protocol,
         now: Duration,
     ) -> Result<(), EngineError> {
         let Some(Client { client, .. }) = self.clients.get_mut(&node) else { return Ok(()) };
@@ -53,7 +53,7 @@ impl RemoteGuard {
                 GuardEvent::Response(response) => {
                     process.handle_input(now, Input::Completed(Completion::Signed(response)))?;
                 }
-                GuardEvent::State(state) => process.get_engine().set_guard_state(now, state)?,
+                GuardEvent::State(state) => process.get_gadget().set_guard_state(now, state)?,
             }
         }
         Ok(())
@@ -75,7 +75,7 @@ impl RemoteGuard {
     }
 }
 
-impl Simulation {
+impl<C: SimulatedChain> Simulator<C> {
     /// Drops, or again delivers, all frames between `node` and the remote guard.
     pub fn set_guard_link_cut(&mut self, node: usize, is_cut: bool) {
         if is_cut {
@@ -102,8 +102,8 @@ impl Simulation {
     }
 
     pub(super) fn submit_guard_request(&mut self, node: usize, request: SignRequest) {
-        let engine = self.nodes[node].get_engine().expect("the process is running");
-        let committee = engine.get_checkpoints().get_committee().clone();
+        let gadget = self.nodes[node].get_gadget().expect("the process is running");
+        let committee = gadget.get_checkpoints().get_committee().clone();
         let entry = self.remote_guard.clients.get_mut(&node).expect("the process has a client");
         entry.client.submit_request(request, committee);
     }
@@ -150,9 +150,9 @@ impl Simulation {
     }
 
     fn start_guard_call(&mut self, node: usize) {
-        let read_call = |process: &mut dyn Protocol, now| {
-            let engine = process.get_engine();
-            Ok((engine.get_takeover_priority(now), engine.get_approved_changes().to_vec()))
+        let read_call = |process: &mut C::Process, now| {
+            let gadget = process.get_gadget();
+            Ok((gadget.get_takeover_priority(now), gadget.get_approved_changes().to_vec()))
         };
         let Some((priority, approved_changes)) = self.call_process(node, read_call) else { return };
         let now = self.nodes[node].read_clock(self.now);

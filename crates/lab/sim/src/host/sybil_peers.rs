@@ -7,14 +7,15 @@ use std::{
 };
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_engine::{
-    CertificatePage, ConnectionId, DagMessage, Echo, Hello, Input, LeaseMessage, LinkMessage,
-    Message, NodeId, Output, PeerStatus, Response, WIRE_VERSION,
+use pawl_gadget::{CertificatePage, Input, Message, Output};
+use pawl_peers::{
+    ConnectionId, Hello, LinkMessage, NodeId, PeerStatus, WIRE_VERSION,
+    lease::{Echo, LeaseMessage},
 };
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::Simulation;
+use super::{SimulatedChain, Simulator};
 
 /// The transport's connections are below this id.
 const FIRST_CONNECTION: u64 = 1 << 40;
@@ -64,11 +65,11 @@ pub(super) fn is_sybil_connection(connection: ConnectionId) -> bool {
 }
 
 /// Returns an echo which states that no certificate exists at the receiver's time `sent_at_ms`.
-pub(super) fn create_false_echo(sent_at_ms: u64) -> Echo {
+pub(crate) fn create_false_echo(sent_at_ms: u64) -> Echo {
     Echo { sent_at_ms, attested_height: Some(0) }
 }
 
-impl Simulation {
+impl<C: SimulatedChain> Simulator<C> {
     /// Runs once a second. At each honest node it replaces a link, and lies on another.
     pub(super) fn run_sybil_peers(&mut self) {
         let (nodes, link_count) = (&self.nodes, self.config.sybil_link_count);
@@ -88,17 +89,21 @@ impl Simulation {
                 self.schedule_input(self.now, node, Input::Disconnected { connection });
             }
             for _ in connections.len()..link_count + 1 {
-                self.open_sybil_link(node, None);
+                self.open_sybil_link(node);
             }
         }
     }
 
     /// Returns `output` unless it is for a Sybil peer.
-    pub(super) fn intercept_sybil_output(&mut self, node: usize, output: Output) -> Option<Output> {
+    pub(super) fn intercept_sybil_output(
+        &mut self,
+        node: usize,
+        output: super::Output<C>,
+    ) -> Option<super::Output<C>> {
         match output {
             Output::Dial { address } if address.port() == PORT => {
                 self.outcome.coverage.increment("sybil_peers_dialed");
-                self.open_sybil_link(node, Some(address));
+                self.connect_sybil_peer(node, Some(address));
             }
             Output::Disconnect { connection, .. } if is_sybil_connection(connection) => {
                 self.sybil_peers.links.remove(&connection);
@@ -111,7 +116,12 @@ impl Simulation {
         None
     }
 
-    fn open_sybil_link(&mut self, node: usize, dialed_address: Option<SocketAddr>) {
+    /// Opens a link to `node` from an unstaked peer with a random address.
+    pub fn open_sybil_link(&mut self, node: usize) {
+        self.connect_sybil_peer(node, None);
+    }
+
+    fn connect_sybil_peer(&mut self, node: usize, dialed_address: Option<SocketAddr>) {
         let peers = &mut self.sybil_peers;
         let connection = ConnectionId(FIRST_CONNECTION + peers.connection_count);
         peers.connection_count += 1;
@@ -148,7 +158,7 @@ impl Simulation {
         self.send_sybil_frame(node, connection, messages.map(Message::Link).into());
     }
 
-    fn answer_sybil_message(&mut self, connection: ConnectionId, message: &Message) {
+    fn answer_sybil_message(&mut self, connection: ConnectionId, message: &super::Message<C>) {
         let Some(&SybilLink { node, is_responsive, .. }) = self.sybil_peers.links.get(&connection)
         else {
             return;
@@ -158,15 +168,21 @@ impl Simulation {
             Message::GetCertificates { id, .. } if is_responsive => {
                 Message::Certificates { id, page: CertificatePage::default() }
             }
-            Message::Chain(DagMessage::Request { id, .. }) if is_responsive => {
-                DagMessage::Response { id, response: Response::Unavailable }.into()
+            Message::Chain(ref message) if is_responsive => {
+                let Some(refusal) = C::create_refusal(message) else { return };
+                Message::Chain(refusal)
             }
             _ => return,
         };
         self.send_sybil_frame(node, connection, vec![answer]);
     }
 
-    fn send_sybil_frame(&mut self, node: usize, connection: ConnectionId, messages: Vec<Message>) {
+    fn send_sybil_frame(
+        &mut self,
+        node: usize,
+        connection: ConnectionId,
+        messages: Vec<super::Message<C>>,
+    ) {
         let time = self.now + Duration::from_millis(1);
         self.schedule_input(time, node, Input::Received { connection, messages });
     }

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use pawl_engine::{Completion, Input, Job, Priority};
+use pawl_gadget::{Completion, Input, Job, Priority};
 use pawl_signer::SignRequest;
 use rand::RngExt;
 
-use super::{Simulation, Task};
-use crate::cost;
+use super::{SimulatedChain, Simulator, Task};
+use crate::{cost, input_queue::Turn};
 
 /// Models a large state, so that checkpoints and crashes occur while its root is computed.
 const BACKGROUND_JITTER_FACTOR: u32 = 100;
@@ -23,7 +23,7 @@ pub(super) struct ScheduledJob {
     completion_time: Duration,
 }
 
-impl Simulation {
+impl<C: SimulatedChain> Simulator<C> {
     /// Makes the local guard of `node` complete no request for `duration`. The store is unaffected.
     pub fn block_guard(&mut self, node: usize, duration: Duration) {
         self.nodes[node].guard_idle_at = self.now + duration;
@@ -115,8 +115,8 @@ impl Simulation {
         // `schedule_job` has charged the job.
         machine.meter.take_cost();
         machine.meter.add_cost(uncharged_cost, 1);
-        let input = Input::Completed(completion);
-        self.queue.push(completion_time, Task::Deliver { node, incarnation, input });
+        let turn = Turn::Input(Input::Completed(completion));
+        self.queue.push(completion_time, Task::Deliver { node, incarnation, turn });
         self.stop_after_power_loss(node);
     }
 }

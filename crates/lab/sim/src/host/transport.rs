@@ -2,21 +2,32 @@
 
 use std::{mem, net::SocketAddr, time::Duration};
 
-use pawl_engine::{
-    ConnectionId, DagMessage, Input, LinkMessage, MAX_FRAME_BYTES, Message, decode_frame,
-    encode_frame,
-};
+use pawl_gadget::{Input, Message};
+use pawl_peers::{ConnectionId, LinkMessage, MAX_FRAME_BYTES, decode_frame, encode_frame};
 use rand::RngExt;
 
-use super::{Simulation, Task, sybil_peers::is_sybil_connection};
+use super::{SimulatedChain, Simulator, Task, sybil_peers::is_sybil_connection};
 use crate::{
     Partition,
+    input_queue::Turn,
     node::{compute_address, resolve_address},
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// One-way delays in a TCP and a TLS handshake.
 const HANDSHAKE_TRIP_COUNT: u32 = 4;
+
+/// The starts of the reasons for which one honest node may disconnect another.
+const BENIGN_DISCONNECT_REASONS: &[&str] = &[
+    "no message for",
+    "the link is no longer needed",
+    "too many",
+    "the handshake timed out",
+    "the peer has no room",
+    "no room for",
+    "connected to itself",
+    "duplicate link",
+];
 
 #[derive(Clone, Copy)]
 struct Endpoint {
@@ -28,18 +39,21 @@ struct Endpoint {
     subscribed_at: Option<Duration>,
 }
 
-#[derive(Default)]
-pub(super) struct Transport {
+pub(crate) struct Transport<M> {
     endpoints: Vec<Endpoint>,
     /// Frames that wait for the end of a partition, with the endpoint that sent each.
-    held_frames: Vec<(ConnectionId, Vec<Message>)>,
+    held_frames: Vec<(ConnectionId, Vec<Message<M>>)>,
 }
 
 fn get_remote(connection: ConnectionId) -> ConnectionId {
     ConnectionId(connection.0 ^ 1)
 }
 
-impl Transport {
+impl<M> Transport<M> {
+    pub fn new() -> Self {
+        Self { endpoints: Vec::new(), held_frames: Vec::new() }
+    }
+
     fn get_endpoint(&self, connection: ConnectionId) -> Endpoint {
         self.endpoints[connection.0 as usize]
     }
@@ -77,18 +91,13 @@ impl Transport {
     }
 }
 
-fn get_message_name(message: &Message) -> &'static str {
+fn get_message_name<C: SimulatedChain>(message: &super::Message<C>) -> &'static str {
     match message {
         Message::Link(LinkMessage::Status(_)) => "status",
-        Message::Chain(DagMessage::Announce(_)) => "announce",
-        Message::Chain(DagMessage::Acknowledge(_)) => "acknowledge",
-        Message::Chain(DagMessage::Transactions(_)) => "transactions",
-        Message::Chain(DagMessage::TransactionIds(_)) => "transaction_ids",
-        Message::Chain(DagMessage::GetTransactions(_)) => "get_transactions",
-        Message::Chain(DagMessage::RequestedTransactions(_)) => "requested_transactions",
+        Message::Chain(message) => C::get_message_name(message),
         Message::Certificate(_) => "certificate",
-        Message::GetCertificates { .. } | Message::Chain(DagMessage::Request { .. }) => "request",
-        Message::Certificates { .. } | Message::Chain(DagMessage::Response { .. }) => "response",
+        Message::GetCertificates { .. } => "request",
+        Message::Certificates { .. } => "response",
         Message::Voter(_) => "voter",
         Message::Snapshot(_) | Message::History(_) => "snapshot",
         Message::Heartbeat(_) => "heartbeat",
@@ -98,10 +107,14 @@ fn get_message_name(message: &Message) -> &'static str {
     }
 }
 
-impl Simulation {
-    pub(super) fn schedule_input(&mut self, time: Duration, node: usize, input: Input) {
-        let incarnation = self.nodes[node].incarnation;
-        self.queue.push(time, Task::Deliver { node, incarnation, input });
+impl<C: SimulatedChain> Simulator<C> {
+    /// Returns the open connections of `node` to other nodes.
+    pub fn list_connections(&self, node: usize) -> Vec<ConnectionId> {
+        self.transport.list_open(|owner| owner == node)
+    }
+
+    pub(crate) fn schedule_input(&mut self, time: Duration, node: usize, input: super::Input<C>) {
+        self.schedule_delivery(time, node, Turn::Input(input));
     }
 
     fn are_connected(&self, first: usize, second: usize) -> bool {
@@ -152,28 +165,19 @@ impl Simulation {
         &mut self,
         time: Duration,
         connection: ConnectionId,
-        mut messages: Vec<Message>,
+        mut messages: Vec<super::Message<C>>,
     ) {
         let Endpoint { node: sender, is_open: true, .. } = self.transport.get_endpoint(connection)
         else {
             return;
         };
-        if let Some(rewriter) = &mut self.network.rewriter
-            && !self.nodes[sender].is_honest
-        {
-            messages.iter_mut().for_each(rewriter);
-        }
         self.outcome.messages.increment("frames");
         for message in &messages {
-            self.outcome.messages.increment(get_message_name(message));
+            self.outcome.messages.increment(get_message_name::<C>(message));
             if let Message::Link(LinkMessage::Subscription(subscription)) = message {
                 let subscribed_at =
                     &mut self.transport.endpoints[connection.0 as usize].subscribed_at;
                 *subscribed_at = subscription.finality.then(|| subscribed_at.unwrap_or(time));
-            }
-            if let Message::Chain(message) = message {
-                let count: usize = message.get_transaction_lists().iter().map(Vec::len).sum();
-                self.outcome.messages.add_count("transaction_copies", count as u64);
             }
         }
         if self.config.encodes_frames {
@@ -189,8 +193,7 @@ impl Simulation {
             }
         }
         let receiver = self.transport.get_remote_node(connection);
-        self.falsify_leases(sender, &mut messages);
-        self.corrupt_frame(sender, receiver, &mut messages);
+        C::alter_frame(self, sender, receiver, &mut messages);
         if let Some(loss) = &self.network.conditions.vote_loss {
             messages.retain(|message| !loss.is_dropped(receiver, message));
         }
@@ -216,7 +219,7 @@ impl Simulation {
         &mut self,
         time: Duration,
         connection: ConnectionId,
-        mut messages: Vec<Message>,
+        mut messages: Vec<super::Message<C>>,
         reorders: bool,
     ) {
         let remote = get_remote(connection);
@@ -249,6 +252,28 @@ impl Simulation {
         }
     }
 
+    /// An honest node must never blame another for what it sent.
+    pub(super) fn observe_disconnect(
+        &mut self,
+        node: usize,
+        connection: ConnectionId,
+        reason: &str,
+    ) {
+        let remote = self.transport.get_remote_node(connection);
+        if BENIGN_DISCONNECT_REASONS.iter().any(|start| reason.starts_with(start)) {
+            return;
+        }
+        if !self.nodes[remote].is_honest {
+            self.outcome.coverage.increment("malicious_peers_disconnected");
+        } else if self.nodes[node].is_honest && self.config.max_faulty_seats.is_some() {
+            self.report_error(
+                "FalseBlame",
+                node,
+                format!("disconnected honest node {remote}: {reason}"),
+            );
+        }
+    }
+
     pub(super) fn close_connection(&mut self, connection: ConnectionId) {
         if self.transport.remove_endpoint(connection) {
             self.notify_close(connection);
@@ -266,7 +291,7 @@ impl Simulation {
     }
 
     pub(super) fn close_connections_of(&mut self, node: usize) {
-        for connection in self.transport.list_open(|owner| owner == node) {
+        for connection in self.list_connections(node) {
             self.close_connection(connection);
         }
     }

@@ -2,69 +2,56 @@
 
 use std::{mem, sync::Arc, time::Duration};
 
-use pawl_adversary::{MaliciousMiner, MaliciousSigner, Participant, Setup};
-use pawl_engine::{
-    Engine, EngineConfig, EngineError, Event, JobRunner, Output, Protocol, Resources,
-};
+use pawl_agreement::VoteKind;
+use pawl_engine::{EngineConfig, Resources};
+use pawl_gadget::{EngineError, Event, JobRunner, Output, Protocol};
 use pawl_signer::Signer;
 use rand::RngExt;
 
-use super::Simulation;
+use super::{SimulatedChain, Simulator};
 use crate::{
-    Action, DiskFault, DiskFaultKind, Medium, Role, Trigger, cost::MeteredScheme,
-    disk::is_injected, node::compute_address,
+    Action, DiskFault, DiskFaultKind, Medium, Trigger, cost::MeteredScheme, disk::is_injected,
+    node::compute_address,
 };
 
 const BOOTSTRAP_ADDRESS_COUNT: usize = 3;
+/// Bounds the reading of a monotonic clock at simulated time zero, which each start draws again.
+pub(crate) const MAX_CLOCK_ORIGIN: Duration = Duration::from_secs(1000);
 
-impl Simulation {
-    pub(super) fn start_process(&mut self, node: usize) {
+impl<C: SimulatedChain> Simulator<C> {
+    /// Returns whether the process has opened. The caller then calls [`Self::settle_node`].
+    pub(crate) fn start_process(&mut self, node: usize) -> bool {
         let machine = &mut self.nodes[node];
-        machine.clock.origin = Duration::from_millis(
-            self.rng.random_range(0..super::changes::MAX_CLOCK_ORIGIN.as_millis() as u64),
-        );
+        machine.clock.origin =
+            Duration::from_millis(self.rng.random_range(0..MAX_CLOCK_ORIGIN.as_millis() as u64));
         machine.has_power = true;
         match self.create_process(node) {
             Ok(process) => self.nodes[node].process = Some(process),
-            Err(error) => return self.handle_fatal_error(node, &error),
+            Err(error) => {
+                self.handle_fatal_error(node, &error);
+                return false;
+            }
         }
         if self.config.has_remote_guard(node) {
             self.add_guard_client(node);
         }
-        self.reset_pruning_check(node);
-        self.settle_node(node);
-        self.query_status(node);
-        self.record_quorum_change();
+        true
     }
 
-    fn create_process(&mut self, node: usize) -> Result<Participant, EngineError> {
+    fn create_process(&mut self, node: usize) -> Result<C::Process, EngineError> {
         let (machine, settings) = (&self.nodes[node], &self.config.nodes[node]);
-        let hash_rate = settings.block_rate * self.config.parameters.difficulty as f64;
         let mut config =
             EngineConfig::new(machine.node_id, compute_address(node), self.rng.random());
         let honest_nodes = (0..self.nodes.len()).filter(|&index| self.nodes[index].is_honest);
         config.bootstrap_addresses =
             honest_nodes.take(BOOTSTRAP_ADDRESS_COUNT).map(compute_address).collect();
-        if matches!(settings.role, Role::MaliciousMiner(_)) {
-            // An attacker does not depend on gossip to find its targets.
-            config.bootstrap_addresses = (0..self.nodes.len()).map(compute_address).collect();
-        }
         config.outbound_peer_count = settings.outbound_peer_count;
         config.max_inbound_peer_count =
             self.config.max_inbound_peer_count.unwrap_or(config.max_inbound_peer_count);
         config.voter = self.config.voter.clone();
         config.retention = settings.retention;
-        config.unix_time_origin = super::changes::START_TIME - machine.clock.origin;
-        config.approved_changes = self.list_approved_changes(node);
-        if let Some(rate) = self.config.max_transaction_push_rate {
-            config.max_transaction_push_rate = rate;
-        }
-        if let Some(batching) = self.config.transaction_batching {
-            (config.transaction_batch_delay, config.transaction_push_count) = batching;
-        }
-        if !matches!(settings.role, Role::MaliciousMiner(_)) {
-            config.hash_rate = hash_rate;
-        }
+        config.unix_time_origin = C::START_TIME - machine.clock.origin;
+        config.approved_changes = self.config.list_approved_changes(node);
         let open_signer = |key| Signer::open(key, Box::new(machine.disk.clone()), self.chain_id);
         config.remote_signer =
             self.get_public_key(node).filter(|_| self.config.has_remote_guard(node));
@@ -73,37 +60,22 @@ impl Simulation {
         let store = Arc::new(machine.disk.clone());
         let scheme =
             Arc::new(MeteredScheme { scheme: self.scheme.clone(), meter: machine.meter.clone() });
-        let resources = Resources { store, scheme, signer };
-        let engine = Engine::open(config, &self.genesis, &resources, machine.read_clock(self.now))?;
-        let setup = Setup { origin: machine.clock.origin, random_seed: self.rng.random() };
-        let key = machine.key.clone();
+        let (resources, reading) =
+            (Resources { store, scheme, signer }, machine.read_clock(self.now));
+        let process = C::open_process(self, node, config, &resources, reading)?;
         self.nodes[node].job_runner = Some(JobRunner::new(resources.store, resources.signer));
-        Ok(match settings.role.clone() {
-            Role::MaliciousMiner(mut attack) => {
-                attack.start = attack.start.max(self.now);
-                let miner = MaliciousMiner::new(engine, &self.genesis, attack, hash_rate, setup);
-                Participant::Miner(Box::new(miner))
-            }
-            Role::MaliciousSigner(attack) if self.budget.may_misbehave(node) => {
-                let key = key.expect("a malicious signer needs has_key");
-                let mut signer = MaliciousSigner::new(engine, &self.genesis, attack, key, setup);
-                signer
-                    .set_last_honest_height(self.budget.find_last_honest_height(node).unwrap_or(0));
-                Participant::Signer(Box::new(signer))
-            }
-            _ => Participant::Honest(Box::new(engine)),
-        })
+        Ok(process)
     }
 
     /// Ends the process. Its remaining outputs are lost.
-    pub(super) fn stop_process(&mut self, node: usize, is_power_loss: bool) {
-        self.collect_adversary_reports(node);
+    pub(crate) fn stop_process(&mut self, node: usize, is_power_loss: bool) {
+        C::observe_process(self, node);
         if let Some(mut process) = self.nodes[node].process.take() {
-            while let Some(output) = process.get_protocol_mut().poll_output() {
+            while let Some(output) = process.poll_output() {
                 if let Output::Event(event) = output
                     && self.may_be_durable(node, &event)
                 {
-                    self.observe_event(node, event, self.nodes[node].cpu.busy_until);
+                    self.handle_event(node, event, self.nodes[node].cpu.busy_until);
                 }
             }
         }
@@ -117,12 +89,29 @@ impl Simulation {
             self.outcome.coverage.add_count("unsynced_batches_lost", disk.cut_power() as u64);
         }
         drop(disk);
-        let submitted = mem::take(&mut machine.submissions).into_values().flatten();
-        for request in submitted.chain(mem::take(&mut machine.inputs).take_submissions()) {
-            self.finish_request(request, node, Err(None));
-        }
+        let queued_requests = mem::take(&mut machine.inputs).take_submissions();
         self.close_connections_of(node);
-        self.record_quorum_change();
+        C::observe_stop(self, node, queued_requests);
+    }
+
+    /// Counts the triggers of disk faults in `event`, and passes it to the chain's checkers.
+    fn handle_event(&mut self, node: usize, event: Event, turn_end: Duration) {
+        let machine = &mut self.nodes[node];
+        match &event {
+            Event::Finalized { certificate, .. } => {
+                machine.final_height = certificate.checkpoint.height;
+                machine.disk.lock_state().count_trigger(Trigger::FinalityReport);
+            }
+            Event::Signed { kind, .. } => {
+                let mut disk = machine.disk.lock_state();
+                disk.count_trigger(Trigger::Signature);
+                if *kind == VoteKind::Propose {
+                    disk.count_trigger(Trigger::Proposal);
+                }
+            }
+            _ => {}
+        }
+        C::observe_event(self, node, event, turn_end);
     }
 
     /// Returns whether an event that a crash cut off can still have an effect, through a block or
@@ -143,6 +132,10 @@ impl Simulation {
             Some(fault) if is_injected(&error.to_string()) => self.crash_node(node, fault),
             _ => self.report_error("FatalError", node, error),
         }
+    }
+
+    pub(crate) fn stop_failing_nodes(&mut self) {
+        (0..self.nodes.len()).for_each(|node| self.stop_failing_node(node));
     }
 
     /// Stops a process that has survived a failure of its disk, as its operator would.
@@ -177,14 +170,17 @@ impl Simulation {
         self.nodes[node].disk.lock_state().is_loss_total = fault.is_widespread;
         self.stop_process(node, is_power_loss);
         let start = Action::Start { node, disk: Medium::Intact, guard: fault.guard };
-        self.schedule_action(self.now + fault.downtime, start);
+        self.schedule_host_action(self.now + fault.downtime, start);
         if fault.is_widespread {
             self.outcome.faults.increment("all_signers_crash_at_once");
             for node in 0..self.nodes.len() {
-                if !self.is_malicious_miner(node) && self.nodes[node].process.is_some() {
+                if !self.config.is_malicious_miner(node) && self.nodes[node].process.is_some() {
                     self.nodes[node].disk.lock_state().is_loss_total = true;
-                    self.schedule_action(self.now, Action::CutPower { node });
-                    self.schedule_action(self.now + fault.downtime, Action::start_intact(node));
+                    self.schedule_host_action(self.now, Action::CutPower { node });
+                    self.schedule_host_action(
+                        self.now + fault.downtime,
+                        Action::start_intact(node),
+                    );
                 }
             }
         }
@@ -192,14 +188,14 @@ impl Simulation {
 
     /// Calls the process with its clock's reading and performs the outputs. `None` if the process is
     /// stopped, or did not survive the call.
-    pub(super) fn call_process<T>(
+    pub(crate) fn call_process<T>(
         &mut self,
         node: usize,
-        call: impl FnOnce(&mut dyn Protocol, Duration) -> Result<T, EngineError>,
+        call: impl FnOnce(&mut C::Process, Duration) -> Result<T, EngineError>,
     ) -> Option<T> {
         let machine = &mut self.nodes[node];
         let reading = machine.read_clock(self.now);
-        let process = machine.process.as_mut()?.get_protocol_mut();
+        let process = machine.process.as_mut()?;
         let result = self.remote_guard.deliver_events(node, process, reading);
         match result.and_then(|()| call(process, reading)) {
             Ok(value) => self.settle_node(node).then_some(value),
@@ -211,7 +207,7 @@ impl Simulation {
     }
 
     /// Performs the outputs and sets the timer. Returns whether the process is still running.
-    fn settle_node(&mut self, node: usize) -> bool {
+    pub(crate) fn settle_node(&mut self, node: usize) -> bool {
         if self.stop_after_power_loss(node) {
             return false;
         }
@@ -219,11 +215,9 @@ impl Simulation {
         machine.charge_inclusion_work();
         let send_time = machine.finish_turn(self.now);
         let final_height = machine.final_height;
-        self.collect_adversary_reports(node);
-        while let Some(output) = self.nodes[node]
-            .process
-            .as_mut()
-            .and_then(|process| process.get_protocol_mut().poll_output())
+        C::observe_process(self, node);
+        while let Some(output) =
+            self.nodes[node].process.as_mut().and_then(|process| process.poll_output())
         {
             self.print_trace(node, &output);
             let Some(output) = self.intercept_sybil_output(node, output) else { continue };
@@ -243,10 +237,10 @@ impl Simulation {
                     self.close_connection(connection);
                 }
                 Output::Job(job) => self.schedule_job(node, job),
-                Output::Event(event) => self.observe_event(node, event, send_time),
+                Output::Event(event) => self.handle_event(node, event, send_time),
             }
         }
-        self.collect_submission_results(node);
+        C::collect_results(self, node);
         let active_fault = self.nodes[node].disk.lock_state().active_fault;
         if let Some(fault) = active_fault
             && matches!(
@@ -262,10 +256,7 @@ impl Simulation {
         }
         self.nodes[node].finish_turn(self.now);
         self.set_timer(node);
-        self.update_budget(node);
-        if self.nodes[node].final_height > final_height {
-            self.handle_new_finality(node);
-        }
+        C::observe_turn_end(self, node, self.nodes[node].final_height > final_height);
         self.nodes[node].process.is_some()
     }
 }

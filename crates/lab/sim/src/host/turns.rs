@@ -2,17 +2,23 @@
 
 use std::time::Duration;
 
-use pawl_engine::{Input, Message};
+use pawl_gadget::{Input, Protocol};
 
-use super::{Simulation, Task};
+use super::{SimulatedChain, Simulator, Task};
 use crate::{cost, input_queue::Turn};
 
 /// More consecutive timer inputs than this that leave the deadline in the past are a busy loop.
 const MAX_OVERDUE_TIMER_COUNT: u32 = 20_000;
 
-impl Simulation {
+impl<C: SimulatedChain> Simulator<C> {
+    /// Gives `turn` to the running process of `node` at `time`, unless it has ended by then.
+    pub(crate) fn schedule_delivery(&mut self, time: Duration, node: usize, turn: Turn<C>) {
+        let incarnation = self.nodes[node].incarnation;
+        self.queue.push(time, Task::Deliver { node, incarnation, turn });
+    }
+
     /// Runs `turn` now if the process is idle, and otherwise queues it.
-    pub(super) fn request_turn(&mut self, node: usize, turn: Turn) {
+    pub(crate) fn request_turn(&mut self, node: usize, turn: Turn<C>) {
         let machine = &mut self.nodes[node];
         if machine.inputs.is_empty() && machine.get_ready_time() <= self.now {
             self.run_turn(node, turn);
@@ -42,15 +48,21 @@ impl Simulation {
         self.schedule_turn(node);
     }
 
-    fn run_turn(&mut self, node: usize, turn: Turn) {
+    fn run_turn(&mut self, node: usize, turn: Turn<C>) {
         self.nodes[node].meter.add_cost(cost::INPUT, 1);
         match turn {
             Turn::Input(input) => self.deliver_input(node, input),
-            Turn::Submissions(requests) => self.deliver_requests(node, &requests),
+            Turn::Submissions(requests) => C::deliver_requests(self, node, &requests),
+            Turn::Driver(event) => {
+                self.print_trace(node, &event);
+                self.call_process(node, |process, reading| {
+                    process.get_gadget().handle_event(reading, event)
+                });
+            }
         }
     }
 
-    fn deliver_input(&mut self, node: usize, input: Input) {
+    fn deliver_input(&mut self, node: usize, input: super::Input<C>) {
         match &input {
             Input::Received { connection, .. } | Input::Disconnected { connection }
                 if !self.transport.is_open(*connection) =>
@@ -58,28 +70,15 @@ impl Simulation {
                 return;
             }
             Input::Disconnected { connection } => _ = self.transport.remove_endpoint(*connection),
-            Input::Received { messages, .. } => self.charge_messages(node, messages),
+            Input::Received { messages, .. } => self.nodes[node].meter.add_frame(messages),
             _ => {}
         }
         self.print_trace(node, &input);
-        self.recorder.update_fingerprint(self.now.as_nanos() as u64 ^ (node as u64) << 48);
+        C::observe_input(self, node, &input);
         let is_timer = matches!(input, Input::Timer);
         self.call_process(node, |process, reading| process.handle_input(reading, input));
         if is_timer {
             self.detect_busy_loop(node);
-        }
-    }
-
-    fn charge_messages(&mut self, node: usize, messages: &[Message]) {
-        let machine = &mut self.nodes[node];
-        machine.meter.add_frame(messages);
-        for message in messages {
-            if let Message::Chain(message) = message {
-                message
-                    .get_transaction_lists()
-                    .iter()
-                    .for_each(|it| machine.charge_transactions(it));
-            }
         }
     }
 
@@ -94,7 +93,7 @@ impl Simulation {
 
     fn compute_deadline(&self, node: usize) -> Option<Duration> {
         let machine = &self.nodes[node];
-        let reading = machine.process.as_ref()?.get_protocol().get_deadline();
+        let reading = machine.process.as_ref()?.get_deadline();
         Some(machine.clock.find_time(reading).max(self.now))
     }
 
