@@ -45,6 +45,11 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         ("fork_10", Strategy::create_repeated_fork(delay * 10 / 180)),
         ("fork_80", Strategy::create_repeated_fork(delay * 80 / 180)),
         ("fork_110", Strategy::create_repeated_fork(delay * 110 / 180)),
+        ("copy_13", Strategy::create_copying_fork(delay * 13 / 180)),
+        ("copy_20", Strategy::create_copying_fork(delay * 20 / 180)),
+        ("copy_27", Strategy::create_copying_fork(delay * 27 / 180)),
+        ("copy_55", Strategy::create_copying_fork(delay * 55 / 180)),
+        ("copy_170", Strategy::create_copying_fork(delay * 170 / 180)),
         ("balance", Strategy::Balance),
         ("rebalance", Strategy::Rebalance),
     ]);

@@ -149,6 +149,16 @@ impl Strategy {
         let release = ReleaseTrigger::After(duration);
         Self::PrivateFork(PrivateForkConfig { release, repeats: true, ..Default::default() })
     }
+
+    /// As [`Self::create_repeated_fork`], but each fork repeats the transactions that it displaces.
+    pub fn create_copying_fork(duration: Duration) -> Self {
+        Self::PrivateFork(PrivateForkConfig {
+            release: ReleaseTrigger::After(duration),
+            repeats: true,
+            copies_transactions: true,
+            ..Default::default()
+        })
+    }
 }
 
 /// Miners with equal configuration, seed and hash rate derive the same fork, provided that
