@@ -56,8 +56,8 @@ def check_pivot_ancestry(record: Record) -> Iterator[str]:
         if record.find_ancestor(pivot_hash, parent["pivot_height"]) != parent["pivot_hash"]:
             yield f"the pivot of checkpoint {height} does not descend from its parent's pivot"
         if pivot_hash == parent["pivot_hash"]:
-            if not child["required_block"]:
-                yield f"checkpoint {height} repeats a pivot and has no required_block"
+            if child["required_block"] == parent["required_block"]:
+                yield f"checkpoint {height} repeats a pivot and its required_block"
         elif record.headers[pivot_hash]["height"] != child["pivot_height"]:
             yield f"checkpoint {height} has a wrong pivot_height"
 

@@ -105,7 +105,7 @@ The [journal](../README.md) has the design decisions.
 - [A `TXID:INDEX` line had no effect on an ordinary output](listed-output-credited.md)
 - [Nodes accepted more transfers than checkpoints can hold](load-above-the-capacity-of-checkpoints.md)
 - [`stake lock` succeeded for a lock that did not count](lock-that-does-not-count.md)
-- [The loss of the only copy of a required block halts finality](lost-required-block.md)
+- [The loss of the only copy of a required block halted finality](lost-required-block.md)
 - [A backlog of manifests kept a node syncing](manifest-verification-backlog.md)
 - [A row such as `# 1001,Crypto, Ltd,ADDRESS` was skipped](marked-row-with-a-shifted-address.md)
 - [Error 1004 seemed to have two meanings](meaning-of-error-1004.md)

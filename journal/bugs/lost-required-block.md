@@ -1,19 +1,28 @@
-# The loss of the only copy of a required block halts finality
+# The loss of the only copy of a required block halted finality
 
-The simulator found it (seed 9079066), and was then changed to keep a copy. It is still open.
+The simulator found it (seed 9079066). Every honest signer makes a required block durable before its Prepare (rule A12), so the block is lost only with the disks of all honest members of a quorum, before any peer has fetched it.
+Every later checkpoint needed that block, and the remedy was a recovery under a new chain id.
 
-Every honest signer makes a required block durable before its Prepare (rule A12). The block is therefore lost only with the disks of all honest members of a quorum, such as one signer with 201 seats, before any peer has fetched it. The same loss just after a checkpoint would take final blocks with it.
+## Invariant
 
-Every later checkpoint needs that block (rule I5). Resuming takes a new rule by which a quorum withdraws a requirement. The remedy is a recovery under a new chain id.
+A requirement is withdrawn only if a quorum has lacked its block for 120 s (rule I9). Within a term that quorum shares an honest member with the one that stored the block, so no timing matters there.
 
-**A prototype** let a signer that lacks the required block propose and prepare a checkpoint without a requirement. It ran in two variants: at once, and after three round changes.
+## Options
 
-- With both, finality resumed in the test below.
-- With both, the 27 tests of the simulator's `attacks`, `defense` and `defense_evasion` passed, and no signer accepted a withdrawal.
-- The first variant passed seeds 0 to 149. Signers accepted a withdrawal in seeds 3 and 112, which were not examined.
+| Option | Result |
+|---|---|
+| A signer that lacks the block prepares any checkpoint without a requirement, at once or after three round changes | The earlier prototype. Signers accepted a withdrawal in 2 of 150 random seeds. A new committee need not hold the block, so a proposer could race its download at each handoff. |
+| No withdrawal at a term's first height | Not built. It leaves the halt at one height per term. |
+| A timeout that runs only with links to a quorum | Kept. It also covers the handoff, under the delay that P6 assumes. A wrong withdrawal costs deposits time, and reverts nothing final. |
+| The withdrawal returns to the previous requirement | Not built. That block can be lost too, and a node that starts from a snapshot does not know it. |
 
-Within a term, a censor cannot obtain a withdrawal by delaying the block: the two quorums share an honest signer, which holds it. That argument fails at a handoff, since the new committee need not hold the block. No test aims at that case.
+A withdrawal has one form, a repeated pivot block without a required block, so an outsider recognizes it from the checkpoint alone.
 
-The prototype was removed although no run failed. Its checkpoints break rule I5, so it needs a new protocol version, a rule for handoffs and a review.
+## Beside Litecoin
 
-`open_defect_finality_resumes_after_the_loss_of_the_only_copy_of_a_required_block` in `crates/lab/simulator/tests/lost_required_block.rs` shows it.
+The mirror deletes every block that conflicts with a required one, and its base never moved back. A node that returned with the withdrawn block therefore reported a conflict at the next certificate. The base now returns to the checkpoint.
+`finality_resumes_without_a_required_block_and_its_holder_follows` fails without that.
+
+## Tests
+
+`lost_required_block.rs` of the simulator has the loss (8 seeds), 99 seats that propose only withdrawals beside 99 honest seats that receive no block, and a new committee that gets the block after 110 s and after 150 s.

@@ -84,6 +84,13 @@ impl CertifiedBlocks {
         Ok(())
     }
 
+    /// Rule I9. Makes the checkpoint the base, and forgets what was derived from the withdrawn one.
+    pub fn withdraw_requirement(&mut self, mirror: &mut Mirror) {
+        mirror.tree.reset_base();
+        self.conflicting_hashes.clear();
+        self.path.clear();
+    }
+
     fn update_catch_up(&mut self, Context { now, lease_time, checkpoints, peers, .. }: &Context) {
         let was_paused = *lease_time
             > std::mem::replace(&mut self.last_lease_time, *lease_time) + CATCH_UP_TIMEOUT;

@@ -75,6 +75,11 @@ impl HeightContext {
         }
     }
 
+    /// Returns whether the next checkpoint may withdraw the requirement of `parent`. Rule I9.
+    pub fn allows_withdrawal(&self) -> bool {
+        self.get_version() >= 5
+    }
+
     /// Rule I4. Returns the `defense` and `defense_end_ms` of a child of `parent` that has
     /// `required_block` and `time_ms`.
     pub fn compute_defense_fields(

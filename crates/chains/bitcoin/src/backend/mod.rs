@@ -381,6 +381,9 @@ impl ChainBackend for BitcoinBackend {
     ) -> StoreResult<FinalizationEffects> {
         let execution = self.take_execution(&checkpoint.pivot_hash)?;
         execution.write_receipts(checkpoint.height, batch);
+        if checkpoint.block_count == 0 && checkpoint.required_block.is_none() {
+            self.certified.withdraw_requirement(&mut self.mirror);
+        }
         self.mirror.finalize_blocks(
             checkpoint.height,
             checkpoint.get_pivot(),

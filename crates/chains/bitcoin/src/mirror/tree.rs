@@ -283,6 +283,7 @@ impl BlockTree {
             BlockRecord { height, header, arrival_index, stored_at, timer, validity, summary },
         );
         self.ids.insert(id);
+        self.dead_blocks.remove(&id);
         self.unread_side_blocks.insert(id);
         self.state.next_arrival_index += 1;
         self.edit_record(hash);
@@ -363,6 +364,12 @@ impl BlockTree {
             self.dead_blocks.insert(block);
         }
         (self.state.base, self.is_state_changed) = (base, true);
+        self.revision += 1;
+    }
+
+    /// Moves the base back to the checkpoint, so that blocks which conflict with it can be stored again.
+    pub fn reset_base(&mut self) {
+        (self.state.base, self.is_state_changed) = (self.state.checkpoint, true);
         self.revision += 1;
     }
 

@@ -16,6 +16,7 @@ mod restore;
 mod retransmitter;
 mod rounds;
 mod validator;
+mod withdrawal;
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub(crate) use rounds::RoundState;
 use rounds::{Candidate, Verdict, VerifiedEvidence};
 use tracing::debug;
 use validator::Validator;
+use withdrawal::WithdrawalTimer;
 
 use crate::{
     Misbehavior, VerifyResponse, VoterMessage, VoterOutput,
@@ -62,6 +64,7 @@ pub(crate) struct Instance {
     pacemaker: Pacemaker,
     retransmitter: Retransmitter,
     validator: Validator,
+    withdrawal_timer: WithdrawalTimer,
 }
 
 impl Instance {
@@ -176,6 +179,9 @@ impl Instance {
             self.enter_round(view, rounds.round, None, outbox);
             (self.rounds, self.restoration) = (rounds, None);
         }
+        let is_withdrawal_due = self.withdrawal_timer.poll_expiry(view, chain, outbox)?;
+        self.proposer.is_withdrawal_due = is_withdrawal_due;
+        self.validator.is_withdrawal_due = is_withdrawal_due;
         self.proposer.selected_block = inclusion.get_selected_block();
         if self.proposer.selected_block.is_some() {
             self.pacemaker.observe_selected_block();
@@ -303,7 +309,9 @@ impl Instance {
             || self.caster.has_voted()
             || pacemaker.is_stalled()
             || view.is_active()
-                && (rounds.prepared.is_some() || self.proposer.selected_block.is_some());
+                && (rounds.prepared.is_some()
+                    || self.proposer.selected_block.is_some()
+                    || self.proposer.is_withdrawal_due);
         if !has_work || !view.may_sign() {
             self.reset_timers();
             return Ok(false);

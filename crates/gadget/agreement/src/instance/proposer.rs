@@ -33,6 +33,8 @@ const MAX_SELECTION_ROUNDS: usize = 8;
 pub(super) struct Proposer {
     /// The block that rule I6 has selected.
     pub selected_block: Option<Hash>,
+    /// Rule I9.
+    pub is_withdrawal_due: bool,
     /// The round whose proposer was last sent `selected_block`, and that block.
     sent_selection: Option<(u32, Hash)>,
     pub reports: ReportTable,
@@ -90,16 +92,18 @@ impl Proposer {
         if self.reports.may_be_skipped(view) {
             return Ok(None);
         }
-        let Some(pivot) = self.select_pivot(view, chain, round, pacemaker, outbox)? else {
+        let (pivot, required_block) = if self.is_withdrawal_due {
+            (view.context.get_parent_pivot(), None)
+        } else if let Some(pivot) = self.select_pivot(view, chain, round, pacemaker, outbox)? {
+            let (pivot, new_block) = self.add_requirement(view, chain, pacemaker, pivot)?;
+            (pivot, new_block.or(get_open_requirement(chain, parent, &pivot.hash)?))
+        } else {
             return Ok(None);
         };
-        let (pivot, new_required_block) = self.add_requirement(view, chain, pacemaker, pivot)?;
         let Poll::Ready(participation) = participation.poll_aggregate(view, outbox)? else {
             return Ok(None);
         };
         let execution = chain.execute(&pivot.hash)?;
-        let required_block =
-            new_required_block.or(get_open_requirement(chain, parent, &pivot.hash)?);
         let checkpoint = view.context.create_checkpoint(pivot, execution, round, vrf_proof);
         let checkpoint = view.policy.complete_checkpoint(view.context, checkpoint, view.now);
         let (defense, defense_end_ms) =

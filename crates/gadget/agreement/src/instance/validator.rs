@@ -1,4 +1,4 @@
-//! Compares a checkpoint with this node's work chain. Rules A6 and A12.
+//! Compares a checkpoint with this node's work chain. Rules A6, A12 and I9.
 
 use std::{task::Poll, time::Duration};
 
@@ -53,6 +53,8 @@ enum Rejection {
 
 #[derive(Debug, Default)]
 pub(super) struct Validator {
+    /// Rule I9.
+    pub is_withdrawal_due: bool,
     fetcher: BlockFetcher,
 }
 
@@ -88,7 +90,7 @@ impl Validator {
             warn!(height = view.height, stated = ?checkpoint.state_root, ?expected, "rejected a proposal's state_root");
             return Ok(Some(Verdict::Rejected));
         }
-        match validate_checkpoint(view, chain, checkpoint, check)? {
+        match validate_checkpoint(view, chain, checkpoint, check, self.is_withdrawal_due)? {
             Validity::Valid => return Ok(Some(Verdict::Accepted)),
             Validity::Invalid(reason) => {
                 warn!(height = view.height, round = rounds.round, %reason, "rejected a proposal");
@@ -126,6 +128,7 @@ fn validate_checkpoint(
     chain: &mut dyn WorkChain,
     checkpoint: &Checkpoint,
     check: RequirementCheck,
+    is_withdrawal_due: bool,
 ) -> StoreResult<Validity> {
     let (parent, pivot) = (&view.context.parent, checkpoint.get_pivot());
     let stated = (checkpoint.defense, checkpoint.defense_end_ms);
@@ -137,10 +140,10 @@ fn validate_checkpoint(
     if !has_proven_updates(chain, checkpoint) {
         return Ok(Validity::Invalid(Rejection::UnprovenStakeUpdate));
     }
-    // Rule I5.
+    // Rules I5 and I9.
     let is_repetition_allowed = pivot == view.context.get_parent_pivot()
-        && parent.required_block != checkpoint.required_block
-        && checkpoint.required_block.is_some();
+        && parent.required_block != checkpoint.required_block;
+    let is_withdrawal = is_repetition_allowed && checkpoint.required_block.is_none();
     let remaining_delay = match chain.get_block_state(&pivot.hash)? {
         _ if is_repetition_allowed => Duration::ZERO,
         BlockState::Live { height, remaining_delay } if height == pivot.height => remaining_delay,
@@ -158,9 +161,11 @@ fn validate_checkpoint(
     if limit != Some(pivot) {
         return Ok(Validity::Invalid(Rejection::OverLimit { pivot, limit }));
     }
-    match validate_requirement(view, chain, checkpoint, check)? {
-        Validity::Valid => {}
-        validity => return Ok(validity),
+    if !(is_withdrawal && is_withdrawal_due) {
+        match validate_requirement(view, chain, checkpoint, check)? {
+            Validity::Valid => {}
+            validity => return Ok(validity),
+        }
     }
     let Checkpoint { block_count, receipt_count, receipts_root, .. } = *checkpoint;
     let stated = ExecutionResult { block_count, receipt_count, receipts_root };

@@ -83,7 +83,7 @@ fn check_parent(facts: &Facts, certificate: &CertificateFacts, name: &str, repor
     }
 }
 
-/// Rule I5. The checker of P1 covers the ancestry of the two pivots.
+/// Rules I5 and I9. The checker of P1 covers the ancestry of the two pivots.
 fn check_pivot(
     facts: &Facts,
     &CertificateFacts { height, pivot, required_block, .. }: &CertificateFacts,
@@ -104,8 +104,8 @@ fn check_pivot(
     if pivot != parent_pivot {
         return;
     }
-    if required_block.is_none() || required_block == parent_required_block {
-        report.add_violation(P2, format!("{name} repeats pivot {pivot} and requires no new block"));
+    if required_block == parent_required_block {
+        report.add_violation(P2, format!("{name} repeats pivot {pivot} and its requirement"));
     }
     if facts.credits.values().flatten().any(|credit| credit.checkpoint_height == height) {
         report.add_violation(P2, format!("{name} repeats pivot {pivot} and has a deposit"));

@@ -7,9 +7,10 @@ use pawl_bitcoin_model::create_payment;
 use pawl_certificate::BlockId;
 use pawl_finality::{BlockState, WorkChain};
 use pawl_sim::{
-    Outcome,
-    bitcoin::{BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind},
+    Medium, Outcome,
+    bitcoin::{BitcoinAction, BitcoinConfig, BitcoinSimulation, MachineKind, NodeDisk},
 };
+use rayon::prelude::*;
 
 use crate::{create_config, finish_run, get_status, seconds};
 
@@ -362,4 +363,44 @@ fn announced_tip_delays_the_execution_of_checkpoints() {
     assert!(checkpoints.get_certified_height() > executed_height);
     assert_eq!(checkpoints.get_executed().height, executed_height);
     finish_run(simulation);
+}
+
+/// Rule I9. Machine 0 is a quorum by itself and the only honest miner. Machine 1 keeps the certificates,
+/// and machine 2 is down with the only copy of the required block.
+#[test]
+fn finality_resumes_without_a_required_block_and_its_holder_follows() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut config = create_config(seconds(18), 1);
+        set_miners(&mut config, Duration::from_millis(500), 0.7);
+        (config.base.seed, config.base.nodes[0].stake) = (seed, 10_000);
+        (0..4).for_each(|it| config.base.nodes[it].block_rate = if it == 0 { 0.6 } else { 0.0 });
+        let mut simulation = BitcoinSimulation::new(config);
+        simulation.run_for(seconds(100));
+        let role = NodeRole::Enforcing;
+        simulation.apply_action(BitcoinAction::KillNode { machine: 1, role });
+        simulation.run_for(seconds(12));
+        for machine in 0..5 {
+            simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
+        }
+        for (machine, disk, node_disk) in [
+            (0, Medium::Empty, NodeDisk::Empty),
+            (1, Medium::Intact, NodeDisk::Flushed),
+            (4, Medium::Empty, NodeDisk::Empty),
+        ] {
+            simulation.apply_action(BitcoinAction::KillNode { machine, role });
+            simulation.apply_action(BitcoinAction::StartNode { machine, role, disk: node_disk });
+            simulation.apply_action(BitcoinAction::Start { machine, disk });
+        }
+        simulation.run_for(seconds(30));
+        let height = get_status(&simulation, 1).finalized_height;
+        simulation.run_for(seconds(70));
+        assert_eq!(get_status(&simulation, 1).finalized_height, height, "seed {seed} has a copy");
+        simulation.run_for(seconds(150));
+        let final_height = get_status(&simulation, 1).finalized_height;
+        assert!(final_height > height + 30, "finality has not resumed with seed {seed}");
+
+        simulation.apply_action(BitcoinAction::Start { machine: 2, disk: Medium::Intact });
+        simulation.run_for(seconds(60));
+        assert!(get_status(&simulation, 2).finalized_height > final_height, "seed {seed}");
+    });
 }
