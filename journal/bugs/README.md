@@ -47,7 +47,7 @@ The [journal](../README.md) has the design decisions.
 - [A credit lacked its `address`](credit-lacks-address-text.md)
 - [Damage to the last synced write passed for a power loss](damage-to-the-last-synced-write.md)
 - [A declined payment blocked its account](declined-payment-held-the-lock.md)
-- [Decoys can delay a deposit by two delays](decoys-cost-two-delays.md)
+- [Decoys delayed a deposit by two delays](decoys-cost-two-delays.md)
 - [`--defer-indexes` credited twice after a partial restore](deferred-indexes-credit-twice.md)
 - [`--defer-indexes` credited a displaced deposit twice](deferred-indexes-repeat-a-displaced-deposit.md)
 - [A deferred command blocked the lower nonces](deferred-nonce-kept-the-account-lock.md)

@@ -1,21 +1,21 @@
-# Decoys can delay a deposit by two delays
+# Decoys delayed a deposit by two delays
 
-An independent tester (a model) found it by rerunning a test that cf3adc0 had replaced. It is open, and shown only in a unit test.
-The manual allows a first attack 1.3 delays. A signer prefers no honest block to a decoy until the deposit has been late for nearly two.
+An independent tester (a model) found it in a unit test. A transaction that only the censor's own funding can consume kept a lateness of `D`, and had weight until the deposit's lateness reached `2D`.
+The test injects that transaction. Every known way to create one on a network is [closed](../inclusion-repairs.md), so this rule bounds the next one.
 
-## Cause
+## Invariant
 
-A transaction that only the censor's own funding can consume keeps a lateness of `D` (rule I2). It has weight until the deposit's lateness reaches `2D` (rule I8).
+A certain transaction waits at most one delay for uncertain ones: once it is late by `D`, they count in no rule (I2). That replaces the cap on their age, so among themselves the oldest now wins.
+It also covers a decoy on the pivot chain, whose transaction is no longer excluded. `decoy_on_the_pivot_chain_outweighs_a_deposit_for_at_most_one_delay` plays that.
 
-## A fix was built and not kept
+## Why not less
 
-In 8de7683, uncertain transactions lost their overdue weight once a certain one was the latest, and late by `D`. In the unit test the deposit then won after 185 s. The simulator's tests and 3,000 new seeds passed.
+A signer cannot tell two histories apart. In one, an honest miner lags by up to `3D/4`, its block will bring an uncertain deposit, and the censor offers blocks with certain transfers of its own.
+In the other, the uncertain transaction is the censor's, and the certain one is the deposit. The base must wait in the first, so it also waits in the second.
 
-It was not run beside signers of 0.3.0. By reading, with many decoys those reject the block that a new proposer selects between `D` and `2D`, so a mixed committee would fail rounds. Decoys would also still cost each later deposit one delay.
-
-## A lower cap
-
-A cap of `D/2` would meet the manual. By reading, the same cap bounds the depth at which a signer accepts an honest block, also for a deposit that depends on another unfinalized transfer.
-An honest block may take `3D/4` to return, so that cap would trade a delay for a halt. A cap of `3D/4` still costs 1.5 delays.
-
-`open_defect_decoys_delay_a_deposit_by_no_more_than_a_first_attack` shows it.
+| Option | Result |
+|---|---|
+| Ignore uncertain transactions from a lateness of `G` | By reasoning, a censor with a stream of its own certain transfers then excludes every stake transaction for ever if honest blocks take 10 s to return. That trades a delay for a halt. |
+| From `3D/4` | The same for a round trip above 45 s, which P6 allows |
+| Cap their age at `D/2` | The cap also bounds the depth at which a signer accepts an honest block. |
+| From `D` | Kept. An earlier form (8de7683) was dropped because signers of 0.3.0 would have refused its choice. Those no longer link to this release. |

@@ -366,16 +366,27 @@ fn expect_deposit_to_outweigh_decoy(deposit_age_s: u32) {
 }
 
 #[test]
-fn transfer_that_only_decoys_consume_outweighs_a_deposit_for_at_most_two_delays() {
-    expect_deposit_to_outweigh_decoy(360);
+fn transfer_that_only_decoys_consume_outweighs_a_deposit_for_at_most_one_delay() {
+    [180, 234, 360].into_iter().for_each(expect_deposit_to_outweigh_decoy);
 }
 
-/// docs/security.md allows a first attack 1.3 delays.
+/// As above, but the decoy is on the pivot chain, so its transfer is no longer excluded.
 #[test]
-#[ignore = "a transaction that only decoys consume keeps a lateness of one delay (rules I2 and I8)"]
-#[should_panic(expected = "the honest block is not selected")]
-fn open_defect_decoys_delay_a_deposit_by_no_more_than_a_first_attack() {
-    expect_deposit_to_outweigh_decoy(234);
+fn decoy_on_the_pivot_chain_outweighs_a_deposit_for_at_most_one_delay() {
+    let mut signer = Signer::new(true);
+    let (decoy_body, deposit) = (signer.create_transfers(1, 1), signer.create_transfers(4, 1));
+    signer.node.observe_body(&decoy_body);
+    signer.mine_empty_blocks(400);
+    signer.add_side_block(2, &deposit);
+    signer.mine_empty_blocks(180);
+    let base_hash = signer.node.dag.get_tip().hash;
+    signer.context.base_hash = base_hash;
+    signer.extend_tip(&decoy_body);
+    signer.mine_empty_blocks(1);
+    let honest = signer.node.extend(base_hash, 1, &deposit);
+    signer.mine_empty_blocks(1);
+    assert_eq!(signer.monitor.get_selected_block(), Some(honest));
+    assert_eq!(signer.check_block(honest, 0), Ok(()));
 }
 
 #[test]

@@ -203,17 +203,8 @@ impl InclusionMonitor {
         // Signers on two forks certify neither, however much pivot time each fork has.
         let is_contested = fork::is_base_contested(&*chain, base)?;
         let max_pivot_time = if is_contested { thresholds.delay } else { Duration::MAX };
-        // Outside a window, any age may still be needed as evidence.
-        let max_uncertain_lateness =
-            if context.is_defending { thresholds.delay } else { Duration::MAX };
-        let observation = Observation {
-            now,
-            elapsed,
-            base_height: base.1,
-            max_pivot_time,
-            max_uncertain_lateness,
-            is_saturated,
-        };
+        let observation =
+            Observation { now, elapsed, base_height: base.1, max_pivot_time, is_saturated };
         let mut work_count = self.tracker.update_entries(&*chain, &thresholds, &observation)?;
         let previous_level = self.evidence.get_level();
         match context.is_defending {

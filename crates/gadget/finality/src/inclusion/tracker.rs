@@ -30,8 +30,8 @@ const SATURATION_HOLD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
-    /// Listed by the update at `time`, with the flags of its [`ExcludedResource`].
-    Excluded { time: Duration, is_certain: bool, is_transient: bool },
+    /// Listed by the update at `time`, with the flag of its [`ExcludedResource`].
+    Excluded { time: Duration, is_transient: bool },
     /// Consumed by this pivot block.
     Consumed(BlockId),
     /// Missing, since this time, from updates that had no room for it. The age is suspended.
@@ -50,6 +50,8 @@ pub(super) struct Entry {
     pub excused_time: Duration,
     /// The part of `age` that arose while the entry was transient. It runs backward during a suspension.
     transient_time: Duration,
+    /// Whether any exclusion has listed it as certain. `None` until it is excluded.
+    is_certain: Option<bool>,
     /// That of the consuming block, or zero.
     pivot_time: Duration,
     /// Decides which entries a full tracker keeps. A sender cannot predict it.
@@ -95,8 +97,6 @@ pub(super) struct Observation {
     pub base_height: u64,
     /// Upper bound on the pivot time that counts against an age.
     pub max_pivot_time: Duration,
-    /// The age of an uncertain transaction stops at this lateness.
-    pub max_uncertain_lateness: Duration,
     pub is_saturated: bool,
 }
 
@@ -138,17 +138,6 @@ impl Entry {
         matches!(self.position, Position::Excluded { .. })
     }
 
-    /// Returns whether the age runs. A transaction that no honest block consumes must not outweigh, for
-    /// ever, one that each of them does.
-    fn is_aging(&self, observation: &Observation) -> bool {
-        match self.position {
-            Position::Excluded { is_certain: false, .. } => {
-                self.lateness.duration < observation.max_uncertain_lateness
-            }
-            _ => !self.is_suspended(),
-        }
-    }
-
     fn is_suspended(&self) -> bool {
         matches!(self.position, Position::Suspended(_))
     }
@@ -163,6 +152,9 @@ pub(super) struct Tracker {
     is_tip_full: bool,
     /// Until this time, lateness is excused as a result of saturation.
     saturation_end: Duration,
+    /// Whether a certain transaction is excluded and late by a delay. The uncertain ones may then be such
+    /// that only a censor's blocks consume them, and they count in no rule.
+    ignores_uncertain: bool,
 }
 
 impl Tracker {
@@ -170,13 +162,17 @@ impl Tracker {
         self.entries.len()
     }
 
-    /// Yields the entries that are not suspended.
+    fn is_active(&self, entry: &Entry) -> bool {
+        !(entry.is_suspended() || self.ignores_uncertain && entry.is_certain == Some(false))
+    }
+
+    /// Yields the entries that are neither suspended nor ignored.
     pub fn iter_active(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values().filter(|entry| !entry.is_suspended())
+        self.entries.values().filter(|entry| self.is_active(entry))
     }
 
     pub fn get_active(&self, resource: &Resource) -> Option<&Entry> {
-        self.entries.get(resource).filter(|entry| !entry.is_suspended())
+        self.entries.get(resource).filter(|entry| self.is_active(entry))
     }
 
     pub fn contains(&self, resource: &Resource) -> bool {
@@ -196,7 +192,7 @@ impl Tracker {
         observation: &Observation,
     ) -> StoreResult<usize> {
         let (now, capacity) = (observation.now, chain.get_block_capacity());
-        for entry in self.entries.values_mut().filter(|entry| entry.is_aging(observation)) {
+        for entry in self.entries.values_mut().filter(|entry| !entry.is_suspended()) {
             entry.age.extend(observation.elapsed);
             if matches!(entry.position, Position::Excluded { is_transient: true, .. }) {
                 entry.transient_time += observation.elapsed.duration;
@@ -222,16 +218,11 @@ impl Tracker {
         let Exclusion { resources, cost } = chain.find_exclusion(observation.base_height)?;
         let work_count = self.entries.len() + read_count + cost;
         for ExcludedResource { resource, is_certain, is_transient } in resources {
-            let position = &mut self.insert_entry(resource, now, Duration::ZERO).position;
-            let (is_certain, is_transient) = match *position {
-                Position::Excluded {
-                    time,
-                    is_certain: was_certain,
-                    is_transient: was_transient,
-                } if time == now => (is_certain || was_certain, is_transient && was_transient),
-                _ => (is_certain, is_transient),
-            };
-            *position = Position::Excluded { time: now, is_certain, is_transient };
+            let entry = self.insert_entry(resource, now, Duration::ZERO);
+            let is_transient = is_transient
+                && entry.position != Position::Excluded { time: now, is_transient: false };
+            entry.position = Position::Excluded { time: now, is_transient };
+            entry.is_certain = entry.is_certain.max(Some(is_certain));
         }
         let max_suspension = 2 * (thresholds.delay + thresholds.grace);
         // Any other missing entry cannot take effect, and starts again if it returns.
@@ -241,6 +232,11 @@ impl Tracker {
         });
         self.drop_paused_entries(max_suspension);
         self.evict_entries();
+        self.ignores_uncertain = self.entries.values().any(|entry| {
+            entry.is_excluded()
+                && entry.is_certain == Some(true)
+                && entry.lateness.duration >= thresholds.delay
+        });
         Ok(work_count)
     }
 
@@ -252,6 +248,7 @@ impl Tracker {
             max_increase: Interval::default(),
             excused_time: Duration::ZERO,
             transient_time: Duration::ZERO,
+            is_certain: None,
             pivot_time: Duration::ZERO,
             priority: BuildHasherDefault::<DefaultHasher>::new().hash_one((resource, now)) as u32,
         })
