@@ -25,3 +25,4 @@ For 64 blocks after an unreferenceable one, side branches are merged by one bloc
 Validity is unchanged. Both the miner and the signers need the change.
 
 By calculation, the deposit ages only while a standalone block that holds it is among the last 64 for more than half of the time. A flood that keeps it out of about nine in ten honest blocks still prevents that.
+[The share of the oldest transfers](../oldest-transfers.md) closes that.

@@ -11,8 +11,9 @@ use pawl_store::StoreResult;
 
 use super::{
     Mempool,
+    age_priority::AgePriority,
     selection::{MIN_TRANSACTION_BYTES, SenderState},
-    sender_queue::{Entry, compute_rank},
+    sender_queue::Entry,
 };
 use crate::{
     MAX_BLOCK_TRANSACTION_BYTES,
@@ -135,9 +136,12 @@ impl Mempool {
         }
 
         let merged = executor.into_changes();
-        let entries = self.list_first_entries(&merged).take(quota / 2);
-        let executor = Executor::with_changes(&state, merged);
         let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize / 2;
+        let capacity = quota.min(2 * max_bytes / MIN_TRANSACTION_BYTES);
+        let overdue_sequence = self.sharding.find_overdue_sequence(dag.get_time());
+        let priority = AgePriority::new(pending, capacity, overdue_sequence);
+        let entries = self.list_first_entries(&merged, priority).take(quota / 2);
+        let executor = Executor::with_changes(&state, merged);
         let mut byte_count = 0;
         // Other miners may lack a transaction that is not mined, may have no pairing left for one that
         // needs it, and may hold a conflicting one in place of any on which it depends.
@@ -171,7 +175,11 @@ impl Mempool {
     }
 
     /// Yields, in the order of rule L16, the first transactions that could follow `merged` in a body.
-    fn list_first_entries(&self, merged: &Changes) -> impl Iterator<Item = &Entry> + use<'_> {
+    fn list_first_entries(
+        &self,
+        merged: &Changes,
+        priority: AgePriority,
+    ) -> impl Iterator<Item = &Entry> + use<'_> {
         let (pending, mut first) = (self.pool.get_pending(), LeastItems::new());
         for entry in pending.iter_nonceless() {
             first.insert_item((0, entry.sequence, 0), entry);
@@ -183,7 +191,7 @@ impl Mempool {
             for entry in entries.take(MAX_COUNT + 1) {
                 // A sender's transactions stay in the order of their nonces.
                 sequence = entry.sequence.max(sequence);
-                let rank = compute_rank(queue.account, entry.nonce);
+                let rank = priority.compute_rank(queue, entry);
                 first.insert_item((rank, sequence, entry.nonce), entry);
             }
         }

@@ -1,6 +1,7 @@
 //! The mempool: verified transactions that have not taken effect in the latest state.
 
 mod admission;
+mod age_priority;
 mod client_queue;
 mod eviction;
 mod exclusion;
@@ -29,8 +30,8 @@ pub use submission::{AdmissionResult, NEW_TRANSFER_COST, Submission, VerifiedSub
 pub use transfer_search::TransferSearch;
 
 use self::{
-    pool::Pool, rebroadcast::RebroadcastCursor, recovery_queue::RecoveryQueue, sharding::Sharding,
-    submission::SubmissionTracker,
+    age_priority::DisplacedSequences, pool::Pool, rebroadcast::RebroadcastCursor,
+    recovery_queue::RecoveryQueue, sharding::Sharding, submission::SubmissionTracker,
 };
 use crate::{
     Transaction, TransactionBody, TransactionError,
@@ -84,6 +85,7 @@ pub struct Mempool {
     pool: Pool,
     submissions: SubmissionTracker,
     sharding: Sharding,
+    displaced_sequences: DisplacedSequences,
     rebroadcast: RebroadcastCursor,
     /// Whether the transactions of the side branches have been recovered since the start.
     has_recovered_branches: bool,
@@ -105,6 +107,7 @@ impl Mempool {
             pool: Pool::open(store, byte_limit)?,
             submissions: SubmissionTracker::default(),
             sharding: Sharding::default(),
+            displaced_sequences: DisplacedSequences::default(),
             rebroadcast: RebroadcastCursor::default(),
             has_recovered_branches: false,
             recovered_count: 0,
@@ -154,6 +157,7 @@ impl Mempool {
         transaction_limit: usize,
     ) -> StoreResult<()> {
         self.sharding.advance_time(dag.get_time(), self.pool.get_pending().get_next_sequence());
+        self.displaced_sequences.advance_time(dag.get_time());
         let mut removed = Vec::new();
         if let Some(changes) =
             ledger.update_latest(dag, |it| self.pool.set_accounts(it, &mut removed))?
@@ -168,6 +172,8 @@ impl Mempool {
                 let body = dag.get_body(&hash)?.unwrap_or_default();
                 let first_sequence = self.pool.get_pending().get_next_sequence();
                 self.pool.recover_body(ledger, &body)?;
+                let pending = self.pool.get_pending_mut();
+                self.displaced_sequences.restore_sequences(pending, &body, first_sequence);
                 self.recovered_count +=
                     self.pool.get_pending().get_next_sequence() - first_sequence;
                 transaction_count += body.len();

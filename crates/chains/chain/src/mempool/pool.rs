@@ -72,6 +72,10 @@ impl Pool {
         &self.pending
     }
 
+    pub fn get_pending_mut(&mut self) -> &mut PendingSet {
+        &mut self.pending
+    }
+
     pub fn get_overflow_table(&self) -> &OverflowTable {
         &self.overflow_table
     }

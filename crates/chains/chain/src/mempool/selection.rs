@@ -6,8 +6,9 @@ use pawl_certificate::PublicKey;
 use pawl_store::StoreResult;
 
 use super::{
+    age_priority::AgePriority,
     pending_set::PendingSet,
-    sender_queue::{Entry, SenderQueue, compute_rank},
+    sender_queue::{Entry, SenderQueue},
     sharding::ShardFilter,
 };
 use crate::{
@@ -141,7 +142,7 @@ impl BodyBuilder<'_> {
 }
 
 /// Returns the transactions for a block on `template`: first those without a nonce, then those that
-/// `filter` accepts, by rank and age. `pending` is in line with the latest state.
+/// `filter` accepts, the oldest and then by rank. `pending` is in line with the latest state.
 pub(super) fn select_transactions<'a>(
     pending: &'a PendingSet,
     dag: &Dag,
@@ -178,10 +179,12 @@ pub(super) fn select_transactions<'a>(
     let body_capacity = body.free_bytes / MIN_TRANSACTION_BYTES;
     let is_limited = filter.max_count < pending.count_ready_transactions().min(body_capacity);
     let is_random = is_limited || filter.is_sharded();
+    let priority =
+        AgePriority::new(pending, body.quota.min(body_capacity), filter.overdue_sequence);
     let create_head = |sender: &'a HashedAddress, queue: &'a SenderQueue, nonce| {
         let entry =
             queue.get_entry(nonce).filter(|it| filter.accepts_transaction(sender, it.sequence))?;
-        let rank = u128::from(compute_rank(queue.account, nonce));
+        let rank = u128::from(priority.compute_rank(queue, entry));
         let position = if is_random { filter.draw_order(sender) } else { 0 };
         let order = if is_limited {
             // A lottery, since a few senders of a better rank could fill every limited block.

@@ -71,7 +71,7 @@ pub(super) struct ShardFilter {
     /// Transactions below it have the minimum age.
     end_sequence: u64,
     /// Transactions below it are in every shard.
-    overdue_sequence: u64,
+    pub overdue_sequence: u64,
 }
 
 impl Default for Sharding {
@@ -119,6 +119,11 @@ impl Sharding {
         self.marks.iter().rfind(|(time, _)| *time + age <= now).map_or(0, |mark| mark.1)
     }
 
+    /// Returns the sequence number below which transactions are in every shard at `now`.
+    pub fn find_overdue_sequence(&self, now: Duration) -> u64 {
+        self.find_sequence(now, self.limits.min_age + MAX_WAIT)
+    }
+
     /// Returns the filter for one block, which chooses among `ready_count` transactions.
     pub fn create_filter(
         &self,
@@ -140,7 +145,7 @@ impl Sharding {
             width,
             multiplier: miner.seed | 1,
             end_sequence: self.find_sequence(now, min_age),
-            overdue_sequence: self.find_sequence(now, min_age + MAX_WAIT),
+            overdue_sequence: self.find_overdue_sequence(now),
         }
     }
 }

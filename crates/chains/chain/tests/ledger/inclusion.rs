@@ -422,6 +422,11 @@ fn unreferenced_blocks_are_evidence_at_a_third_of_all_blocks_and_not_at_a_tenth(
         for nonce in 0..50 {
             signer.node.submit(&signer.node.sign_transfer(3, nonce, 3, 1)).unwrap();
         }
+        // These are older, and take the part of a body that rule L16 reserves.
+        for (nonce, sender) in (0..).zip(100..108) {
+            signer.extend_tip(&[signer.node.sign_transfer(4, nonce, sender, 1)]);
+            signer.node.submit(&signer.node.sign_transfer(sender, 0, 3, 1)).unwrap();
+        }
         let filler = vec![signer.create_transfers(2, 2).remove(1); 2048];
         let mut references = Vec::from_iter((0..8).map(|_| signer.add_side_block(2, &filler)));
         references.sort();

@@ -2,6 +2,7 @@
 
 mod acknowledged;
 mod acknowledged_model;
+mod age_priority;
 mod congestion;
 mod duplicates;
 mod epoch_quota;

@@ -82,7 +82,8 @@ fn one_block_and_a_flood_of_funded_transfers_start_no_defense() {
         let is_defending = network.get_status(0).is_defending;
         assert!(!is_defending, "defense started after {:?}", network.now - start);
     }
-    assert_eq!(get_nonce(&network, POOR), 1, "the flood has not delayed the transfer");
+    assert!(body_count > 400, "the flood has filled only {body_count} blocks");
+    assert_eq!(get_nonce(&network, POOR), 2);
 }
 
 /// Returns whether a transfer of `POOR` is final after 240 s, at a delay of 10 s. Each of `flooder_count` richer
@@ -123,8 +124,6 @@ fn transfer_becomes_final_beside_a_flood_that_leaves_capacity() {
 }
 
 #[test]
-#[ignore = "the rank of a transfer does not improve with its age (rule L14)"]
-#[should_panic(expected = "the transfer is not final")]
-fn open_defect_transfer_becomes_final_beside_a_flood_that_fills_every_block() {
+fn transfer_becomes_final_beside_a_flood_that_fills_every_block() {
     assert!(is_final_beside_flood(BLOCK_CAPACITY + 1), "the transfer is not final");
 }

@@ -275,9 +275,7 @@ fn deposit_becomes_final_although_a_flood_fills_three_of_four_unreferenced_block
 }
 
 #[test]
-#[ignore = "the deposit ages only while a recent standalone block holds it (rule I1)"]
-#[should_panic(expected = "exceeds three delays")]
-fn open_defect_deposit_is_final_within_three_delays_if_a_flood_fills_31_of_32_blocks() {
+fn deposit_is_final_within_three_delays_if_a_flood_fills_31_of_32_blocks() {
     let wait = measure_deposit_wait(DEAD_BLOCK_COUNT, 4, Concealment::FullBlocks(32));
     assert!(
         wait.is_some_and(|wait| wait.as_secs() < 180),
