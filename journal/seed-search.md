@@ -1,6 +1,6 @@
 # A search among seeds, and why no key is evicted
 
-This continues [the draw](draw.md). The rule is C20. All figures are calculated.
+This continues [the draw](draw.md). [The scored seed](scored-seed.md) replaces its chosen rule. All figures are calculated.
 
 ## Problem
 

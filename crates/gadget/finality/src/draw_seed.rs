@@ -1,54 +1,92 @@
-//! The seed of a draw beside a chain with real work. Rule C20.
+//! The seed of a draw, which an attacker can neither search offline nor know early. Rule C20.
 //!
-//! Whoever delays proposals can compare any number of the seeds of rule C4. Here each further candidate
-//! costs a block, and the proofs of a few fixed proposers hide the seed from a miner with a private lead.
+//! The seed covers the proofs of round 0 only, whose proposers and messages the term fixes. It is complete
+//! once they are denser than a third of the seats can make them, so an honest proof is among the last.
+//! An attacker thus learns a candidate only while that height is open, and loses it by delaying the height.
+//! `scripts/seed_candidates.py` calculates the effect of the constants.
 
-use pawl_certificate::{Checkpoint, Hash, hash_value};
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::{Checkpoint, Hash, Seats, StakeTable, hash_value};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
-use crate::height_context::HeightContext;
+use crate::{height_context::HeightContext, sortition::is_safe_for_any_seed};
 
-/// Each of these heights at most doubles the candidates per block. An attacker with 20% of the seats
-/// proposes all of them in one term of 400,000.
-const PROOF_HEIGHT_COUNT: u64 = 8;
-const PROOF_HASH_KEY: &[u8] = b"election/v5/proof_hash";
+/// The score rises on average if over 60% of the heights are decided in round 0.
+const ROUND_0_SCORE: u64 = 2;
+const LATER_ROUND_PENALTY: u64 = 3;
+/// 201 of 300 seats reach it within any 300 heights, in which each seat proposes once.
+const MAX_TARGET_SCORE: u64 = 64;
+const STATE_KEY: &[u8] = b"election/v5/draw_seed";
 
-/// Only a chain that existed before pawl has real work. The built-in chain's blocks cost nothing.
-fn is_seed_bound_to_work(context: &HeightContext) -> bool {
-    context.get_version() >= 5 && context.anchor.is_some()
-}
-
+/// The state of the current term. It is the default at each handoff, so a snapshot omits it.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DrawSeed {
-    /// The hash of the proofs that the current term has contributed so far.
+    score: u64,
+    /// Covers the proofs since `score` was last 0.
     proof_hash: Hash,
 }
 
 impl DrawSeed {
     pub fn open(store: &dyn Store) -> StoreResult<Self> {
-        Ok(Self { proof_hash: store.load(Table::Metadata, PROOF_HASH_KEY)?.unwrap_or(Hash::ZERO) })
+        Ok(store.load(Table::Metadata, STATE_KEY)?.unwrap_or_default())
     }
 
-    /// Advances to `checkpoint`, the child in `context`. Returns the seed, if that has the seed height.
+    /// Advances to `checkpoint`, the child in `context`.
     pub fn apply_checkpoint(
         &mut self,
         context: &HeightContext,
         checkpoint: &Checkpoint,
         batch: &mut Batch,
-    ) -> Option<Hash> {
-        let record = context.committee.get_record();
-        let seed_height = record.first_height - 1 + context.parameters.term_length / 2;
-        let distance = seed_height.checked_sub(checkpoint.height)?;
-        if !is_seed_bound_to_work(context) {
-            return (distance == 0).then_some(checkpoint.seed);
+    ) {
+        if !context.has_scored_seed() || !context.needs_vrf_proof() || self.is_complete(context) {
+            return;
         }
-        if distance >= PROOF_HEIGHT_COUNT {
-            return None;
+        if checkpoint.round == 0 {
+            self.score += ROUND_0_SCORE;
+            self.proof_hash =
+                hash_value("pawl/seed-proof", &(self.proof_hash, checkpoint.vrf_proof));
+        } else if self.score > LATER_ROUND_PENALTY {
+            self.score -= LATER_ROUND_PENALTY;
+        } else {
+            *self = Self::default();
         }
-        // The proof of a later round would be a choice among all proposers.
-        let proof = (checkpoint.round == 0).then_some(checkpoint.vrf_proof);
-        let proof_hash = hash_value("pawl/seed-proof", &(self.proof_hash, proof));
-        self.proof_hash = if distance == 0 { Hash::ZERO } else { proof_hash };
-        batch.put(Table::Metadata, PROOF_HASH_KEY, &self.proof_hash);
-        (distance == 0).then(|| hash_value("pawl/work-seed", &(checkpoint.pivot_hash, proof_hash)))
+        batch.put(Table::Metadata, STATE_KEY, self);
+    }
+
+    /// Returns the seed for a draw of `seat_count` seats from `stake_table`, and resets the state.
+    /// `checkpoint` has the seed height. The seed is zero if the seats must keep their holders.
+    pub fn take_seed(
+        &mut self,
+        context: &HeightContext,
+        checkpoint: &Checkpoint,
+        stake_table: &StakeTable,
+        seat_count: Seats,
+        batch: &mut Batch,
+    ) -> Hash {
+        if !context.has_scored_seed() {
+            return checkpoint.seed;
+        }
+        let seed = if self.is_complete(context) {
+            self.proof_hash
+        } else if is_safe_for_any_seed(stake_table, seat_count) {
+            checkpoint.seed
+        } else {
+            tracing::warn!(
+                height = checkpoint.height,
+                "too few heights were decided in round 0 for a seed, so the next term keeps the seats"
+            );
+            Hash::ZERO
+        };
+        *self = Self::default();
+        Self::delete_state(batch);
+        seed
+    }
+
+    pub fn delete_state(batch: &mut Batch) {
+        batch.delete(Table::Metadata, STATE_KEY);
+    }
+
+    fn is_complete(&self, context: &HeightContext) -> bool {
+        self.score >= MAX_TARGET_SCORE.min(context.parameters.term_length / 2)
     }
 }

@@ -14,7 +14,8 @@ use crate::draw_seed::DrawSeed;
 pub use crate::height_context::HeightContext;
 use crate::inclusion::{compute_window, load_window, save_window};
 use crate::sortition::{
-    apportion_seats, draw_cohort, draw_seats, list_seat_keys, remove_small_new_keys,
+    apportion_seats, draw_cohort, draw_seats, is_draw_skipped, list_seat_keys,
+    remove_small_new_keys,
 };
 
 /// Key of [`Progress`], which every checkpoint rewrites.
@@ -63,6 +64,8 @@ pub fn elect_next_committee(
         // Rule C6.
         seat_keys.rotate_left(record.cohort_size as usize);
         (draw_cohort(&seed, term, record.cohort_size, stake_table), record.cohort_size)
+    } else if is_draw_skipped(version, &seed) {
+        (Vec::new(), 0)
     } else {
         (draw_seats(version, &seed, term, parameters.seat_count, stake_table), 0)
     };
@@ -169,6 +172,7 @@ impl TermStartState {
             None => batch.delete(Table::Metadata, ANNOUNCEMENT_KEY),
         }
         save_window(None, batch);
+        DrawSeed::delete_state(batch);
         Accumulator::restore_peaks(handoff.height, accumulator_peaks.clone(), batch)
             .append_checkpoint(&handoff.compute_hash(), batch);
     }
@@ -329,13 +333,16 @@ impl Election {
             batch.put(Table::Metadata, ANNOUNCEMENT_KEY, announcement);
             self.context.pending_announcement = Some(**announcement);
         }
-        if let Some(seed) = self.draw_seed.apply_checkpoint(&self.context, checkpoint, batch) {
+        self.draw_seed.apply_checkpoint(&self.context, checkpoint, batch);
+        if height == self.context.get_seed_height() {
             // Rules C4 and C20.
             let stake = self.pending_stake.as_ref().ok_or_else(|| report_missing("stake table"))?;
             let context = &self.context;
             let current =
                 Announcement { version: context.get_version(), parameters: context.parameters };
             let rules = context.pending_announcement.unwrap_or(current);
+            let seat_count = rules.parameters.seat_count;
+            let seed = self.draw_seed.take_seed(context, checkpoint, stake, seat_count, batch);
             let upcoming = elect_next_committee(&context.committee, &rules, seed, stake);
             self.upcoming_committee = Some(Arc::new(upcoming));
             self.save_committees(batch);

@@ -9,8 +9,10 @@ use pawl_certificate::{
 
 use crate::{ExecutionResult, election::create_committee, inclusion};
 
-/// From version 3, only this many checkpoints of a term have a `vrf_proof`. Rule C4.
-const SEEDING_HEIGHT_COUNT: u64 = 32;
+/// Only this many checkpoints of a term have a `vrf_proof`. Rule C4.
+const SEEDING_HEIGHT_COUNT: u64 = 300;
+/// The same in versions 3 and 4.
+const LEGACY_SEEDING_HEIGHT_COUNT: u64 = 32;
 
 /// All that agreement on the next height needs to know of the heights before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,7 +44,7 @@ impl HeightContext {
         self.committee.get_record().version
     }
 
-    /// Returns the height of this term whose `seed` draws the next committee. Rule C4.
+    /// Returns the height of this term that draws the next committee. Rule C4.
     pub fn get_seed_height(&self) -> u64 {
         self.committee.get_record().first_height - 1 + self.parameters.term_length / 2
     }
@@ -50,7 +52,14 @@ impl HeightContext {
     /// Returns whether the next checkpoint has a `vrf_proof` other than zero. Rule C4.
     pub fn needs_vrf_proof(&self) -> bool {
         let distance = self.get_seed_height().checked_sub(self.parent.height + 1);
-        self.get_version() < 3 || distance.is_some_and(|it| it < SEEDING_HEIGHT_COUNT)
+        let height_count =
+            if self.has_scored_seed() { SEEDING_HEIGHT_COUNT } else { LEGACY_SEEDING_HEIGHT_COUNT };
+        self.get_version() < 3 || distance.is_some_and(|it| it < height_count)
+    }
+
+    /// Returns whether rule C20 gives the seed of this term's draw.
+    pub(crate) fn has_scored_seed(&self) -> bool {
+        self.get_version() >= 5
     }
 
     /// Returns the newest block that `checkpoint` makes final.

@@ -1,6 +1,6 @@
 //! The cases of protocol version 5.
 
-use pawl_certificate::Announcement;
+use pawl_certificate::{Announcement, CommitteeRecord, Hash};
 use pawl_fixtures::{SKEWED_STAKES, TestChain};
 
 use crate::Vectors;
@@ -33,4 +33,11 @@ pub fn add_cases(vectors: &mut Vectors) {
     record.parameters.as_mut().unwrap().min_confirmation_count = 1;
     vectors.trust_record("v5-changed-confirmation-count", &record);
     vectors.add_invalid("v5-changed-confirmation-count", "committee", chain.get_certificate(8));
+
+    let record = CommitteeRecord { seed: Hash::ZERO, ..chain.committees[2].get_record().clone() };
+    vectors.trust_record("v5-skipped-draw", &record);
+    vectors.add_valid("v5-skipped-draw", "no seat was checked", &chain.stake_table);
+    let record = CommitteeRecord { seed: Hash::ZERO, ..chain.committees[1].get_record().clone() };
+    vectors.trust_record("v4-zero-seed", &record);
+    vectors.add_invalid("v4-zero-seed", "but the draw gives", &chain.stake_table);
 }

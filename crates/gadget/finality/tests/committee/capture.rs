@@ -12,13 +12,13 @@ use pawl_finality::{
 use crate::fixture::PARAMETERS;
 
 /// The draw does not decode keys, and the fixture has only 302.
-fn get_key(index: usize) -> PublicKey {
+pub fn get_key(index: usize) -> PublicKey {
     let mut bytes = [0; 48];
     bytes[..8].copy_from_slice(&(index as u64).to_be_bytes());
     PublicKey(bytes)
 }
 
-fn create_table(amounts: &[u64]) -> StakeTable {
+pub fn create_table(amounts: &[u64]) -> StakeTable {
     let create_entry = |(index, amount): (usize, &u64)| StakeEntry {
         public_key: get_key(index),
         amount: Amount(*amount),

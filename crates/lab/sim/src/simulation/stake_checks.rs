@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use pawl_certificate::{CommitteeRecord, PublicKey};
 use pawl_chain::ledger::Stake;
 use pawl_engine::Engine;
+use pawl_finality::sortition::is_draw_skipped;
 use pawl_store::{StoreError, StoreResult};
 
 #[derive(Default)]
@@ -33,18 +34,15 @@ impl StakeChecker {
         let load_table = |term| skip_injected_error(election.get_stake_table(term))?;
         let table = load_table(term)?;
         self.records.insert(term, record.clone());
-        // Without stake there is no quota, and every seat keeps its holder.
-        let has_stake = table.sum_amounts() > 0;
+        // Without stake or a seed, every seat keeps its holder.
+        let is_drawn = table.sum_amounts() > 0 && !is_draw_skipped(record.version, &record.seed);
         let has_other_holders = |it: &CommitteeRecord| {
             it.members != record.members || it.seat_holders != record.seat_holders
         };
-        if !has_stake && self.records.get(&(term - 1)).is_some_and(has_other_holders) {
-            return Some((
-                "SeatQuota",
-                format!("term {term} has other seat holders, but no stake"),
-            ));
+        if !is_drawn && self.records.get(&(term - 1)).is_some_and(has_other_holders) {
+            return Some(("SeatQuota", format!("term {term} has other seat holders, but no draw")));
         }
-        for entry in table.entries.iter().filter(|_| has_stake) {
+        for entry in table.entries.iter().filter(|_| is_drawn) {
             let member = record.members.iter().find(|it| it.public_key == entry.public_key);
             let seats = u128::from(member.map_or(0, |member| member.seats));
             let scaled_quota = u128::from(entry.amount.0) * record.seat_holders.len() as u128;

@@ -1,4 +1,5 @@
-//! An attacker that delays proposals selects the proposers, and with them the seed (rules A3, C4 and C5).
+//! An attacker that delays proposals selects the proposers, and with them a checkpoint's seed (rules A3 and C4).
+//! Rule C18 limits its seats even if the draw uses that seed.
 
 use std::collections::HashMap;
 
@@ -104,28 +105,4 @@ fn attacker_with_25_percent_cannot_select_a_committee_with_102_seats() {
 #[ignore = "evaluates up to 2,000,000 draws"]
 fn attacker_with_20_percent_cannot_select_a_committee_with_102_seats() {
     assert_eq!(find_captured_committee(20, 2_000_000), None);
-}
-
-/// The attacker's 250 keys are in the genesis, or the total has outgrown them. It can compare this many seeds.
-#[test]
-#[ignore = "keys of one size class draw their seats among each other (rule C18)"]
-#[should_panic(expected = "a seed gives 100 seats")]
-fn open_defect_no_seed_gives_100_seats_to_a_quarter_of_1000_equal_keys() {
-    const CANDIDATE_COUNT: u64 = 100_000;
-    let (parameters, chain_id) = (Parameters::default(), Hash([1; 32]));
-    let rules = Announcement { version: PROTOCOL_VERSION, parameters };
-    let derive_key = |index: u64| FakeSecretKey::from_seed(&hash_value("pawl/test-key", &index).0);
-    let keys = Keys::from_iter((0..250).map(derive_key).map(|key| (key.get_public_key(), key)));
-    let create_entry = |index| StakeEntry {
-        public_key: derive_key(index).get_public_key(),
-        amount: Amount(1_000_000),
-    };
-    let mut table = StakeTable { entries: Vec::from_iter((0..1000).map(create_entry)) };
-    table.entries.sort_by_key(|entry| entry.public_key);
-    let genesis = create_genesis_committee(chain_id, PROTOCOL_VERSION, 0, &parameters, &table);
-    let is_captured = |index: &u64| {
-        let seed = hash_value("pawl/test-seed", index);
-        count_seats(&elect_next_committee(&genesis, &rules, seed, &table), &keys) >= 100
-    };
-    assert_eq!((0..CANDIDATE_COUNT).find(is_captured), None, "a seed gives 100 seats");
 }
