@@ -53,4 +53,17 @@ The review proposed to ask each peer for a path before its snapshot. That is not
 The comparison used to be a step of snapshot sync, so a node without a retention never made it. It is now its own component, and starts whenever a peer says that it has pruned the next checkpoint.
 
 **What remains.** A conflict that only a leaf shows has no second certificate of that height, so it names nobody, and a client cannot verify it. The node keeps asking for that certificate.
-Nodes that pruned with 0.3.0 fetch the leaves from an archive. In a network without one, a returning node waits for up to `evidence_terms` terms after the upgrade, where it used to continue unchecked.
+
+## Leaves that an earlier release deleted
+
+Nodes that pruned with an earlier release fetch the leaves from an archive. In a network without one, invariant 2 made a returning node wait for `evidence_terms` terms, against the promise that it continues.
+No message can help there: the peers hold only roots, whose preimages are gone.
+
+| Option | Result |
+|---|---|
+| Continue if the peers say that they lack the leaf | Rejected. A peer that hides a conflict says the same, in every network and for good. |
+| Accept a peer's certificate of that height | Rejected. Any peer can copy the node's own. |
+| **Continue after 30 s, only if the node's newest checkpoint precedes version 5** | Chosen. No release that deletes leaves runs version 5, and the version is certified, so no peer can claim the exception. |
+
+Invariant 2 therefore holds from version 5. Before it, one peer with the leaf still shows the conflict within those 30 s, and otherwise the node does what the earlier releases did at once. Exploiting that takes 102 seats and an eclipse.
+Without an archive's confirmation the node keeps its history, so the evidence of such a fork survives.

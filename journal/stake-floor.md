@@ -38,6 +38,20 @@ The first day on which the attacker has a third, in the worst of 20 seeds (model
 | 5% | 18 | Not in 1,000 days | 89 |
 | 20% | 17 | Not in 1,000 days | 38 |
 
+## Why an ended lock must be able to keep seats
+
+The manual promised that a lock counts "until 14 days before it ends". Its first half stays: no lock is retired earlier than before. Its second half cannot be restored.
+Let the locks of 99% of the stake end together, with the coins unspent and the signers running. The next term's seats must go to somebody:
+
+| Holder | Result |
+|---|---|
+| The locks that remain | 1% of the stake has a quorum. That is the takeover of [the ended locks](bugs/ended-locks.md), and breaks P1. |
+| Nobody | Finality stops for good, because a new lock counts only once it is final. That breaks P6, with 201 honest seats online. |
+| The keys of the ended locks | The promise's second half is broken. |
+
+No fourth holder exists, and refusing such locks in advance does not help: every lock must end, and nobody can be made to lock again. Version 4 already took the third row below 1/300 of the peak, and the first above it.
+The tests `attacker_gets_a_third_later_than_in_version_4` and `lock_that_counts_for_less_than_a_period_leaves_when_it_ends` pin both sides of the exception.
+
 ## Cost
 
 - Owners of over 20% of the stake no longer leave by waiting. They withdraw, or are replaced by new locks. If they hold over 30%, they keep seats for 14 days after the withdrawal, and 14 more for each further halving.

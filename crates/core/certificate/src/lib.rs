@@ -15,6 +15,7 @@ mod history;
 pub mod merkle;
 mod parameter_check;
 mod parameters;
+mod protocol_version;
 mod receipt;
 mod recovery;
 #[cfg(feature = "schema")]
@@ -35,6 +36,7 @@ pub use header::{BitcoinHeader, BlockId, Header, MAX_REFERENCES};
 pub use history::{HandoffProof, HistoryProof, compute_accumulator_leaf};
 pub use parameter_check::ParameterError;
 pub use parameters::{Parameters, SizeLimits, StakeParameters};
+pub use protocol_version::ProtocolVersion;
 pub use receipt::{DepositProof, MAX_MEMO_BYTES, Receipt, compute_receipts_root};
 pub use recovery::{RecoveredTree, RecoveryLink, RecoveryPoint, RecoveryProof};
 pub use signer_set::{MemberIndex, SignerSet};

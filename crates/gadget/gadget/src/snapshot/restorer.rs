@@ -151,7 +151,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         stall: Option<Stall>,
     ) -> StoreResult<Option<Installation>> {
         let Context { now, checkpoints, .. } = context;
-        let Some(DownloadStage::Complete { is_proven }) = sync.get_stage(checkpoints) else {
+        let Some(DownloadStage::Complete { can_keep_history }) = sync.get_stage(checkpoints) else {
             return Ok(None);
         };
         // The wall clock only starts the search. Certified time decides what is deleted.
@@ -165,7 +165,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         } else {
             // While a peer serves the next checkpoint, the node executes it, and can serve its own.
             let is_stalled = stall.is_some_and(|it| it.has_timed_out(*now, checkpoints));
-            (is_stalled && is_proven).then_some(Installation::LastCopy)
+            (is_stalled && can_keep_history).then_some(Installation::LastCopy)
         })
     }
 

@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use pawl_certificate::Hash;
+use pawl_certificate::{Hash, PROTOCOL_VERSION};
 use pawl_engine::*;
-use pawl_finality::leaves::LeafRange;
+use pawl_finality::{leaves::LeafRange, retention::load_archived_heights};
 use pawl_status::FinalityState;
-use pawl_store::MemoryStore;
+use pawl_store::{Batch, MemoryStore, Store, Table};
 
 use crate::{network::*, snapshots::*};
 
@@ -23,8 +23,18 @@ struct Fork {
     source: Network,
 }
 
+fn create_network_of_version(version: u16) -> Network {
+    let mut network = Network::new(0);
+    network.genesis.version = version;
+    start_network(network, 1, set_retention)
+}
+
 fn create_fork() -> Fork {
-    let [mut source, mut other] = [(); 2].map(|()| create_network(1, set_retention));
+    create_fork_of_version(PROTOCOL_VERSION)
+}
+
+fn create_fork_of_version(version: u16) -> Fork {
+    let [mut source, mut other] = [version; 2].map(create_network_of_version);
     other.engines[0].set_hash_rate(other.now, 3.0 * DIFFICULTY as f64);
     [&mut source, &mut other].into_iter().for_each(|it| run_to_height(it, FORK_HEIGHT));
     let [ancestor_store, forked_store] =
@@ -133,6 +143,56 @@ fn peer_that_hides_the_conflict_gets_no_snapshot_installed() {
         (status.finality, status.checkpoint_height),
         (FinalityState::Conflict, own.checkpoint.height)
     );
+}
+
+/// Leaves `store` as after pruning by a release without rule N11, which had no row for the range of leaves.
+fn remove_pruned_leaves(store: &MemoryStore) {
+    let mut batch = Batch::default();
+    batch.delete(Table::Metadata, b"retention/v1/leaf_range");
+    store.write(batch).unwrap();
+    assert!(LeafRange::load(store).unwrap().first_height > FORK_HEIGHT + TERM_LENGTH);
+}
+
+/// No release that runs version 5 deletes those leaves, so there a peer without them is hiding them.
+#[test]
+fn node_of_an_earlier_version_continues_if_all_peers_have_deleted_its_leaf() {
+    for version in [3, 4, 5] {
+        let fork = create_fork_of_version(version);
+        remove_pruned_leaves(&fork.peer_store);
+        for requires_archive in [false, true] {
+            let mut network = fork.start_peer();
+            let configure = |config: &mut EngineConfig| {
+                set_retention(config);
+                config.requires_archive = requires_archive;
+            };
+            network.open_node(fork.ancestor_store.clone(), configure).unwrap();
+            network.run_for(25.0);
+            assert!(network.get_status(1).checkpoint_height < 80 + TERM_LENGTH);
+            network.run_for(15.0);
+            let status = network.get_status(1);
+            let has_continued = status.checkpoint_height == network.get_status(0).checkpoint_height;
+            assert_eq!(has_continued, version < 5, "version {version}: {status:?}");
+            let archived_heights = load_archived_heights(&*network.stores[1]).unwrap();
+            assert_eq!(!archived_heights.is_empty(), has_continued && requires_archive);
+        }
+    }
+}
+
+#[test]
+fn node_of_an_earlier_version_finds_a_conflict_if_a_later_peer_has_its_leaf() {
+    let fork = create_fork_of_version(4);
+    let witness_store = fork.peer_store.clone();
+    remove_pruned_leaves(&fork.peer_store);
+    let mut network = fork.start_peer();
+    network.open_node(fork.forked_store.clone(), set_retention).unwrap();
+    network.run_for(20.0);
+    assert_eq!(network.get_status(1).finality, FinalityState::Syncing);
+    let configure = |config: &mut EngineConfig| config.bootstrap_addresses = vec![get_address(1)];
+    network.open_node(witness_store, configure).unwrap();
+    network.run_for(20.0);
+    let status = network.get_status(1);
+    assert_eq!(status.finality, FinalityState::Conflict);
+    assert!(status.checkpoint_height < 80 + TERM_LENGTH, "{status:?}");
 }
 
 #[test]
