@@ -3,7 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
-use pawl_certificate::{Committee, Seats, StakeTable};
+use pawl_certificate::{Committee, ProtocolVersion, Seats, StakeTable};
 use pawl_finality::signer_policy;
 
 /// The greatest share of a new network's stake that keys below half a seat may hold.
@@ -11,7 +11,10 @@ const MAX_SMALL_STAKE_PERCENT: u128 = 10;
 
 /// Refuses a genesis time with which no node would start, or that never expires.
 pub fn check_genesis_time(version: u16, time_ms: u64) -> Result<()> {
-    ensure!(version < 3 || time_ms > 0, "time_ms is missing or 0, so trust would never expire");
+    ensure!(
+        !ProtocolVersion(version).has_strict_genesis() || time_ms > 0,
+        "time_ms is missing or 0, so trust would never expire"
+    );
     Ok(signer_policy::check_genesis_time(time_ms, false, UNIX_EPOCH.elapsed()?.as_millis() as u64)?)
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Address, Amount, BlockId, Committee, Hash, PROTOCOL_VERSION, Parameters, RecoveryLink,
-    SignatureScheme, StakeEntry, StakeRegistration, StakeTable, encode, hash_value,
+    Address, Amount, BlockId, Committee, Hash, PROTOCOL_VERSION, Parameters, ProtocolVersion,
+    RecoveryLink, SignatureScheme, StakeEntry, StakeRegistration, StakeTable, encode, hash_value,
 };
 use pawl_finality::election::create_genesis_committee;
 use serde::{Deserialize, Serialize};
@@ -135,7 +135,7 @@ impl Genesis {
             let reason = format!("{} is outside the range 1 to {PROTOCOL_VERSION}", self.version);
             return Err(GenesisError::new("version", reason));
         }
-        if self.version == 1
+        if !ProtocolVersion(self.version).has_certified_time()
             && (self.time_ms, self.parameters) != (0, self.parameters.to_version(1))
         {
             let reason = "time_ms and the parameters after minimum_stake require version 2";
@@ -146,7 +146,7 @@ impl Genesis {
             return Err(GenesisError::new("anchor", reason));
         }
         if let Some(recovery) = &self.recovery {
-            if self.version == 1 {
+            if !ProtocolVersion(self.version).has_recovery() {
                 return Err(GenesisError::new("version", "recovery requires version 2"));
             }
             let (actual, expected) = (recovery.nonces.len(), self.accounts.len());
@@ -164,8 +164,11 @@ impl Genesis {
             return Err(GenesisError::new("name", "expected no leading or trailing whitespace"));
         }
         // A chain of an earlier version may already run on parameters that are now refused.
-        let check =
-            if self.version < 3 { Parameters::validate_ranges } else { Parameters::validate };
+        let check = if ProtocolVersion(self.version).has_strict_genesis() {
+            Parameters::validate
+        } else {
+            Parameters::validate_ranges
+        };
         check(&self.parameters, self.version).map_err(|error| {
             GenesisError::new(format!("parameters.{}", error.field), error.reason)
         })?;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use pawl_certificate::{Checkpoint, Committee, CommitteeRecord, Hash, Parameters};
+use pawl_certificate::{Checkpoint, Committee, CommitteeRecord, Hash, Parameters, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::StreamError;
@@ -69,7 +69,8 @@ impl StreamCursor {
             checkpoint_height: checkpoint.height,
             checkpoint_hash: Some(checkpoint.compute_hash()),
             committee_hash: checkpoint.next_committee_hash,
-            trust: (checkpoint.version > 1)
+            trust: ProtocolVersion(checkpoint.version)
+                .has_certified_time()
                 .then(|| CursorTrust::new(checkpoint.time_ms, &Parameters::DEFAULT)),
             min_confirmation_delay_ms: None,
         }

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, ParameterError, Parameters, hash_value};
+use crate::{Hash, ParameterError, Parameters, ProtocolVersion, hash_value};
 
 /// The version and the parameters that govern from a later term.
 ///
@@ -53,7 +53,7 @@ impl Announcement {
     ) -> Result<(), ParameterError> {
         let (next, refuse) =
             (&self.parameters, |field, reason| Err(ParameterError { field, reason }));
-        if version == 1 {
+        if !ProtocolVersion(version).has_announcements() {
             return match self.version == 2 && next == current {
                 true => Ok(()),
                 false => refuse(

@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Hash, MemberIndex, Parameters, PublicKey, Signature, SignatureScheme, SignerSet, VerifyError,
+    Hash, MemberIndex, Parameters, ProtocolVersion, PublicKey, Signature, SignatureScheme,
+    SignerSet, VerifyError,
     error::require_hash,
     hash_value,
     version::{impl_versioned_encoding, is_default},
@@ -105,14 +106,14 @@ impl Committee {
     pub fn new(record: CommitteeRecord) -> Result<Self, VerifyError> {
         let refuse = |reason: String| Err(VerifyError::InvalidCommittee(reason));
         record.check_version()?;
-        if record.version > 1 && record.parameters.is_none() {
+        if ProtocolVersion(record.version).has_announcements() && record.parameters.is_none() {
             return refuse(format!("version {} requires parameters", record.version));
         }
         let seat_count = record.seat_holders.len();
         if !(1..=MAX_SEATS as usize).contains(&seat_count) {
             return refuse(format!("seat_holders has {seat_count} entries, not 1 to {MAX_SEATS}"));
         }
-        let min_cohort_size = usize::from(record.version == 1);
+        let min_cohort_size = usize::from(!ProtocolVersion(record.version).has_full_draw());
         if !(min_cohort_size..=seat_count).contains(&(record.cohort_size as usize)) {
             return refuse(format!(
                 "cohort_size is {}, not {min_cohort_size} to {seat_count}",

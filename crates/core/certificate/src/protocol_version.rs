@@ -66,6 +66,8 @@ define_predicates! {
         has_inherited_suspension_cut,
         /// Every release that runs this version keeps the leaves of the evidence period (rule N11).
         has_kept_leaves,
+        /// A checkpoint can withdraw an open requirement (rule I9).
+        has_requirement_withdrawal,
         /// The seed of the draw covers only proofs of round 0 (rule C20).
         has_scored_seed,
         /// The stake behind the committee falls only at a limited rate (rule C21).

@@ -5,7 +5,8 @@ use std::{sync::Arc, task::Poll};
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
     Announcement, BlockId, Checkpoint, Committee, CommitteeRecord, Hash, Member, MemberIndex,
-    PROTOCOL_VERSION, Parameters, PublicKey, Seats, SignerSet, StakeTable, StateRoot,
+    PROTOCOL_VERSION, Parameters, ProtocolVersion, PublicKey, Seats, SignerSet, StakeTable,
+    StateRoot,
 };
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
@@ -13,10 +14,8 @@ use crate::accumulator::Accumulator;
 use crate::draw_seed::DrawSeed;
 pub use crate::height_context::HeightContext;
 use crate::inclusion::{compute_window, load_window, save_window};
-use crate::sortition::{
-    apportion_seats, draw_cohort, draw_seats, is_draw_skipped, list_seat_keys,
-    remove_small_new_keys,
-};
+use crate::legacy::{apportion_seats, draw_cohort};
+use crate::sortition::{draw_seats, is_draw_skipped, list_seat_keys, remove_small_new_keys};
 
 /// Key of [`Progress`], which every checkpoint rewrites.
 const PROGRESS_KEY: &[u8] = b"election/v1/progress";
@@ -37,7 +36,8 @@ pub fn create_genesis_committee(
     stake_table: &StakeTable,
 ) -> Committee {
     let Parameters { seat_count, cohort_count, .. } = *parameters;
-    let cohort_size = if version < 3 { seat_count / cohort_count } else { 0 };
+    let cohort_size =
+        if ProtocolVersion(version).has_genesis_draw() { 0 } else { seat_count / cohort_count };
     let seat_keys = match cohort_size {
         0 => draw_seats(version, &chain_id, 0, seat_count, stake_table),
         _ => apportion_seats(seat_count, cohort_size, stake_table),
@@ -60,7 +60,7 @@ pub fn elect_next_committee(
     let (version, term) = (rules.version.min(PROTOCOL_VERSION), record.term + 1);
     let parameters = &rules.parameters.to_version(version);
     let mut seat_keys = list_seat_keys(committee);
-    let (drawn_keys, cohort_size) = if record.version == 1 {
+    let (drawn_keys, cohort_size) = if !ProtocolVersion(record.version).has_full_draw() {
         // Rule C6.
         seat_keys.rotate_left(record.cohort_size as usize);
         (draw_cohort(&seed, term, record.cohort_size, stake_table), record.cohort_size)
@@ -79,8 +79,11 @@ pub fn elect_next_committee(
 }
 
 pub(crate) fn create_committee(version: u16, record: CommitteeRecord) -> Committee {
-    let record =
-        if version == 1 { record.into_version_1() } else { CommitteeRecord { version, ..record } };
+    let record = if ProtocolVersion(version).has_announcements() {
+        CommitteeRecord { version, ..record }
+    } else {
+        record.into_version_1()
+    };
     Committee::new(record).expect("a valid genesis has stake and 1 to MAX_SEATS seats")
 }
 
@@ -350,7 +353,7 @@ impl Election {
             // Rule C3.
             let mut stake = stake_table.ok_or_else(|| report_missing("stake table"))?;
             // A table of an earlier version lacks the wholly suspended keys, which are not new.
-            if self.context.get_version() >= 3 {
+            if ProtocolVersion(self.context.get_version()).has_new_key_minimum() {
                 let previous = self.pending_stake.as_ref();
                 let previous = previous.ok_or_else(|| report_missing("previous stake table"))?;
                 remove_small_new_keys(&mut stake, previous, self.context.parameters.seat_count);
@@ -368,7 +371,7 @@ impl Election {
             self.save_committees(batch);
         }
         let HeightContext { defense, parent, .. } = &mut self.context;
-        let window = (checkpoint.version < 3).then(|| {
+        let window = (!ProtocolVersion(checkpoint.version).has_timed_defense()).then(|| {
             compute_window(*defense, parent, checkpoint.required_block, &defense_parameters)
         });
         let window = window.unwrap_or(*defense);

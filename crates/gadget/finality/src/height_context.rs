@@ -4,7 +4,7 @@ use std::{sync::Arc, task::Poll};
 
 use pawl_certificate::{
     Announcement, BlockId, Checkpoint, Committee, CommitteeRecord, DefenseWindow, Hash, Parameters,
-    Signature, SignerSet, StateRoot,
+    ProtocolVersion, Signature, SignerSet, StateRoot,
 };
 
 use crate::{ExecutionResult, election::create_committee, inclusion};
@@ -54,12 +54,13 @@ impl HeightContext {
         let distance = self.get_seed_height().checked_sub(self.parent.height + 1);
         let height_count =
             if self.has_scored_seed() { SEEDING_HEIGHT_COUNT } else { LEGACY_SEEDING_HEIGHT_COUNT };
-        self.get_version() < 3 || distance.is_some_and(|it| it < height_count)
+        !ProtocolVersion(self.get_version()).has_seeding_window()
+            || distance.is_some_and(|it| it < height_count)
     }
 
     /// Returns whether rule C20 gives the seed of this term's draw.
     pub(crate) fn has_scored_seed(&self) -> bool {
-        self.get_version() >= 5
+        ProtocolVersion(self.get_version()).has_scored_seed()
     }
 
     /// Returns the newest block that `checkpoint` makes final.
@@ -78,15 +79,15 @@ impl HeightContext {
 
     /// Returns whether the next height is in a defense window.
     pub fn is_defending(&self) -> bool {
-        match self.parent.version {
-            ..3 => inclusion::is_defending(self.defense, self.parent.height + 1),
-            3.. => self.parent.time_ms < self.parent.defense_end_ms,
+        match ProtocolVersion(self.parent.version).has_timed_defense() {
+            false => inclusion::is_defending(self.defense, self.parent.height + 1),
+            true => self.parent.time_ms < self.parent.defense_end_ms,
         }
     }
 
     /// Returns whether the next checkpoint may withdraw the requirement of `parent`. Rule I9.
     pub fn allows_withdrawal(&self) -> bool {
-        self.get_version() >= 5
+        ProtocolVersion(self.get_version()).has_requirement_withdrawal()
     }
 
     /// Rule I4. Returns the `defense` and `defense_end_ms` of a child of `parent` that has
@@ -97,17 +98,20 @@ impl HeightContext {
         time_ms: u64,
     ) -> (Option<DefenseWindow>, u64) {
         let Self { parent, parameters, .. } = self;
-        if self.get_version() < 3 {
+        if !ProtocolVersion(self.get_version()).has_timed_defense() {
             let window = inclusion::compute_window(
                 self.defense,
                 parent,
                 required_block,
                 &parameters.defense,
             );
-            return (window.filter(|_| self.get_version() > 1), 0);
+            return (
+                window.filter(|_| ProtocolVersion(self.get_version()).has_certified_defense()),
+                0,
+            );
         }
         let starts_window = match self.is_defending() {
-            true => parent.version < 3,
+            true => !ProtocolVersion(parent.version).has_timed_defense(),
             false => required_block.is_some() && required_block != parent.required_block,
         };
         let new_end_ms = time_ms.saturating_add(parameters.defense_window_ms);

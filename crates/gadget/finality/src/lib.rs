@@ -10,6 +10,7 @@ mod height_context;
 pub mod history_reader;
 pub mod inclusion;
 pub mod leaves;
+pub mod legacy;
 pub mod pivot_time;
 pub mod receipt_tables;
 pub mod retention;

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use pawl_certificate::{Announcement, Checkpoint};
+use pawl_certificate::{Announcement, Checkpoint, ProtocolVersion};
 
 use crate::election::HeightContext;
 
@@ -81,7 +81,7 @@ impl SignerPolicy {
         let change =
             self.iter_changes(context).next().filter(|_| checkpoint.round < CHANGE_ROUND_COUNT);
         let mut next_version = context.get_version();
-        if next_version == 1 {
+        if !ProtocolVersion(next_version).has_announcements() {
             next_version = change.map_or(1, |change| change.version);
         } else {
             let clock_ms = self.read_clock_ms(now);
@@ -104,9 +104,11 @@ impl SignerPolicy {
         checkpoint: &Checkpoint,
         now: Duration,
     ) -> Result<(), PolicyViolation> {
-        let change = if context.get_version() == 1 {
+        let change = if !ProtocolVersion(context.get_version()).has_announcements() {
             let next = context.find_next_committee(checkpoint);
-            let version = next.map(|next| next.get_record().version).filter(|&version| version > 1);
+            let version = next
+                .map(|next| next.get_record().version)
+                .filter(|&version| ProtocolVersion(version).has_announcements());
             version.map(|version| Announcement { version, parameters: context.parameters })
         } else {
             let (time_ms, parent_time_ms, clock_ms) =
@@ -141,7 +143,11 @@ impl SignerPolicy {
     /// Yields the approved changes that the next checkpoint may make.
     fn iter_changes(&self, context: &HeightContext) -> impl Iterator<Item = &Announcement> {
         let record = context.committee.get_record();
-        let height = if record.version == 1 { record.last_height } else { record.first_height };
+        let height = if ProtocolVersion(record.version).has_announcements() {
+            record.first_height
+        } else {
+            record.last_height
+        };
         self.approved_changes.iter().filter(move |change| {
             context.parent.height + 1 == height
                 && change.check_succession(record.version, &context.parameters).is_ok()

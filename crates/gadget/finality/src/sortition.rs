@@ -1,10 +1,11 @@
 //! Stake-weighted draws, which anyone can repeat.
 
-use std::{cmp::Reverse, iter};
-
 use pawl_certificate::{
-    Amount, Committee, Hash, PublicKey, Seats, StakeTable, compute_quorum, hash_value,
+    Amount, Committee, Hash, ProtocolVersion, PublicKey, Seats, StakeTable, compute_quorum,
+    hash_value,
 };
+
+use crate::legacy::{apportion_seats, draw_cohort};
 
 /// Draws all seats of a term by systematic sampling, so that each key gets the floor or the ceiling of
 /// its quota. Empty if `stake_table` holds no stake.
@@ -22,7 +23,8 @@ pub fn draw_seats(
     }
     let mut entries = Vec::from_iter(&stake_table.entries);
     entries.sort_by_cached_key(|entry| {
-        let class_order = (version >= 3)
+        let class_order = ProtocolVersion(version)
+            .has_size_classes()
             .then(|| hash_value("pawl/class", &(seed, term, compute_size_class(entry.amount))));
         (class_order, hash_value("pawl/order", &(seed, term, entry.public_key)))
     });
@@ -41,7 +43,7 @@ pub fn draw_seats(
 
 /// Returns whether the seats of a record with `version` and `seed` have kept their holders. Rule C20.
 pub fn is_draw_skipped(version: u16, seed: &Hash) -> bool {
-    version >= 5 && *seed == Hash::ZERO
+    ProtocolVersion(version).has_scored_seed() && *seed == Hash::ZERO
 }
 
 /// Returns true only if no seed gives any quarter of `stake_table` enough seats to block a quorum. Rule C20.
@@ -87,31 +89,7 @@ pub fn remove_small_new_keys(
         .retain(|entry| entry.amount >= seat_share || previous.contains_key(&entry.public_key));
 }
 
-/// Draws `seat_count` independent seats, as version 1 does. Empty if `stake_table` holds no stake.
-pub fn draw_cohort(
-    seed: &Hash,
-    term: u64,
-    seat_count: Seats,
-    stake_table: &StakeTable,
-) -> Vec<PublicKey> {
-    // Rule C6. Entry `i` owns the tickets from `range_ends[i - 1]` up to, excluding, `range_ends[i]`.
-    let mut total_stake = 0;
-    let mut range_ends = Vec::with_capacity(stake_table.entries.len());
-    for entry in &stake_table.entries {
-        total_stake += u128::from(entry.amount.0);
-        range_ends.push(total_stake);
-    }
-    if total_stake == 0 {
-        return Vec::new();
-    }
-    let draw_seat = |seat: Seats| {
-        let ticket = draw_ticket(seed, term, seat, total_stake);
-        stake_table.entries[range_ends.partition_point(|&end| end <= ticket)].public_key
-    };
-    (0..seat_count).map(draw_seat).collect()
-}
-
-fn draw_ticket(seed: &Hash, term: u64, index: u32, total_stake: u128) -> u128 {
+pub(crate) fn draw_ticket(seed: &Hash, term: u64, index: u32, total_stake: u128) -> u128 {
     let samples = (0u32..).map(|attempt| {
         let hash = hash_value("pawl/seat", &(seed, term, index, attempt));
         u128::from_be_bytes(*hash.0.first_chunk().expect("a hash has more than 16 bytes"))
@@ -124,35 +102,6 @@ fn select_ticket(mut samples: impl Iterator<Item = u128>, total_stake: u128) -> 
     let sample_limit = u128::MAX - u128::MAX % total_stake;
     let sample = samples.find(|&sample| sample < sample_limit);
     sample.expect("each sample is accepted with a probability above one half") % total_stake
-}
-
-/// Returns the seat holders of term 0, oldest cohort first. Empty if `stake_table` holds no stake.
-pub fn apportion_seats(
-    seat_count: Seats,
-    cohort_size: Seats,
-    stake_table: &StakeTable,
-) -> Vec<PublicKey> {
-    // Rule C2.
-    let entries = &stake_table.entries;
-    let total_stake = stake_table.sum_amounts();
-    if total_stake == 0 {
-        return Vec::new();
-    }
-    let scale_stake = |index: usize| u128::from(entries[index].amount.0) * u128::from(seat_count);
-    let mut indexes: Vec<usize> = (0..entries.len()).collect();
-    let mut holders: Vec<usize> = indexes
-        .iter()
-        .flat_map(|&index| iter::repeat_n(index, (scale_stake(index) / total_stake) as usize))
-        .collect();
-    indexes.sort_by_key(|&index| Reverse(scale_stake(index) % total_stake));
-    holders.extend_from_slice(&indexes[..seat_count as usize - holders.len()]);
-    holders.sort_unstable();
-
-    let cohort_count = seat_count.div_ceil(cohort_size) as usize;
-    (0..cohort_count)
-        .flat_map(|cohort| holders.iter().skip(cohort).step_by(cohort_count))
-        .map(|&index| entries[index].public_key)
-        .collect()
 }
 
 /// Returns the key that holds each seat of `committee`, oldest cohort first.

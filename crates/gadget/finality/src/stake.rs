@@ -3,9 +3,12 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Address, Amount, PublicKey, StakeEntry, StakeTable};
+use pawl_certificate::{Address, Amount, ProtocolVersion, PublicKey, StakeEntry, StakeTable};
 
-use crate::election::{Handoff, HeightContext};
+use crate::{
+    election::{Handoff, HeightContext},
+    legacy::suspend_without_cap,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Stake {
@@ -78,7 +81,9 @@ impl Stake {
 
     /// Returns the earliest certified time at which version 2 releases the stake after its last seat.
     pub fn compute_release_time_ms(&self, context: &HeightContext) -> Option<u64> {
-        let seated_term = self.last_seated_term.filter(|_| context.parent.version >= 2)?;
+        let seated_term = self
+            .last_seated_term
+            .filter(|_| ProtocolVersion(context.parent.version).has_certified_time())?;
         let has_ended =
             seated_term < context.committee.get_record().term && self.last_seated_time_ms > 0;
         let end_time_ms = if has_ended { self.last_seated_time_ms } else { context.parent.time_ms };
@@ -110,7 +115,7 @@ pub fn start_term(
     }
     let mut releases = Vec::new();
     stakes.retain(|_, stake| {
-        if handoff.version >= 2 {
+        if ProtocolVersion(handoff.version).has_certified_time() {
             record_times(stake, term, handoff.time_ms);
         }
         let Some(amount) = compute_release(stake, term, handoff) else { return true };
@@ -119,14 +124,14 @@ pub fn start_term(
         stake.end_suspension();
         stake.amount.0 > 0
     });
-    let omitted_amounts = match handoff.version {
-        1 => suspend_without_cap(stakes, term - 1, handoff),
-        _ => suspend_within_cap(stakes, term - 1, handoff),
+    let omitted_amounts = match ProtocolVersion(handoff.version).has_suspension_cap() {
+        false => suspend_without_cap(stakes, term - 1, handoff),
+        true => suspend_within_cap(stakes, term - 1, handoff),
     };
     let entries = stakes.values().filter(|stake| stake.is_bonded()).filter_map(|stake| {
         let amount = stake.amount.0 - omitted_amounts.get(&stake.public_key).unwrap_or(&0);
         // A suspended key stays listed, so that it does not return as a new one (rule C19).
-        (amount > 0 || handoff.version >= 3)
+        (amount > 0 || ProtocolVersion(handoff.version).has_new_key_minimum())
             .then_some(StakeEntry { public_key: stake.public_key, amount: Amount(amount) })
     });
     TermStart { releases, stake_table: StakeTable { entries: entries.collect() } }
@@ -155,7 +160,8 @@ fn compute_release(stake: &Stake, term: u64, handoff: &Handoff) -> Option<Amount
     let has_period_passed = |last_term: u64, end_time_ms: u64| {
         let release_time_ms = end_time_ms.saturating_add(parameters.stake.lock_time_ms);
         term > last_term + parameters.evidence_terms
-            && (handoff.version == 1 || handoff.time_ms >= release_time_ms)
+            && (!ProtocolVersion(handoff.version).has_certified_time()
+                || handoff.time_ms >= release_time_ms)
     };
     let is_liable = stake
         .last_seated_term
@@ -163,26 +169,11 @@ fn compute_release(stake: &Stake, term: u64, handoff: &Handoff) -> Option<Amount
     if !stake.is_bonded() {
         return (!stake.is_forfeited && !is_liable).then_some(stake.amount);
     }
-    let has_expired = handoff.version >= 2
+    let has_expired = ProtocolVersion(handoff.version).has_suspension_cap()
         && has_period_passed(stake.suspended_term? + 1, stake.suspended_time_ms);
     // A cohort of version 1 keeps its seats for several terms after the suspension.
     (has_expired && (stake.suspended_amount < stake.amount || !is_liable))
         .then_some(stake.suspended_amount)
-}
-
-/// The rule of version 1. Returns the amounts that the stake table omits.
-fn suspend_without_cap(
-    stakes: &mut BTreeMap<PublicKey, Stake>,
-    absent_term: u64,
-    handoff: &Handoff,
-) -> BTreeMap<PublicKey, u64> {
-    for key in &handoff.absent_keys {
-        if let Some(stake) = stakes.get_mut(key) {
-            stake.suspended_term.get_or_insert(absent_term);
-        }
-    }
-    let suspended_stakes = stakes.values().filter(|stake| stake.suspended_term.is_some());
-    suspended_stakes.map(|stake| (stake.public_key, stake.amount.0)).collect()
 }
 
 /// Rule C16. Returns the amounts that the stake table omits.
@@ -193,10 +184,12 @@ fn suspend_within_cap(
 ) -> BTreeMap<PublicKey, u64> {
     let mut candidates = Vec::from_iter(stakes.values_mut().filter(|stake| stake.is_bonded()));
     // Stake that never had a seat may be outside the table (rule C19), and must not raise the cap.
-    candidates.retain(|stake| handoff.version < 3 || stake.last_seated_term.is_some());
+    candidates.retain(|stake| {
+        !ProtocolVersion(handoff.version).has_new_key_minimum() || stake.last_seated_term.is_some()
+    });
     let bonded_total: u128 = candidates.iter().map(|stake| u128::from(stake.amount.0)).sum();
     let cap = compute_cap(bonded_total, handoff);
-    if handoff.version >= 4 {
+    if ProtocolVersion(handoff.version).has_suspension_cut() {
         cut_suspensions(&mut candidates, cap, handoff);
     }
     let suspended_total = candidates.iter().map(|stake| stake.suspended_amount.0).sum();
@@ -225,11 +218,6 @@ fn compute_cap(total: u128, handoff: &Handoff) -> u128 {
     total * u128::from(handoff.parameters.stake.max_suspended_percent) / 100
 }
 
-/// Rule C16. Earlier versions keep an excess that no shrinking of the bonded stake has caused.
-fn is_inherited_excess_cut(version: u16) -> bool {
-    version >= 5
-}
-
 /// Returns how much must stay suspended, so that the keys that signed hold three quarters of the table.
 /// A quorum needs only two thirds, but the rest may be lost keys, and another signer may fail.
 fn compute_required_suspension(stakes: &[&mut Stake], handoff: &Handoff) -> u128 {
@@ -250,7 +238,7 @@ fn cut_suspensions(stakes: &mut [&mut Stake], mut cap: u128, handoff: &Handoff) 
     let suspended_total: u128 = stakes.iter().map(|it| u128::from(it.suspended_amount.0)).sum();
     let previous_cap = compute_cap(handoff.drawn_table.sum_amounts() + suspended_total, handoff);
     if suspended_total > previous_cap {
-        if !is_inherited_excess_cut(handoff.version) {
+        if !ProtocolVersion(handoff.version).has_inherited_suspension_cut() {
             return;
         }
         cap = cap.max(compute_required_suspension(stakes, handoff));

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use pawl_agreement::{Voter, VoterCompletion, VoterMessage, VoterTiming};
-use pawl_certificate::{Hash, encode};
+use pawl_certificate::{Hash, ProtocolVersion, encode};
 use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
     ConnectionId, Endpoint, LEASE_DURATION, LinkChange, LinkManager, LinkOutput, Peer, Peers,
@@ -96,7 +96,7 @@ impl<B: ChainBackend> Gadget<B> {
             if let (ChangeState::Inapplicable, reason) = classify_change(height_context, change) {
                 warn!(%hash, reason, "an approved change is not proposed");
                 // Only a change for a later revision, or after version 1, can still become applicable.
-                if height_context.get_version() > 1
+                if ProtocolVersion(height_context.get_version()).has_announcements()
                     && change.parameters.revision <= height_context.parameters.revision + 1
                 {
                     continue;

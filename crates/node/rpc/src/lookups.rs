@@ -1,7 +1,7 @@
 //! The methods that need the built-in chain's mempool or latest state. They run on the event loop.
 
 use pawl_api::{limits::*, methods::*, *};
-use pawl_certificate::{Amount, Hash};
+use pawl_certificate::{Amount, Hash, ProtocolVersion};
 use pawl_chain::{
     Action,
     dag::DagReader,
@@ -152,8 +152,10 @@ fn describe_stake(queries: &Queries, stake: &Stake) -> StakeInfo {
         (&context.committee, queries.ledger.compute_release_term(stake));
     let member_index = committee.find_member(&stake.public_key);
     let member = member_index.and_then(|index| committee.get_member(index).ok());
-    let table_without_key = (queries.election.get_pending_stake())
-        .filter(|table| context.get_version() >= 3 && !table.contains_key(&stake.public_key));
+    let table_without_key = (queries.election.get_pending_stake()).filter(|table| {
+        ProtocolVersion(context.get_version()).has_new_key_minimum()
+            && !table.contains_key(&stake.public_key)
+    });
     StakeInfo {
         public_key: stake.public_key,
         owner: stake.owner,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
+use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters, ProtocolVersion};
 use pawl_node::{AnyGenesis, read_any_genesis_file, read_change_file};
 
 use crate::parameter_assignment::{assign_parameters, format_field, list_fields};
@@ -63,8 +63,14 @@ pub fn run(Arguments { command }: Arguments) -> Result<ExitCode> {
     let current = Announcement { version: record.version, parameters };
     let change = match &command {
         Command::New { assignments, protocol_version, .. } => {
-            let revision = parameters.revision.saturating_add((record.version > 1).into());
-            let newest_version = if record.version == 1 { 2 } else { PROTOCOL_VERSION };
+            let revision = parameters
+                .revision
+                .saturating_add(ProtocolVersion(record.version).has_announcements().into());
+            let newest_version = if ProtocolVersion(record.version).has_announcements() {
+                PROTOCOL_VERSION
+            } else {
+                2
+            };
             let version = protocol_version.unwrap_or(newest_version);
             let parameters = Parameters { revision, ..parameters };
             Announcement { version, parameters: assign_parameters(parameters, assignments)? }

@@ -8,7 +8,7 @@ use bitcoin::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_bitcoin_types::{KeyHash, Origin, list_key_addresses, map_outpoint};
-use pawl_certificate::{Address, Hash, Receipt};
+use pawl_certificate::{Address, Hash, ProtocolVersion, Receipt};
 use pawl_store::{Batch, StoreReader, StoreResult, Table};
 
 use super::is_address_script;
@@ -58,7 +58,7 @@ pub(super) struct OutputRecipients {
 
 impl OutputRecipients {
     pub fn new(version: u16) -> Self {
-        Self { has_origins: version >= 4, ..Self::default() }
+        Self { has_origins: ProtocolVersion(version).has_sender_origins(), ..Self::default() }
     }
 
     pub fn add_outputs(&mut self, receipts: &[Receipt]) {

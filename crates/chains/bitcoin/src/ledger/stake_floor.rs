@@ -13,11 +13,6 @@ const MIN_DRAWN_PERCENT: u128 = 70;
 const BACKED_DECAY_PERCENT: u128 = 90;
 const UNBACKED_DECAY_PERCENT: u128 = 50;
 
-/// Returns whether a term of `version` has a floor.
-pub(super) fn has_stake_floor(version: u16) -> bool {
-    version >= 5
-}
-
 /// The total that has backed the committee for a whole period of `stake.lock_time_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct LastingStake {

@@ -7,8 +7,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Amount, Hash, Parameters, PublicKey, SignatureScheme, StakeEntry, StakeRegistration,
-    StakeTable, StakeUpdate, StakeUpdateKind, encode,
+    Amount, Hash, Parameters, ProtocolVersion, PublicKey, SignatureScheme, StakeEntry,
+    StakeRegistration, StakeTable, StakeUpdate, StakeUpdateKind, encode,
 };
 use pawl_finality::{
     election::Handoff,
@@ -19,7 +19,7 @@ use pawl_store::{Batch, Store, StoreResult, Table, decode_value};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::stake_floor::{LastingStake, has_stake_floor};
+use super::stake_floor::LastingStake;
 use crate::{BitcoinGenesis, BlockTransaction, StakeLock, convert_hash, stake_script::parse_lock};
 
 /// Key of the current term.
@@ -188,7 +188,9 @@ impl Stakes {
             stake.unlocked_term = None;
         });
         let outpoint = (output.transaction_hash, output.output_index);
-        if let Some(term) = self.stakes[&key].suspended_term.filter(|_| self.version >= 4) {
+        if let Some(term) =
+            self.stakes[&key].suspended_term.filter(|_| ProtocolVersion(self.version).has_top_ups())
+        {
             self.top_ups.retain(|outpoint, _| self.outputs.contains_key(outpoint));
             self.top_ups.insert(outpoint, term);
             batch.put(Table::Metadata, TOP_UPS_KEY, &self.top_ups);
@@ -206,7 +208,8 @@ impl Stakes {
 
     /// Stops counting the output at `outpoint` as stake.
     fn retire_output(&mut self, outpoint: &Outpoint, batch: &mut Batch) {
-        let reduces_suspension = self.version >= 4 && !self.is_top_up(outpoint);
+        let reduces_suspension =
+            ProtocolVersion(self.version).has_top_ups() && !self.is_top_up(outpoint);
         let Some(output) = self.outputs.get_mut(outpoint).filter(|it| it.staked_amount.0 > 0)
         else {
             return;
@@ -307,7 +310,7 @@ impl Stakes {
 
     /// Applies `handoff`, and returns the stake that the next draw reads.
     pub fn start_term(&mut self, handoff: &Handoff, batch: &mut Batch) -> StakeTable {
-        if !has_stake_floor(self.version) {
+        if !ProtocolVersion(self.version).has_stake_floor() {
             self.retire_ended_outputs(handoff, batch);
             let stake_table = self.update_stakes(handoff, batch);
             return self.apply_peak(stake_table, handoff, batch);
@@ -361,7 +364,7 @@ impl Stakes {
         }
         // Stake that stayed suspended no longer counts (rule C17), although its coins stay locked.
         let mut outputs = Vec::from_iter(&mut self.outputs);
-        if self.version >= 4 {
+        if ProtocolVersion(self.version).has_top_ups() {
             outputs.sort_by_key(|(outpoint, output)| {
                 (top_ups.contains(outpoint), output.lock.lock_time)
             });
@@ -385,7 +388,7 @@ impl Stakes {
         handoff: &Handoff,
         batch: &mut Batch,
     ) -> StakeTable {
-        if self.version < 4 {
+        if !ProtocolVersion(self.version).has_stake_peak() {
             return stake_table;
         }
         remove_small_new_keys(

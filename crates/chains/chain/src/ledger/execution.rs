@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use pawl_certificate::{Address, Amount, PublicKey};
+use pawl_certificate::{Address, Amount, ProtocolVersion, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{Account, Stake};
@@ -130,7 +130,9 @@ impl<'a> Executor<'a> {
 
     /// Returns the stake record that `body` writes, if any. Checks all but nonce and balance.
     pub fn compute_stake(&self, body: &TransactionBody) -> Result<Option<Stake>, SkipReason> {
-        if has_small_order(&body.sender) && body.action.uses_nonce() && self.base.get_version() >= 2
+        if has_small_order(&body.sender)
+            && body.action.uses_nonce()
+            && ProtocolVersion(self.base.get_version()).has_small_order_check()
         {
             return Err(SkipReason::SmallOrderSender);
         }

@@ -1,7 +1,8 @@
 use pawl_certificate::{Committee, Hash, PublicKey, hash_value};
 use pawl_finality::{
     election::{create_genesis_committee, elect_next_committee},
-    sortition::{draw_cohort, draw_seats, list_seat_keys, verify_draw},
+    legacy::draw_cohort,
+    sortition::{draw_seats, list_seat_keys, verify_draw},
 };
 use sha2::{Digest, Sha256};
 

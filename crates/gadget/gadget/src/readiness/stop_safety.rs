@@ -1,7 +1,7 @@
 //! Whether finality continues without this signer (rule A20).
 
 use borsh::BorshSerialize;
-use pawl_certificate::{Member, PublicKey, Seats};
+use pawl_certificate::{Member, ProtocolVersion, PublicKey, Seats};
 use pawl_finality::election::Election;
 use pawl_status::StopSafety;
 
@@ -57,8 +57,8 @@ fn is_needed_after_draw(
     is_voting: impl Fn(&Member) -> bool,
 ) -> bool {
     let context = election.get_context();
-    // Version 1 draws only one cohort per term.
-    let is_drawn = election.get_upcoming_committee().is_some() || context.get_version() == 1;
+    let is_drawn = election.get_upcoming_committee().is_some()
+        || !ProtocolVersion(context.get_version()).has_full_draw();
     let Some(table) = election.get_pending_stake().filter(|_| !is_drawn) else { return false };
     let (committee, seat_count) = (&context.committee, context.committee.get_total_seats());
     let seat_share = table.compute_seat_share(seat_count);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Certificate, Committee, CommitteeRecord, HandoffProof, Hash, SignatureScheme, StateRoot,
-    VerifyError, compute_accumulator_leaf, merkle,
+    Certificate, Committee, CommitteeRecord, HandoffProof, Hash, ProtocolVersion, SignatureScheme,
+    StateRoot, VerifyError, compute_accumulator_leaf, merkle,
 };
 use pawl_finality::{accumulator::fold_peaks, election::TermStartState, leaves::LeafProof};
 use pawl_peers::decode_list;
@@ -132,7 +132,10 @@ impl Manifest {
     /// Checks each field against `root_certificate` and the record that signed it.
     fn verify_contents(&self, scheme: &dyn SignatureScheme) -> Result<(), ManifestError> {
         let (handoff, height) = (&self.handoff.checkpoint, self.get_height());
-        require(handoff.version >= 3, "it precedes protocol version 3")?;
+        require(
+            ProtocolVersion(handoff.version).has_snapshots(),
+            "it precedes protocol version 3",
+        )?;
         self.handoff.clone().verify(scheme, &Committee::new(self.previous_committee.clone())?)?;
         let root = compute_manifest_root(self.compute_election_hash(), &self.chunk_hashes);
         require(

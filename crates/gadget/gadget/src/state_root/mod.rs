@@ -7,7 +7,9 @@ use std::{mem, sync::Arc, task::Poll};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hasher::{FrozenState, UndoRow};
 pub(crate) use hasher::{StateHasher, compute_chunk_hash, compute_manifest_root};
-use pawl_certificate::{Announcement, Checkpoint, Hash, StakeTable, StateRoot, hash_value};
+use pawl_certificate::{
+    Announcement, Checkpoint, Hash, ProtocolVersion, StakeTable, StateRoot, hash_value,
+};
 use pawl_finality::election::{Election, HeightContext};
 use pawl_store::{Batch, Snapshot, Store, StoreError, StoreResult, Table};
 use tracing::debug;
@@ -58,7 +60,8 @@ pub fn get_due_state_height(context: &HeightContext) -> Option<u64> {
     let record = context.committee.get_record();
     let handoff_height = record.first_height - 1;
     let is_due = context.parent.height == handoff_height + context.parameters.term_length / 2;
-    (is_due && record.version >= 2 && record.term > 0).then_some(handoff_height)
+    (is_due && ProtocolVersion(record.version).has_state_roots() && record.term > 0)
+        .then_some(handoff_height)
 }
 
 /// Rule M2.
@@ -164,13 +167,17 @@ impl StateRootTracker {
         let context = election.get_context();
         // Rule M5.
         let is_newest_term = certified_height < context.committee.get_record().last_height;
-        self.freeze = (context.get_version() >= 2 && is_newest_term).then(|| {
-            let election_hash = hash_election(election);
-            Freeze { height: context.parent.height, election_hash, root: None }
-        });
+        self.freeze = (ProtocolVersion(context.get_version()).has_state_roots() && is_newest_term)
+            .then(|| {
+                let election_hash = hash_election(election);
+                Freeze { height: context.parent.height, election_hash, root: None }
+            });
         batch.put(Table::Metadata, FREEZE_KEY, &self.freeze);
         // Rule N2.
-        if self.has_snapshots && self.freeze.is_some() && context.parent.version >= 3 {
+        if self.has_snapshots
+            && self.freeze.is_some()
+            && ProtocolVersion(context.parent.version).has_snapshots()
+        {
             let (height, pending_announcement) =
                 (context.parent.height, context.pending_announcement);
             let snapshot =
