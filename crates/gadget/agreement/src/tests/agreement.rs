@@ -217,18 +217,18 @@ fn unknown_invalid_or_early_proposal_is_never_prepared() {
 }
 
 #[test]
-fn only_the_32_heights_up_to_the_seed_height_have_a_vrf_proof() {
-    let mut network = Network::new(Signers::new(&[1; 4], 80), 1);
-    network.expect_checkpoints(90, to_seconds(200));
+fn only_the_300_heights_up_to_the_seed_height_have_a_vrf_proof() {
+    let mut network = Network::new(Signers::new(&[1; 4], 616), 1);
+    network.expect_checkpoints(626, to_seconds(1400));
     let checkpoints = network.certificates.iter().map(|it| &it.checkpoint);
     let heights = checkpoints.filter(|it| it.vrf_proof != Signature::ZERO).map(|it| it.height);
-    assert_eq!(Vec::from_iter(heights), Vec::from_iter((9..=40).chain(89..=90)));
+    assert_eq!(Vec::from_iter(heights), Vec::from_iter((9..=308).chain(625..=626)));
 }
 
 #[test]
 fn proposer_cannot_choose_the_vrf_proof() {
     // Height 1 needs a proof only in the shorter term.
-    for term_length in [64, 66] {
+    for term_length in [600, 602] {
         let signers = Signers::new(&[1; 4], term_length);
         let (proposer, valid) = (signers.get_proposer(1, 0), signers.create_checkpoint(0, 1));
         let genesis = Checkpoint::create_genesis(CHAIN_ID, valid.committee_hash);

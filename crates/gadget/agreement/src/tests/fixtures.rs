@@ -129,7 +129,7 @@ impl Signers {
     pub fn create_checkpoint(&self, round: u32, pivot_height: u64) -> Checkpoint {
         let genesis = Checkpoint::create_genesis(CHAIN_ID, self.committee.get_hash());
         let vrf_input = Checkpoint::compute_vrf_input(&CHAIN_ID, 1);
-        let vrf_proof = match self.parameters.term_length / 2 <= 32 {
+        let vrf_proof = match self.parameters.term_length / 2 <= 300 {
             true => self.keys[self.get_proposer(1, round)].sign_message(&vrf_input.0),
             false => Signature::ZERO,
         };
