@@ -92,6 +92,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 ## Peers
 
 - [Relay from the members](member-relay.md)
+- [Reserved handshakes, links and buffers](reserved-links.md)
 - [Relay: push against announce, and batch delay against wait](relay.md)
 - [Which peers a node relies on](peer-trust.md)
 - [Limits on what a peer can use, and the wait before a refusal](link-limits.md)

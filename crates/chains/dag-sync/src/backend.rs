@@ -15,7 +15,7 @@ use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis, Manifest,
     StakeStatus, SyncTicket,
 };
-use pawl_peers::{ConnectionId, Quota};
+use pawl_peers::{ConnectionId, Quota, UnknownBlock};
 use pawl_status::RefusedFork;
 use pawl_store::{Batch, Store, StoreResult, Table};
 use rand::SeedableRng;
@@ -25,7 +25,7 @@ use crate::{
     Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
     SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
     initial_sync::InitialSync, load_monitor::LoadSample, miner::Miner, peer_error::PeerError,
-    serve::answer_request, transaction_pipeline::TransactionPipeline,
+    serve::answer_request, transaction_pipeline::TransactionPipeline, work_proof,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -372,6 +372,14 @@ impl ChainBackend for DagBackend {
 
     fn get_tip(&self) -> BlockId {
         self.mirror.dag.get_tip()
+    }
+
+    fn create_work_proof(&self) -> Vec<u8> {
+        work_proof::create_work_proof(&self.mirror)
+    }
+
+    fn verify_work_proof(&self, proof: &[u8]) -> StoreResult<Option<UnknownBlock>> {
+        work_proof::verify_work_proof(&self.mirror, proof)
     }
 
     fn get_arrival_index(&self, hash: &Hash) -> StoreResult<Option<u64>> {

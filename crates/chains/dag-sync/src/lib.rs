@@ -23,6 +23,7 @@ mod transaction_pipeline;
 mod transaction_rate;
 mod transaction_relay;
 mod work_chain;
+mod work_proof;
 
 pub use admission::{SubmissionId, SubmissionResults};
 pub use backend::DagBackend;

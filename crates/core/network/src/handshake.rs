@@ -12,12 +12,14 @@ use std::{
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
     task::{AbortHandle, JoinSet},
-    time::{Sleep, sleep, timeout},
+    time::{Instant, Sleep, sleep, timeout},
 };
 use tokio_rustls::TlsStream;
 
 use crate::{
     Limits,
+    accept_limiter::AcceptLimiter,
+    reservations::Reservations,
     tls::{Identity, TransportKey, get_peer_key},
 };
 
@@ -50,13 +52,15 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 pub(crate) struct Handshakes {
     pub identity: Identity,
     pub listener: TcpListener,
+    pub reservations: Reservations,
+    accept_limiter: AcceptLimiter,
     limits: Limits,
     /// Each holds its descriptor until the runtime drops it.
     evicted_tasks: Vec<AbortHandle>,
     accept_retry: Option<Pin<Box<Sleep>>>,
     tasks: JoinSet<Handshake>,
-    /// With the source of each, oldest first.
-    inbound_tasks: Vec<(u128, AbortHandle)>,
+    /// Oldest first, each with its source: an IPv4 address, a reserved IPv6 address or an IPv6 /48.
+    inbound_tasks: Vec<(IpAddr, AbortHandle)>,
 }
 
 impl Handshakes {
@@ -66,6 +70,8 @@ impl Handshakes {
         Ok(Self {
             identity: Identity::from_seed(seed).map_err(io::Error::other)?,
             listener: socket.listen(LISTEN_BACKLOG)?,
+            reservations: Reservations::default(),
+            accept_limiter: AcceptLimiter::new(Instant::now()),
             limits,
             evicted_tasks: Vec::new(),
             accept_retry: None,
@@ -115,25 +121,38 @@ impl Handshakes {
         Poll::Pending
     }
 
-    /// At the limit, evicts the oldest handshake of the sources with the most: silent sockets then cannot
-    /// hold every slot, and a flood from few sources evicts no other.
+    /// At the limit, evicts the oldest handshake of the sources that most exceed their reservation:
+    /// silent sockets then cannot hold every slot, and a flood from few sources evicts no other.
     fn accept_socket(&mut self, socket: TcpStream, address: SocketAddr) {
-        self.inbound_tasks.retain(|(_, task)| !task.is_finished());
-        if self.inbound_tasks.len() >= self.limits.max_inbound_handshake_count {
-            let mut counts = HashMap::<_, usize>::new();
-            self.inbound_tasks.iter().for_each(|it| *counts.entry(it.0).or_default() += 1);
-            let max_count = counts.values().max();
-            let evicted = self.inbound_tasks.extract_if(.., |it| counts.get(&it.0) == max_count);
-            self.evicted_tasks.extend(evicted.take(1).map(|it| it.1).inspect(AbortHandle::abort));
+        let ip_address = address.ip().to_canonical();
+        let reserved_count = self.reservations.get_handshake_count(ip_address);
+        let source = match ip_address {
+            IpAddr::V6(address) if reserved_count == 0 => {
+                IpAddr::V6((address.to_bits() & (u128::MAX << 80)).into())
+            }
+            address => address,
+        };
+        let shared_rate = self.limits.max_inbound_handshakes_per_second;
+        if !self.accept_limiter.admit_handshake(Instant::now(), source, reserved_count, shared_rate)
+        {
+            return;
         }
         let accept = self.identity.acceptor.accept(socket);
         let task = self.spawn_handshake(address, false, async { Ok(accept.await?.into()) });
-        // An IPv4 address, or the /48 prefix of an IPv6 address.
-        let source = match address.ip().to_canonical() {
-            IpAddr::V4(address) => address.to_ipv6_mapped().to_bits(),
-            IpAddr::V6(address) => address.to_bits() >> 80,
-        };
+        self.inbound_tasks.retain(|(_, task)| !task.is_finished());
         self.inbound_tasks.push((source, task));
+        if self.inbound_tasks.len() > self.limits.max_inbound_handshake_count {
+            let mut excess_counts = HashMap::new();
+            for (source, _) in &self.inbound_tasks {
+                *excess_counts.entry(*source).or_insert_with(|| {
+                    -(self.reservations.get_handshake_count(*source) as isize)
+                }) += 1;
+            }
+            let max_count = excess_counts.values().max();
+            let evicted =
+                self.inbound_tasks.extract_if(.., |it| excess_counts.get(&it.0) == max_count);
+            self.evicted_tasks.extend(evicted.take(1).map(|it| it.1).inspect(AbortHandle::abort));
+        }
     }
 
     fn spawn_handshake(

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     io::{self, ErrorKind, IoSlice},
     mem,
+    net::IpAddr,
     pin::Pin,
     task::{Context, Poll, Waker, ready},
     time::Duration,
@@ -14,7 +15,7 @@ use tokio::{
     time::{Instant, Sleep, sleep, sleep_until},
 };
 
-use crate::{Limits, handshake::Stream};
+use crate::{Limits, TransportKey, handshake::Stream};
 
 pub(crate) const PREFIX_BYTES: usize = size_of::<u32>();
 /// What each frame counts against the rate limit beyond its length, which bounds tiny frames too.
@@ -77,7 +78,16 @@ fn remove_sent_bytes(send_queue: &mut VecDeque<u8>, count: usize) {
     }
 }
 
+/// The other end of a link.
+#[derive(Clone, Copy)]
+pub(crate) struct Remote {
+    pub key: TransportKey,
+    pub ip_address: IpAddr,
+    pub is_dialed: bool,
+}
+
 pub(crate) struct Link {
+    pub remote: Remote,
     stream: Stream,
     waker: Waker,
     reader: FrameReader,
@@ -97,13 +107,14 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(stream: Stream, waker: Waker, is_outbound: bool) -> Self {
+    pub fn new(stream: Stream, waker: Waker, remote: Remote) -> Self {
         waker.wake_by_ref();
         Self {
+            remote,
             stream,
             waker,
             reader: FrameReader::default(),
-            is_accepted: is_outbound,
+            is_accepted: remote.is_dialed,
             send_queue: VecDeque::new(),
             has_unsent_bytes: false,
             rate_deadline: Instant::now(),

@@ -1,6 +1,7 @@
 //! The set of a node's connections.
 
 use std::{
+    cmp::Reverse,
     collections::{HashMap, VecDeque},
     io, mem,
     net::SocketAddr,
@@ -12,10 +13,11 @@ use std::{
 use tokio::time::Instant;
 
 use crate::{
-    TransportKey,
+    ReservedPeer, TransportKey,
     handshake::{Handshake, Handshakes},
-    link::{Link, PREFIX_BYTES},
+    link::{Link, PREFIX_BYTES, Remote},
     ready_queue::ReadyQueue,
+    reservations::Reservations,
 };
 
 /// Bounds the work of one poll that finds no event.
@@ -32,16 +34,18 @@ pub struct Limits {
     pub max_handshake_frame_bytes: usize,
     /// A link whose unsent frames would exceed this is closed.
     pub max_send_queue_bytes: usize,
-    /// While the unsent and partly received frames of all links exceed this, the link that has held
-    /// a large buffer for the longest time is closed. So closing a link takes at least half as many
-    /// bytes that are newer than its own. A choice by size would let many idle links close it.
+    /// While the unsent and partly received frames of all links exceed this, a link with a large buffer
+    /// is closed: an inbound one, else a dialed one, else a reserved one. Among those it is the one
+    /// whose buffer has been large for longest. A choice by size would let many idle links close it.
     pub max_buffered_bytes: usize,
     /// The sustained rate at which one link is read. Above zero.
     pub max_bytes_per_second: u32,
-    /// While this many links exist, an inbound connection replaces the oldest that is closing or was
-    /// never answered, or else is refused.
+    /// While this many links exist, an inbound connection replaces one that is closing or was
+    /// never answered, or else is refused. Only a reserved peer replaces a reserved link.
     pub max_link_count: usize,
     pub max_inbound_handshake_count: usize,
+    /// Further connections are closed at once, unless they are reserved. A handshake takes about 0.2 ms.
+    pub max_inbound_handshakes_per_second: usize,
     /// Covers the TCP and the TLS handshake.
     pub handshake_timeout: Duration,
     /// How long a closed link may take to deliver its queued frames.
@@ -58,6 +62,7 @@ impl Limits {
             max_bytes_per_second,
             max_link_count: 4096,
             max_inbound_handshake_count: 512,
+            max_inbound_handshakes_per_second: 1000,
             handshake_timeout: Duration::from_secs(4),
             close_timeout: Duration::from_secs(1),
         }
@@ -99,6 +104,15 @@ pub struct Traffic {
     pub sent_frames: u64,
     pub received_bytes: u64,
     pub received_frames: u64,
+}
+
+/// At a limit, a link of a lower class is closed first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum LinkClass {
+    Closing,
+    Inbound,
+    Dialed,
+    Reserved,
 }
 
 pub struct Network {
@@ -147,6 +161,11 @@ impl Network {
 
     pub fn get_traffic(&self) -> Traffic {
         self.traffic
+    }
+
+    /// Replaces the peers whose handshakes, link slots and buffers no other peers can take.
+    pub fn set_reserved_peers(&mut self, peers: &[ReservedPeer]) {
+        self.handshakes.reservations = Reservations::new(peers);
     }
 
     /// Yields `Connected` or `DialFailed` within `handshake_timeout`.
@@ -222,32 +241,51 @@ impl Network {
 
     fn finish_handshake(&mut self, handshake: Handshake) -> Option<NetworkEvent> {
         let Handshake { address, is_outbound, result } = handshake;
-        match result {
-            Ok((stream, peer_key)) if is_outbound || self.reserve_link() => {
-                let link = self.next_link_id;
-                self.next_link_id += 1;
-                let waker = self.ready_queue.create_waker(link);
-                self.links.insert(link, Link::new(stream, waker, is_outbound));
-                return Some(NetworkEvent::Connected { link, peer_key, address, is_outbound });
-            }
+        let (stream, peer_key) = match result {
+            Ok(connection) => connection,
             Err(error) if is_outbound => return Some(NetworkEvent::DialFailed { address, error }),
-            Ok(_) => tracing::debug!(%address, "inbound connection refused at max_link_count"),
-            Err(error) => tracing::debug!(%address, %error, "inbound handshake failed"),
+            Err(error) => {
+                tracing::debug!(%address, %error, "inbound handshake failed");
+                return None;
+            }
+        };
+        let link = self.next_link_id;
+        self.next_link_id += 1;
+        let remote = Remote { key: peer_key, ip_address: address.ip(), is_dialed: is_outbound };
+        self.links.insert(link, Link::new(stream, self.ready_queue.create_waker(link), remote));
+        let limit = self.limits.max_link_count;
+        if !is_outbound && self.links.len() > limit {
+            let links = self.classify_links().into_iter();
+            let unused =
+                links.filter(|(class, _, it)| *class == LinkClass::Closing || !it.is_accepted);
+            let (_, evicted) =
+                unused.map(|(class, id, _)| (class, id)).min().expect("the new link is unanswered");
+            if evicted == link {
+                tracing::debug!(%address, "inbound connection refused at max_link_count");
+                self.links.remove(&link);
+                return None;
+            }
+            self.drop_link(evicted, io::Error::other(format!("{limit} links are open")));
         }
-        None
+        Some(NetworkEvent::Connected { link, peer_key, address, is_outbound })
     }
 
-    /// Returns whether an inbound link may be added. See [`Limits::max_link_count`].
-    fn reserve_link(&mut self) -> bool {
-        let limit = self.limits.max_link_count;
-        if self.links.len() < limit {
-            return true;
-        }
-        let unused = self.links.iter().filter(|(_, it)| it.is_closing() || !it.is_accepted);
-        let oldest = unused.min_by_key(|(id, it)| (!it.is_closing(), **id)).map(|(id, _)| *id);
-        oldest
-            .map(|id| self.drop_link(id, io::Error::other(format!("{limit} links are open"))))
-            .is_some()
+    /// A reserved peer's newest links take its reservation, since older ones may have lost their process.
+    fn classify_links(&self) -> Vec<(LinkClass, LinkId, &Link)> {
+        let mut links = Vec::from_iter(&self.links);
+        links.sort_unstable_by_key(|(id, _)| Reverse(**id));
+        let mut allocate_link = self.handshakes.reservations.create_link_allocator();
+        Vec::from_iter(links.into_iter().map(|(id, link)| {
+            let class = match link.remote {
+                _ if link.is_closing() => LinkClass::Closing,
+                Remote { key, ip_address, .. } if allocate_link(key, ip_address) => {
+                    LinkClass::Reserved
+                }
+                Remote { is_dialed: true, .. } => LinkClass::Dialed,
+                _ => LinkClass::Inbound,
+            };
+            (class, *id, link)
+        }))
     }
 
     /// Runs `operation` on the link if it exists, drops the link on an error, and enforces
@@ -266,8 +304,9 @@ impl Network {
         let value = result.map_err(|error| self.drop_link(id, error)).ok();
         let limit = self.limits.max_buffered_bytes;
         while self.buffered_bytes > limit
-            && let Some((_, oldest)) =
-                self.links.iter().filter_map(|(id, link)| Some((link.large_since?, *id))).min()
+            && let Some((.., oldest)) = (self.classify_links().into_iter())
+                .filter_map(|(class, id, link)| Some((class, link.large_since?, id)))
+                .min()
         {
             self.drop_link(oldest, io::Error::other(format!("link buffers exceed {limit} bytes")));
         }

@@ -2,7 +2,7 @@
 
 use std::{future::poll_fn, io::ErrorKind, net::SocketAddr, time::Duration};
 
-use pawl_network::{ChannelKeys, Limits, LinkId, Network, NetworkEvent};
+use pawl_network::{ChannelKeys, Limits, LinkId, Network, NetworkEvent, ReservedPeer};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -151,9 +151,7 @@ async fn total_buffer_limit_closes_the_link_with_the_oldest_buffer() {
 }
 
 #[tokio::test]
-#[ignore = "the buffer limit closes the link with the oldest large buffer, whichever links have filled it"]
-#[should_panic(expected = "the active link was closed")]
-async fn open_defect_transfer_outlasts_unread_responses_to_inbound_links() {
+async fn transfer_outlasts_unread_responses_to_inbound_links() {
     let limits = Limits { max_buffered_bytes: 10_000, max_link_count: 50, ..create_limits() };
     let (mut node, active_link, _peer) = create_pair(limits, create_limits()).await;
     let (mut dialer, mut inbound_links) = (bind_network(create_limits(), 3), Vec::new());
@@ -341,4 +339,78 @@ async fn port_is_reusable_at_once() {
     let mut listener = Network::bind(address, &[2; 32], create_limits()).unwrap();
     expect_disconnection(receive_event(&mut dialer).await, "");
     connect_networks(&mut dialer, &mut listener).await;
+}
+
+/// Opens a TCP connection to `network` from 127.0.0.`host`.
+async fn connect_from(host: u8, network: &Network) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    socket.connect(get_address(network)).await.unwrap()
+}
+
+/// Completes a handshake with the key of seed 3 on `socket`. `network` must have the key of seed 1.
+async fn expect_handshake(socket: TcpStream, network: &mut Network) {
+    let keys = ChannelKeys::from_seeds(&[3; 32], &[1; 32]).unwrap();
+    let connect = async { keys.connect_channel(socket).await.expect("the socket was closed") };
+    let (_channel, event) = tokio::join!(connect, receive_event(network));
+    assert!(matches!(event, NetworkEvent::Connected { .. }), "{event:?}");
+}
+
+fn reserve_key(network: &mut Network, key: [u8; 32]) {
+    network
+        .set_reserved_peers(&[ReservedPeer { ip_address: [127, 0, 0, 2].into(), key: Some(key) }]);
+}
+
+#[tokio::test]
+async fn reserved_handshake_outlasts_sockets_from_distinct_sources() {
+    let mut network = bind_network(Limits { max_inbound_handshake_count: 3, ..create_limits() }, 1);
+    reserve_key(&mut network, [0; 32]);
+    let (oldest, mut sockets) = (connect_from(2, &network).await, Vec::new());
+    for host in 10..20 {
+        sockets.push(connect_from(host, &network).await);
+    }
+    for socket in &mut sockets[..7] {
+        wait_until_closed(socket, &mut network).await;
+    }
+    expect_handshake(oldest, &mut network).await;
+}
+
+#[tokio::test]
+async fn only_a_reserved_handshake_starts_above_the_rate_limit() {
+    let limits = Limits { max_inbound_handshakes_per_second: 0, ..create_limits() };
+    let mut network = bind_network(limits, 1);
+    reserve_key(&mut network, [0; 32]);
+    wait_until_closed(&mut connect_from(3, &network).await, &mut network).await;
+    expect_handshake(connect_from(2, &network).await, &mut network).await;
+}
+
+#[tokio::test]
+async fn unanswered_reserved_link_outlasts_newer_links() {
+    let mut listener = bind_network(Limits { max_link_count: 2, ..create_limits() }, 1);
+    let mut dialers = [2, 3, 4].map(|seed| bind_network(create_limits(), seed));
+    reserve_key(&mut listener, dialers[0].get_key());
+    connect_networks(&mut dialers[0], &mut listener).await;
+    let (_, unreserved_link) = connect_networks(&mut dialers[1], &mut listener).await;
+    connect_networks(&mut dialers[2], &mut listener).await;
+    let event = receive_event(&mut listener).await;
+    assert_eq!(expect_disconnection(event, "2 links are open"), unreserved_link);
+}
+
+#[tokio::test]
+async fn buffer_of_a_reserved_link_outlasts_all_others_but_only_for_four_links_of_a_peer() {
+    let limits = Limits { max_buffered_bytes: 10_000, max_link_count: 50, ..create_limits() };
+    let (mut node, dialed_link, _peer) = create_pair(limits, create_limits()).await;
+    let (mut member, mut member_links) = (bind_network(create_limits(), 3), Vec::new());
+    reserve_key(&mut node, member.get_key());
+    for _ in 0..5 {
+        member_links.push(connect_networks(&mut member, &mut node).await.1);
+    }
+    member_links.iter().rev().for_each(|link| node.send_frame(*link, &[0; 1000]));
+    node.send_frame(dialed_link, &[0; 1000]);
+    node.send_frame(member_links[4], &[0; 5500]);
+    for expected_link in [member_links[0], dialed_link] {
+        let event = receive_event(&mut node).await;
+        assert_eq!(expect_disconnection(event, "link buffers"), expected_link);
+    }
+    assert_eq!(node.get_link_count(), 4);
 }

@@ -8,7 +8,7 @@ use pawl_certificate::{
 };
 pub use pawl_finality::stake::StakeStatus;
 use pawl_finality::{WorkChain, election::Handoff};
-use pawl_peers::ConnectionId;
+use pawl_peers::{ConnectionId, UnknownBlock};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use crate::{Context, Manifest, Verdict};
@@ -76,6 +76,16 @@ pub trait ChainBackend: WorkChain {
     fn set_parameters(&mut self, version: u16, parameters: &Parameters) -> StoreResult<()>;
 
     fn get_tip(&self) -> BlockId;
+
+    /// Returns at most 2 KiB that show the work of the tip, or nothing. Rule S12.
+    fn create_work_proof(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    /// Returns the block of a peer's `proof`, if its work is valid and this node lacks it.
+    fn verify_work_proof(&self, _proof: &[u8]) -> StoreResult<Option<UnknownBlock>> {
+        Ok(None)
+    }
 
     /// Returns false while the process that validates blocks is disconnected or lacks final blocks. Rule G10.
     fn can_validate_blocks(&self) -> bool {

@@ -7,7 +7,7 @@ use pawl_certificate::{Hash, ProtocolVersion, encode};
 use pawl_finality::{BlockState, signer_policy::SignerPolicy};
 use pawl_peers::{
     ConnectionId, Endpoint, LEASE_DURATION, LinkChange, LinkManager, LinkOutput, Peer, Peers,
-    Quota, SignedAddressRecord,
+    Quota, Reservation, SignedAddressRecord,
 };
 use pawl_signer::{GuardState, SignRequest, SignResponse, TakeoverPriority};
 use pawl_status::{ChangeState, Status};
@@ -295,6 +295,11 @@ impl<B: ChainBackend> Gadget<B> {
     /// Replaces the bootstrap addresses, after their host names were resolved again.
     pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
         self.links.set_bootstrap_addresses(addresses);
+    }
+
+    /// Returns all peers for which the host must reserve resources, once after each change (rule S17).
+    pub fn poll_reservations(&mut self) -> Option<&[Reservation]> {
+        self.links.poll_reservations()
     }
 
     /// Sets the total time for which the monotonic clock has stood still. Leases expire during it.

@@ -1,7 +1,9 @@
 //! Presents the checkpoints and the chain to the link manager.
 
+use std::time::Duration;
+
 use pawl_certificate::{BlockId, Committee, Hash, PublicKey};
-use pawl_peers::ChainView;
+use pawl_peers::{ChainView, UnknownBlock};
 use pawl_store::StoreResult;
 
 use crate::{ChainBackend, CheckpointChain, StakeStatus};
@@ -22,6 +24,10 @@ impl<B: ChainBackend> ChainView for LinkView<'_, B> {
         self.0.get_committee()
     }
 
+    fn get_newest_committee_hash(&self) -> Hash {
+        self.0.election.get_upcoming_committee().unwrap_or(self.0.get_committee()).get_hash()
+    }
+
     fn is_member(&self, key: &PublicKey) -> bool {
         self.0.is_member(key)
     }
@@ -32,5 +38,17 @@ impl<B: ChainBackend> ChainView for LinkView<'_, B> {
 
     fn is_behind(&self) -> bool {
         self.0.is_behind()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        self.0.wall_time
+    }
+
+    fn create_work_proof(&self) -> Vec<u8> {
+        self.1.create_work_proof()
+    }
+
+    fn verify_work_proof(&self, proof: &[u8]) -> StoreResult<Option<UnknownBlock>> {
+        self.1.verify_work_proof(proof)
     }
 }

@@ -32,8 +32,10 @@ pub(crate) struct Directory {
     scheme: Arc<dyn SignatureScheme>,
     chain_id: Hash,
     entries: BTreeMap<PublicKey, Entry>,
-    /// XOR of a hash of each record.
+    /// XOR of a hash of each member's record. Beyond `MAX_RECORDS`, nodes hold different other ones.
     digest: u64,
+    /// The current and the newest committee that `digest` is for.
+    committee_hashes: [Hash; 2],
     own_record: Option<SignedAddressRecord>,
     /// The record to sign next, and when its signature may be requested again.
     unsigned_record: Option<AddressRecord>,
@@ -53,10 +55,9 @@ impl Directory {
         scheme: Arc<dyn SignatureScheme>,
         chain_id: Hash,
     ) -> StoreResult<Self> {
-        let (mut entries, mut digest) = (BTreeMap::new(), 0);
+        let mut entries = BTreeMap::new();
         for (key, value) in store.scan(Table::AddressRecords, &[], usize::MAX)? {
             let signed: SignedAddressRecord = decode_value(Table::AddressRecords, &key, &value)?;
-            digest ^= compute_digest(&signed.record);
             entries.insert(signed.record.public_key, Entry::new(signed, Duration::ZERO));
         }
         Ok(Self {
@@ -64,7 +65,8 @@ impl Directory {
             scheme,
             chain_id,
             entries,
-            digest,
+            digest: 0,
+            committee_hashes: [Hash::ZERO; 2],
             own_record: None,
             unsigned_record: None,
             sign_at: Duration::ZERO,
@@ -76,12 +78,35 @@ impl Directory {
         self.digest
     }
 
+    /// Follows a change of the members.
+    pub fn update_digest(&mut self, chain: &impl ChainView) {
+        let hashes = [chain.get_committee().get_hash(), chain.get_newest_committee_hash()];
+        if std::mem::replace(&mut self.committee_hashes, hashes) != hashes {
+            let digests = self.iter_member_records(chain).map(compute_digest);
+            self.digest = digests.fold(0, |digest, other| digest ^ other);
+        }
+    }
+
     pub fn get_signed_record(&self, key: &PublicKey) -> Option<&SignedAddressRecord> {
         self.entries.get(key).map(|entry| &entry.signed)
     }
 
     pub fn get_record(&self, key: &PublicKey) -> Option<&AddressRecord> {
         self.get_signed_record(key).map(|signed| &signed.record)
+    }
+
+    pub fn iter_member_records(
+        &self,
+        chain: &impl ChainView,
+    ) -> impl Iterator<Item = &AddressRecord> {
+        self.iter_member_entries(chain).map(|(_, entry)| &entry.signed.record)
+    }
+
+    fn iter_member_entries(
+        &self,
+        chain: &impl ChainView,
+    ) -> impl Iterator<Item = (&PublicKey, &Entry)> {
+        self.entries.iter().filter(|(key, _)| chain.is_member(key))
     }
 
     pub fn get_own_record(&self) -> Option<&SignedAddressRecord> {
@@ -130,7 +155,7 @@ impl Directory {
         if !chain.is_staked(&public_key)? {
             return Ok(None);
         }
-        self.insert_record(now, own_record.clone())?;
+        self.insert_record(now, own_record.clone(), chain)?;
         Ok(Some(own_record))
     }
 
@@ -166,22 +191,28 @@ impl Directory {
         let mut stored_records = Vec::new();
         for signed in records {
             if self.is_new(now, &signed.record, chain) {
-                self.insert_record(now, signed.clone())?;
+                self.insert_record(now, signed.clone(), chain)?;
                 stored_records.push(signed);
             }
         }
         Ok(stored_records)
     }
 
-    fn insert_record(&mut self, now: Duration, signed: SignedAddressRecord) -> StoreResult<()> {
+    fn insert_record(
+        &mut self,
+        now: Duration,
+        signed: SignedAddressRecord,
+        chain: &impl ChainView,
+    ) -> StoreResult<()> {
         let key = signed.record.public_key;
         let mut batch = Batch::default();
         batch.put(Table::AddressRecords, &key.0, &signed);
-        self.digest ^= compute_digest(&signed.record);
-        let entry = Entry::new(signed, now + UPDATE_INTERVAL);
-        if let Some(replaced) = self.entries.insert(key, entry) {
-            self.digest ^= compute_digest(&replaced.signed.record);
+        self.update_digest(chain);
+        if chain.is_member(&key) {
+            self.digest ^=
+                compute_digest(&signed.record) ^ self.get_record(&key).map_or(0, compute_digest);
         }
+        self.entries.insert(key, Entry::new(signed, now + UPDATE_INTERVAL));
         self.store.write(batch)
     }
 
@@ -190,21 +221,19 @@ impl Directory {
         let mut batch = Batch::default();
         for key in Vec::from_iter(self.entries.keys().copied()) {
             let is_surplus = self.entries.len() > MAX_RECORDS && !chain.is_member(&key);
-            if (is_surplus || !chain.is_staked(&key)?)
-                && let Some(entry) = self.entries.remove(&key)
-            {
-                self.digest ^= compute_digest(&entry.signed.record);
+            if is_surplus || !chain.is_staked(&key)? {
+                self.entries.remove(&key);
                 batch.delete(Table::AddressRecords, &key.0);
             }
         }
         if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
     }
 
-    pub fn list_versions(&self) -> Vec<(PublicKey, RecordVersion)> {
-        self.entries.iter().map(|(key, entry)| (*key, entry.version)).collect()
+    pub fn list_member_versions(&self, chain: &impl ChainView) -> Vec<(PublicKey, RecordVersion)> {
+        self.iter_member_entries(chain).map(|(key, entry)| (*key, entry.version)).collect()
     }
 
-    /// Returns records that a peer with `versions` lacks, those of members first. They start at an index
+    /// Returns members' records that a peer with `versions` lacks. They start at an index
     /// chosen by `offset`, so that records which that peer refuses cannot hide the others.
     pub fn find_missing_records(
         &self,
@@ -213,11 +242,12 @@ impl Directory {
         chain: &impl ChainView,
     ) -> Vec<SignedAddressRecord> {
         let versions = BTreeMap::from_iter(versions);
-        let newer = self.entries.iter().filter(|(key, it)| versions.get(key) < Some(&it.version));
+        let newer = self
+            .iter_member_entries(chain)
+            .filter(|(key, it)| versions.get(key) < Some(&it.version));
         let mut missing = Vec::from_iter(newer.map(|(_, entry)| &entry.signed));
         let start_index = offset.checked_rem(missing.len()).unwrap_or(0);
         missing.rotate_left(start_index);
-        missing.sort_by_cached_key(|signed| !chain.is_member(&signed.record.public_key));
         missing.into_iter().take(MAX_ADDRESS_RECORDS).cloned().collect()
     }
 }

@@ -3,7 +3,7 @@
 //! Half of them are members, drawn by seats, so no number of unstaked peers can isolate the node. The
 //! others are drawn from the address book.
 
-use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, iter::once, net::SocketAddr, time::Duration};
 
 use pawl_certificate::{Committee, PublicKey};
 use rand::{
@@ -54,6 +54,9 @@ pub(crate) trait TargetView {
 
     /// Returns `None` unless `key` is another member with a dialable address.
     fn get_member_state(&self, key: &PublicKey) -> Option<TargetState>;
+
+    /// Returns whether `key` has recently evicted this node.
+    fn is_member_full(&self, key: &PublicKey) -> bool;
 
     fn get_address_state(&self, address: SocketAddr) -> TargetState;
 }
@@ -115,6 +118,11 @@ impl Discovery {
     /// Stops dialing `address` until it is drawn again.
     pub fn release_address(&mut self, address: SocketAddr) {
         self.addresses.retain(|target| *target != address);
+    }
+
+    /// Stops dialing `member` until it is drawn again.
+    pub fn release_member(&mut self, member: &PublicKey) {
+        self.members.retain(|target| target != member);
     }
 
     /// Replaces the bootstrap addresses. A node that is searching probes a new one at once.
@@ -218,7 +226,8 @@ impl Discovery {
     }
 }
 
-/// Returns the holder of a random seat that can be dialed and is not in `targets`.
+/// Returns the holder of a random seat that can be dialed and is not in `targets`. It is full only if
+/// all drawn ones are.
 fn draw_member(
     view: &impl TargetView,
     targets: &PeerSet<PublicKey>,
@@ -226,6 +235,9 @@ fn draw_member(
 ) -> Option<PublicKey> {
     let record = view.get_committee().get_record();
     let holders = (0..MAX_SEAT_DRAWS).filter_map(|_| record.seat_holders.choose(rng));
-    let mut keys = holders.map(|index| record.members[usize::from(*index)].public_key);
-    keys.find(|key| !targets.contains(key) && view.get_member_state(key).is_some())
+    let keys = holders.map(|index| record.members[usize::from(*index)].public_key);
+    let mut candidates =
+        keys.filter(|key| !targets.contains(key) && view.get_member_state(key).is_some());
+    let first = candidates.next()?;
+    once(first).chain(candidates).find(|key| !view.is_member_full(key)).or(Some(first))
 }

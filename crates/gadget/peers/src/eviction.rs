@@ -2,16 +2,21 @@
 
 use std::{cmp::Reverse, net::IpAddr, time::Duration};
 
+use pawl_certificate::Hash;
 use rand::RngExt;
 
-use crate::{ConnectionId, Peer, Peers, WireMessage};
+use crate::{ConnectionId, Peer, Peers, UnknownBlock, WireMessage};
 
 /// Upper bound on a signer's untrusted inbound links. Those that do not relay carry leases and certificates.
 pub(crate) const MAX_SIGNER_INBOUND_LINKS: usize = 512;
 /// Exceeds the time in which a new link becomes overdue and delivers its blocks (rule S7).
 const MEAN_RANK_OFFSET: Duration = Duration::from_secs(5);
-/// One in this many slots is reserved for the links that have most recently delivered a live block.
+/// One in this many slots is reserved for the links that have most recently delivered or shown a block.
 const BLOCK_SOURCE_SLOT_DIVISOR: usize = 8;
+/// A block in a `Hello` counts if its timestamp is at most this far ahead, or behind. Blocks that were
+/// mined in advance thus count only once, and pruned ones never.
+const MAX_SHOWN_BLOCK_LEAD: Duration = Duration::from_secs(10);
+const MAX_SHOWN_BLOCK_AGE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy)]
 struct Candidate {
@@ -28,6 +33,19 @@ pub(crate) fn draw_eviction_rank(now: Duration, rng: &mut impl RngExt) -> Durati
     now + MEAN_RANK_OFFSET.mul_f64(-(1.0 - rng.random::<f64>()).ln())
 }
 
+/// Returns the value of [`Peer::shown_block`] for a new link.
+pub(crate) fn date_shown_block<M: WireMessage>(
+    (now, unix_time): (Duration, Duration),
+    UnknownBlock { hash, timestamp }: UnknownBlock,
+    peers: &Peers<M>,
+) -> Option<(Hash, Duration)> {
+    let age = unix_time.saturating_sub(timestamp);
+    let is_recent = age <= MAX_SHOWN_BLOCK_AGE && timestamp <= unix_time + MAX_SHOWN_BLOCK_LEAD;
+    let is_shown = |peer: &Peer| peer.shown_block.is_some_and(|(other, _)| other == hash);
+    (is_recent && !peers.iter().any(|(_, peer)| is_shown(peer)))
+        .then(|| (hash, now.saturating_sub(age)))
+}
+
 /// Returns an IPv4 address, or the /48 prefix of an IPv6 address.
 fn compute_source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
@@ -37,9 +55,11 @@ fn compute_source(address: IpAddr) -> IpAddr {
 }
 
 /// Returns the link to evict if more than `limit` untrusted links have a rank by `find_rank`.
+/// The link `newest` replaces no other of its own source.
 pub(crate) fn select_eviction<M: WireMessage>(
     peers: &Peers<M>,
     limit: usize,
+    newest: Option<ConnectionId>,
     find_rank: impl Fn(&Peer) -> Option<Duration>,
 ) -> Option<ConnectionId> {
     let links = peers.iter().filter(|(_, peer)| !peer.is_trusted);
@@ -47,17 +67,21 @@ pub(crate) fn select_eviction<M: WireMessage>(
         Some(Candidate {
             connection,
             opened_at: peer.opened_at,
-            block_delivered_at: peer.block_delivered_at,
+            block_delivered_at: peer.block_delivered_at.max(peer.shown_block.map(|it| it.1)),
             source: compute_source(peer.remote_address.ip()),
             rank: find_rank(peer)?,
         })
     });
-    select_candidate(&mut Vec::from_iter(candidates), limit)
+    select_candidate(&mut Vec::from_iter(candidates), limit, newest)
 }
 
 /// `limit / 2` are exempt: the latest sources of blocks, and then the oldest.
 /// Of the others, the sources with the most links lose their least rank.
-fn select_candidate(candidates: &mut [Candidate], limit: usize) -> Option<ConnectionId> {
+fn select_candidate(
+    candidates: &mut [Candidate],
+    limit: usize,
+    newest: Option<ConnectionId>,
+) -> Option<ConnectionId> {
     if candidates.len() <= limit {
         return None;
     }
@@ -67,12 +91,12 @@ fn select_candidate(candidates: &mut [Candidate], limit: usize) -> Option<Connec
     });
     candidates[max_count..]
         .select_nth_unstable_by_key(limit / 2 - max_count, |it| (it.opened_at, it.connection));
-    let newest = &mut candidates[limit / 2..];
-    newest.sort_unstable_by_key(|it| it.source);
-    let groups = newest.chunk_by(|left, right| left.source == right.source);
-    let keys = groups
-        .flat_map(|group| group.iter().map(|it| (Reverse(group.len()), it.rank, it.connection)));
-    keys.min().map(|(.., connection)| connection)
+    let evictable = &mut candidates[limit / 2..];
+    evictable.sort_unstable_by_key(|it| (it.source, it.rank, it.connection));
+    let groups = evictable.chunk_by(|left, right| left.source == right.source);
+    let group = groups.min_by_key(|it| (Reverse(it.len()), it[0].rank, it[0].connection))?;
+    let newest = newest.filter(|newest| group.iter().any(|it| it.connection == *newest));
+    newest.or(Some(group[0].connection))
 }
 
 #[cfg(test)]
@@ -99,7 +123,7 @@ mod tests {
                 source: compute_source(create_address(index)),
                 rank: draw_eviction_rank(now, &mut rng),
             });
-            let evicted = select_candidate(&mut open_links, LIMIT);
+            let evicted = select_candidate(&mut open_links, LIMIT, Some(ConnectionId(index)));
             for link in open_links.extract_if(.., |it| Some(it.connection) == evicted) {
                 lifetimes[link.connection.0 as usize] = now - link.opened_at;
             }

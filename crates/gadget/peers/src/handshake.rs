@@ -15,6 +15,8 @@ pub(crate) struct Handshake {
     pub endpoint: Endpoint,
     /// For an outbound connection: whether it is for relay.
     pub dialed_for_relay: Option<bool>,
+    /// Whether the peer has a reservation (rule S17).
+    is_reserved: bool,
     started_at: Duration,
     hello_at: Duration,
 }
@@ -29,20 +31,27 @@ impl Handshakes {
         self.pending.get(&connection).copied()
     }
 
-    /// Returns the oldest inbound connection, if the caller must abort it to stay within the limit.
+    /// Returns an inbound connection, if the caller must abort it to stay within the limit: the oldest
+    /// that is not reserved, unless reserved ones hold half of the limit.
     pub fn insert(
         &mut self,
         now: Duration,
         connection: ConnectionId,
         endpoint: Endpoint,
         dialed_for_relay: Option<bool>,
+        is_reserved: bool,
     ) -> Option<ConnectionId> {
-        let is_full = !endpoint.is_outbound && self.pending.len() >= MAX_PENDING_HANDSHAKES;
-        let oldest = self.pending.iter().find(|(_, other)| !other.endpoint.is_outbound);
-        let evicted = oldest.filter(|_| is_full).map(|(connection, _)| *connection);
-        let handshake = Handshake { endpoint, dialed_for_relay, started_at: now, hello_at: now };
+        let (started_at, hello_at) = (now, now);
+        let handshake = Handshake { endpoint, dialed_for_relay, is_reserved, started_at, hello_at };
         self.pending.insert(connection, handshake);
-        evicted
+        if endpoint.is_outbound || self.pending.len() <= MAX_PENDING_HANDSHAKES {
+            return None;
+        }
+        let inbound = || self.pending.iter().filter(|(_, it)| !it.endpoint.is_outbound);
+        let evicts_reserved =
+            inbound().filter(|(_, it)| it.is_reserved).count() > MAX_PENDING_HANDSHAKES / 2;
+        let evicted = inbound().min_by_key(|(_, it)| it.is_reserved != evicts_reserved);
+        evicted.map(|(connection, _)| *connection)
     }
 
     pub fn remove(&mut self, connection: ConnectionId) -> Option<Handshake> {

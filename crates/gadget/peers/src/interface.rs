@@ -1,6 +1,9 @@
 //! What links need from the host and the chain, and what they ask of the host.
 
-use std::net::SocketAddr;
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Committee, Hash, PublicKey};
@@ -33,6 +36,8 @@ pub struct LinkConfig {
     pub signer: Option<PublicKey>,
     pub advertised_address: SocketAddr,
     pub bootstrap_addresses: Vec<SocketAddr>,
+    /// Inbound links from these addresses are trusted (rule S17).
+    pub reserved_addresses: Vec<IpAddr>,
     /// Outbound relay links to maintain.
     pub outbound_peer_count: usize,
     /// Upper bound on inbound relay links.
@@ -57,6 +62,14 @@ pub enum LinkOutput<M> {
     },
 }
 
+/// A block with valid work that this node lacks.
+#[derive(Clone, Copy, Debug)]
+pub struct UnknownBlock {
+    pub hash: Hash,
+    /// The Unix time that its miner claims.
+    pub timestamp: Duration,
+}
+
 /// The node's state as of its newest executed checkpoint.
 pub trait ChainView {
     /// Returns the height and hash of that checkpoint.
@@ -67,6 +80,9 @@ pub trait ChainView {
     /// Returns the committee of the next height.
     fn get_committee(&self) -> &Committee;
 
+    /// Returns the hash of the next committee once it is drawn, or else of that one.
+    fn get_newest_committee_hash(&self) -> Hash;
+
     /// Returns whether `key` is in that committee or, once it is drawn, the next.
     fn is_member(&self, key: &PublicKey) -> bool;
 
@@ -75,4 +91,11 @@ pub trait ChainView {
 
     /// Returns whether there is a verified certificate that has not been executed.
     fn is_behind(&self) -> bool;
+
+    fn get_unix_time(&self) -> Duration;
+
+    /// Returns the value of [`crate::Hello::work_proof`].
+    fn create_work_proof(&self) -> Vec<u8>;
+
+    fn verify_work_proof(&self, proof: &[u8]) -> StoreResult<Option<UnknownBlock>>;
 }

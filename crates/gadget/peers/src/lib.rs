@@ -4,6 +4,7 @@
 
 mod address_record;
 mod admission;
+mod backoff;
 mod dialer;
 mod directory;
 mod discovery;
@@ -21,6 +22,7 @@ mod peers;
 mod quota;
 mod record_gossip;
 mod refusals;
+mod reservations;
 mod scope;
 mod topology;
 
@@ -35,3 +37,4 @@ pub use peers::{LinkChange, Peers};
 pub use quota::{PAIRING_COST, Quota};
 pub use record_gossip::{RecordBatch, RecordVerdict};
 pub use refusals::Refusal;
+pub use reservations::Reservation;

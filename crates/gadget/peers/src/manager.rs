@@ -9,18 +9,19 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     AddressRecord, ChainView, ConnectionId, Endpoint, Hello, LinkConfig, LinkMessage, LinkOutput,
-    MAX_ADDRESSES, Peer, PeerStatus, Peers, RecordBatch, RecordVerdict, Refusal,
+    MAX_ADDRESSES, Peer, PeerStatus, Peers, RecordBatch, RecordVerdict, Refusal, Reservation,
     SignedAddressRecord, Subscription, WIRE_VERSION, WireMessage,
     admission::{check_hello, close_duplicate_link, limit_signer_links},
     dialer::Dialer,
     directory::Directory,
     discovery::Discovery,
-    eviction::{MAX_SIGNER_INBOUND_LINKS, draw_eviction_rank, select_eviction},
+    eviction::{MAX_SIGNER_INBOUND_LINKS, date_shown_block, draw_eviction_rank, select_eviction},
     handshake::{Handshake, Handshakes},
     heartbeat::{Heartbeat, take_due_status},
     lease::{LeaseContext, get_seats},
     message::MAX_APPROVED_CHANGES,
     record_gossip::RecordGossip,
+    reservations::{MAX_LINKS_PER_RESERVED_ADDRESS, Reservations},
     topology::{LinkNeeds, create_subscription, reconcile_links},
 };
 
@@ -43,6 +44,7 @@ pub struct LinkManager {
     handshakes: Handshakes,
     heartbeat: Heartbeat,
     record_gossip: RecordGossip,
+    reservations: Reservations,
     address_gossip_at: Duration,
     pruned_term: u64,
     /// The executed height at the last tick.
@@ -75,6 +77,7 @@ impl LinkManager {
             handshakes: Handshakes::default(),
             heartbeat: Heartbeat::new(now),
             record_gossip: RecordGossip::new(ChaCha8Rng::from_rng(rng)),
+            reservations: Reservations::default(),
             address_gossip_at: now,
             pruned_term: chain.get_committee().get_record().term,
             ticked_height: chain.get_checkpoint_id().0,
@@ -99,6 +102,12 @@ impl LinkManager {
 
     pub fn set_bootstrap_addresses(&mut self, addresses: &[SocketAddr]) {
         self.discovery.set_bootstrap_addresses(addresses);
+        self.reservations.invalidate_entries();
+    }
+
+    /// Returns all peers for which the host must reserve resources, once after each change (rule S17).
+    pub fn poll_reservations(&mut self) -> Option<&[Reservation]> {
+        self.reservations.poll_entries()
     }
 
     /// From the next tick on, keeps a link to each bootstrap address that `is_required`.
@@ -170,6 +179,13 @@ impl LinkManager {
         if !chain.is_behind() && mem::replace(&mut self.pruned_term, term) != term {
             self.directory.prune_records(chain)?;
         }
+        self.directory.update_digest(chain);
+        self.reservations.update_entries(
+            self.discovery.get_bootstrap_addresses(),
+            &self.config.reserved_addresses,
+            &self.directory,
+            chain,
+        );
         let height = chain.get_checkpoint_id().0;
         let has_advanced = mem::replace(&mut self.ticked_height, height) != height;
         if has_advanced {
@@ -196,7 +212,7 @@ impl LinkManager {
         let needs =
             LinkNeeds { own_key, required_signers, required_addresses, is_advancing, is_searching };
         reconcile_links(now, peers, (discovery, dialer), directory, chain, &needs);
-        self.record_gossip.handle_tick(now, peers, &self.directory);
+        self.record_gossip.handle_tick(now, peers, &self.directory, chain);
         if now >= self.address_gossip_at
             && let Some(connection) =
                 peers.choose_peer(&mut self.rng, |peer| peer.remote_subscription.finality)
@@ -261,7 +277,10 @@ impl LinkManager {
     ) {
         let dialed_for_relay =
             endpoint.is_outbound.then(|| self.dialer.is_for_relay(endpoint.address));
-        if let Some(evicted) = self.handshakes.insert(now, connection, endpoint, dialed_for_relay) {
+        let is_reserved = self.reservations.contains(endpoint.node_id, endpoint.address.ip());
+        if let Some(evicted) =
+            self.handshakes.insert(now, connection, endpoint, dialed_for_relay, is_reserved)
+        {
             self.abort_handshake(now, evicted, peers, "too many pending handshakes");
         }
         if endpoint.is_outbound {
@@ -346,6 +365,9 @@ impl LinkManager {
                 self.handle_subscription(now, connection, subscription, peers);
             }
             LinkMessage::Full(addresses) => self.handle_full(now, connection, &addresses, peers),
+            LinkMessage::Evicted(addresses) => {
+                self.handle_eviction(now, connection, &addresses, peers);
+            }
             LinkMessage::Addresses(addresses)
                 if peer.is_trusted && now >= peer.addresses_due_at =>
             {
@@ -380,9 +402,9 @@ impl LinkManager {
         let record = claimed_key.and_then(|key| self.directory.get_record(&key));
         let new_signer = record.filter(|it| it.node_id == peer.node_id).map(|it| it.public_key);
         let is_member = peer.signer.or(new_signer).is_some_and(|key| chain.is_member(&key));
-        let is_bootstrap = self.is_bootstrap_peer(peer);
+        let (is_bootstrap, is_reserved) = (self.is_bootstrap_peer(peer), peer.is_reserved);
         peers.get_mut(connection).expect("the link was just read").is_bootstrap = is_bootstrap;
-        peers.set_trusted(connection, is_member || is_bootstrap);
+        peers.set_trusted(connection, is_member || is_bootstrap || is_reserved);
         if let Some(signer) = new_signer {
             peers.set_signer(now, connection, signer);
             limit_signer_links(connection, peers);
@@ -396,6 +418,25 @@ impl LinkManager {
             // Such a node dials no address, and so can confirm none.
             false => peer.remote_address.ip().to_canonical() == address.ip().to_canonical(),
         })
+    }
+
+    /// Returns whether a new link from `peer` gets one of the slots of a reserved address. Beyond them,
+    /// it takes that of the link which has been silent for longest, whose process may have ended.
+    fn allocate_reserved_slot<M: WireMessage>(&self, peer: &Peer, peers: &mut Peers<M>) -> bool {
+        let ip_address = peer.remote_address.ip().to_canonical();
+        if !self.config.reserved_addresses.iter().any(|it| it.to_canonical() == ip_address) {
+            return false;
+        }
+        let holders = peers.iter().filter(|(_, other)| {
+            other.is_reserved && other.remote_address.ip().to_canonical() == ip_address
+        });
+        let mut holders = Vec::from_iter(holders.map(|(id, other)| (other.last_received_at, id)));
+        holders.sort_unstable();
+        if holders.len() >= MAX_LINKS_PER_RESERVED_ADDRESS {
+            peers.get_mut(holders[0].1).expect("the link was just listed").is_reserved = false;
+            peers.set_trusted(holders[0].1, false);
+        }
+        true
     }
 
     /// Submits the record of the peer's `Hello` like one in gossip: it costs a pairing only if its key
@@ -441,6 +482,7 @@ impl LinkManager {
             instance_id: self.instance_id,
             status: self.create_status(chain),
             approved_changes: self.approved_changes.clone(),
+            work_proof: dial.map(|_| chain.create_work_proof()).unwrap_or_default(),
         }))
     }
 
@@ -517,7 +559,7 @@ impl LinkManager {
         peers.set_remote_subscription(connection, subscription);
         let limit = self.config.max_inbound_peer_count;
         let find_rank = |peer: &Peer| peer.remote_subscription.relay.then_some(peer.relay_rank);
-        let Some(evicted) = select_eviction(peers, limit, find_rank) else {
+        let Some(evicted) = select_eviction(peers, limit, None, find_rank) else {
             return;
         };
         peers.send(evicted, LinkMessage::Full(self.sample_addresses(peers)));
@@ -548,6 +590,26 @@ impl LinkManager {
         peers.set_own_subscription(connection, subscription);
     }
 
+    /// Closes the link, and draws another peer in its place.
+    fn handle_eviction<M: WireMessage>(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        addresses: &[SocketAddr],
+        peers: &mut Peers<M>,
+    ) {
+        let Some(peer) = peers.get(connection).filter(|peer| peer.is_outbound) else { return };
+        if peer.is_trusted {
+            self.discovery.add_addresses(addresses);
+        }
+        self.dialer.full_addresses.record_eviction(now, peer.address);
+        self.discovery.release_address(peer.address);
+        if let Some(member) = &peer.signer {
+            self.discovery.release_member(member);
+        }
+        peers.close_link(connection, "too many inbound links at the peer");
+    }
+
     fn handle_hello<M: WireMessage>(
         &mut self,
         now: Duration,
@@ -566,7 +628,8 @@ impl LinkManager {
         if !endpoint.is_outbound {
             peers.push_output(create_frame(connection, self.create_hello(None, chain)));
         }
-        let peer = Peer::new(now, endpoint, hello, self.config.advertised_address, &mut self.rng);
+        let mut peer =
+            Peer::new(now, endpoint, hello, self.config.advertised_address, &mut self.rng);
         if let Err(error) = check_hello(hello, self.config.chain_id, endpoint.node_id) {
             self.refuse_handshake(now, connection, endpoint, peers, error.to_string());
         } else if hello.instance_id == self.instance_id {
@@ -578,6 +641,10 @@ impl LinkManager {
             self.abort_handshake(now, connection, peers, "duplicate link");
         } else {
             self.handshakes.remove(connection);
+            peer.is_reserved = self.allocate_reserved_slot(&peer, peers);
+            let block = chain.verify_work_proof(&hello.work_proof)?;
+            let times = (now, chain.get_unix_time());
+            peer.shown_block = block.and_then(|block| date_shown_block(times, block, peers));
             peers.insert(connection, peer);
             return self.open_link(now, (connection, endpoint), hello, peers, chain);
         }
@@ -629,7 +696,9 @@ impl LinkManager {
         let slot_count = self.config.max_link_count.saturating_sub(exempt_links.count());
         let limit = limit.min(slot_count.saturating_sub(1));
         let find_rank = |peer: &Peer| (!peer.own_subscription.relay).then_some(peer.eviction_rank);
-        if let Some(evicted) = select_eviction(peers, limit, find_rank) {
+        if let Some(evicted) = select_eviction(peers, limit, Some(connection), find_rank) {
+            let addresses = self.sample_addresses(peers);
+            peers.push_output(create_frame(evicted, LinkMessage::Evicted(addresses)));
             peers.close_link(evicted, "too many inbound links");
         }
         Ok(())

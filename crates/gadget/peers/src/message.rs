@@ -14,6 +14,7 @@ pub const MAX_ADDRESSES: usize = 16;
 /// Upper bound on the address records of one message; each can cost the receiver a pairing.
 pub const MAX_ADDRESS_RECORDS: usize = 64;
 pub(crate) const MAX_APPROVED_CHANGES: usize = 8;
+const MAX_WORK_PROOF_BYTES: usize = 2048;
 
 /// A message type that includes [`LinkMessage`].
 pub trait WireMessage: From<LinkMessage> + BorshSerialize + Clone {}
@@ -35,13 +36,15 @@ pub enum LinkMessage {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESS_RECORDS>")]
         Vec<SignedAddressRecord>,
     ),
-    /// The key and version of each record that the sender holds. Answered with those that it lacks.
+    /// The key and version of each member's record that the sender holds. Answered with those that it lacks.
     GetAddressRecords(Vec<(PublicKey, crate::RecordVersion)>),
     Lease(LeaseMessage),
     /// Replaces the sender's previous one. It accompanies each `Status`, which repairs a loss.
     Subscription(Subscription),
     /// Asks for a `Status`.
     Ping,
+    /// The sender closes the link for lack of slots, and suggests other addresses (rule S12).
+    Evicted(#[borsh(deserialize_with = "decode_list::<_, _, MAX_ADDRESSES>")] Vec<SocketAddr>),
 }
 
 /// What one end of a link asks of the other (rule S13).
@@ -70,6 +73,9 @@ pub struct Hello {
     /// The hashes of the changes that the sender's operator approves. Only the status reads them.
     #[borsh(deserialize_with = "decode_list::<_, _, MAX_APPROVED_CHANGES>")]
     pub approved_changes: Vec<Hash>,
+    /// From the dialer: the header of its tip in the encoding of the chain, or nothing (rule S12).
+    #[borsh(deserialize_with = "decode_list::<_, _, MAX_WORK_PROOF_BYTES>")]
+    pub work_proof: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Copy)]
@@ -78,6 +84,6 @@ pub struct PeerStatus {
     pub checkpoint_height: u64,
     pub checkpoint_hash: Hash,
     pub tip: BlockId,
-    /// Changes when the sender's address records change.
+    /// Changes when the sender's address records of members change.
     pub address_digest: u64,
 }

@@ -26,10 +26,12 @@ pub struct Peer {
     pub is_outbound: bool,
     /// Whether either end has subscribed to blocks and transactions.
     pub is_relay: bool,
-    /// Whether the peer is a member or has a bootstrap address. Any other peer costs nothing to create.
+    /// Whether the peer is a member, or has a bootstrap or reserved address. Any other costs nothing to create.
     pub is_trusted: bool,
     /// Whether the operator has named the peer, by a bootstrap address.
     pub is_bootstrap: bool,
+    /// Whether the link holds one of the slots of a reserved address (rule S17).
+    pub(crate) is_reserved: bool,
     /// The staked key whose verified address record names this peer.
     pub signer: Option<PublicKey>,
     /// The record in the peer's `Hello`, until `signer` is set.
@@ -58,6 +60,8 @@ pub struct Peer {
     pub voted_at: Option<Duration>,
     /// When the peer last was the first to deliver a live block. Unlike a claim, that cannot be forged.
     pub block_delivered_at: Option<Duration>,
+    /// The unknown block in the peer's `Hello`, and when it was mined, if no other link has shown it.
+    pub(crate) shown_block: Option<(Hash, Duration)>,
     pub(crate) status_sent_at: Duration,
     pub(crate) is_status_scheduled: bool,
     /// The times of the first and the last of consecutive pings.
@@ -95,6 +99,7 @@ impl Peer {
             is_relay: false,
             is_trusted: false,
             is_bootstrap: false,
+            is_reserved: false,
             signer: None,
             unverified_record: hello.address_record.clone().map(Box::new),
             own_subscription: Subscription::default(),
@@ -111,6 +116,7 @@ impl Peer {
             last_received_at: now,
             voted_at: None,
             block_delivered_at: None,
+            shown_block: None,
             status_sent_at: now,
             is_status_scheduled: false,
             ping_times: None,

@@ -1,7 +1,7 @@
 //! Divides the time that a node spends on messages among its peers (rule S9).
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -16,6 +16,10 @@ const BUSY_RETENTION: Duration = Duration::from_secs(30);
 const MIN_COUNTED_LINKS: usize = 32;
 /// A new link may send one batch after its wait, and a forged one takes up to 150 ms.
 const MAX_TOTAL_TRANSACTION_DEBT: Duration = Duration::from_secs(30);
+
+/// While a quota is exhausted, the first messages of new links get one part in this many of it. Each is
+/// charged only afterwards, and a forged batch costs five times its estimate.
+const FIRST_MESSAGE_DIVISOR: u32 = 8;
 
 /// A kind of work with a share of its own, so that a flood of one kind does not starve another.
 #[derive(Clone, Copy, Debug)]
@@ -52,15 +56,20 @@ pub(crate) struct Quotas {
     /// Those of the links that have closed, newest first.
     closed_links: VecDeque<QuotaDeadlines>,
     total: QuotaDeadlines,
+    /// The links that have not used [`Quota::Transactions`], and when the next of them may.
+    new_links: BTreeSet<ConnectionId>,
+    first_message_at: Duration,
 }
 
 impl Quotas {
     /// A new link starts with the total debt, so that reconnecting brings no new burst.
     pub fn add_link(&mut self, connection: ConnectionId) {
         self.links.insert(connection, self.total);
+        self.new_links.insert(connection);
     }
 
     pub fn remove_link(&mut self, connection: ConnectionId) {
+        self.new_links.remove(&connection);
         if let Some(deadlines) = self.links.remove(&connection) {
             self.closed_links.push_front(deadlines);
             self.closed_links.truncate(self.links.len().max(MIN_COUNTED_LINKS));
@@ -93,8 +102,16 @@ impl Quotas {
         {
             return false;
         }
+        let is_exhausted = self.total.0[index] >= now + max_debt;
+        if matches!(quota, Quota::Transactions) && self.new_links.contains(&connection) {
+            if is_exhausted && now < self.first_message_at {
+                return false;
+            }
+            self.first_message_at = now + FIRST_MESSAGE_DIVISOR * share_divisor * cost;
+            self.new_links.remove(&connection);
+        }
         let mut busy_count = 1;
-        if self.total.0[index] >= now + max_debt {
+        if is_exhausted {
             let others = self.links.iter().filter(|(other, _)| **other != connection);
             let others = others.map(|(_, deadlines)| deadlines).chain(&self.closed_links);
             let busy = others.filter(|deadlines| deadlines.0[index] + BUSY_RETENTION > now);
@@ -112,11 +129,10 @@ impl Quotas {
 mod tests {
     use super::*;
 
-    #[test]
-    fn links_that_reconnect_after_each_message_stay_within_the_share() {
-        const LINK_COUNT: u64 = 100;
+    /// Returns the time that links get in 300 s if each reconnects after each message.
+    fn measure_reconnecting_links(link_count: u64) -> Duration {
         let (mut quotas, cost) = (Quotas::default(), Duration::from_millis(50));
-        let mut links = Vec::from_iter((0..LINK_COUNT).map(ConnectionId));
+        let mut links = Vec::from_iter((0..link_count).map(ConnectionId));
         links.iter().for_each(|link| quotas.add_link(*link));
         let mut used_time = Duration::ZERO;
         for now in (0..3000).map(|index| Duration::from_millis(100 * index)) {
@@ -124,12 +140,21 @@ mod tests {
                 if quotas.charge_link(now, *link, Quota::Transactions, cost) {
                     used_time += cost;
                     quotas.remove_link(*link);
-                    link.0 += LINK_COUNT;
+                    link.0 += link_count;
                     quotas.add_link(*link);
                 }
             }
         }
-        // Half of 300 s, and at most one message of each link.
-        assert!((140..=155).contains(&used_time.as_secs()), "the links used {used_time:?}");
+        used_time
+    }
+
+    #[test]
+    fn links_that_reconnect_after_each_message_stay_within_the_share() {
+        for link_count in [100, 576] {
+            let used_time = measure_reconnecting_links(link_count);
+            // Half of 300 s, and one burst of the longest debt.
+            assert!(used_time.as_secs() <= 165, "{link_count} links used {used_time:?}");
+            assert!(used_time.as_secs() >= 100, "{link_count} links used {used_time:?}");
+        }
     }
 }

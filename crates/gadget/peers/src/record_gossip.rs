@@ -1,4 +1,4 @@
-//! Relays new address records, and repairs lost ones (rule S8).
+//! Relays new address records, and repairs the lost ones of members (rule S8).
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -81,6 +81,7 @@ impl RecordGossip {
         now: Duration,
         peers: &mut Peers<M>,
         directory: &Directory,
+        chain: &impl ChainView,
     ) {
         let queue = mem::take(&mut self.queue);
         if !queue.is_empty() {
@@ -97,7 +98,8 @@ impl RecordGossip {
                 |peer: &Peer| peer.has_subscription() && peer.address_digest != digest;
             if let Some(connection) = peers.choose_peer(&mut self.rng, is_different) {
                 self.repair_at = now + REPAIR_INTERVAL;
-                peers.send(connection, LinkMessage::GetAddressRecords(directory.list_versions()));
+                let versions = directory.list_member_versions(chain);
+                peers.send(connection, LinkMessage::GetAddressRecords(versions));
             }
         }
     }

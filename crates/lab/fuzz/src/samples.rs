@@ -41,6 +41,7 @@ fn create_session() -> (Session, Vec<Message>) {
     messages.push(Message::Link(LinkMessage::Full(vec![([192, 0, 2, 1], 7400).into()])));
     let link_messages = [
         LinkMessage::Ping,
+        LinkMessage::Evicted(vec![([192, 0, 2, 1], 7400).into()]),
         LinkMessage::Subscription(Default::default()),
         LinkMessage::Lease(Default::default()),
     ];

@@ -28,6 +28,7 @@ pub fn create_hello(chain_id: Hash, advertised_address: SocketAddr) -> Hello {
         is_relay: true,
         address_record: None,
         approved_changes: Vec::new(),
+        work_proof: Vec::new(),
         instance_id: 1,
         status: PeerStatus {
             checkpoint_height: 0,

@@ -1,6 +1,10 @@
 //! What a host supplies to start an engine.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use pawl_agreement::VoterConfig;
 use pawl_certificate::{Announcement, Hash, PublicKey, SignatureScheme};
@@ -18,6 +22,8 @@ pub struct EngineConfig {
     /// Where other nodes can dial this one.
     pub advertised_address: SocketAddr,
     pub bootstrap_addresses: Vec<SocketAddr>,
+    /// Inbound links from these addresses are trusted (rule S17).
+    pub reserved_addresses: Vec<IpAddr>,
     /// Simulated hashes per second; blocks per second times the difficulty. Zero does not mine.
     pub hash_rate: f64,
     /// Outbound relay links to maintain.
@@ -59,6 +65,7 @@ impl EngineConfig {
             node_id,
             advertised_address,
             bootstrap_addresses: Vec::new(),
+            reserved_addresses: Vec::new(),
             hash_rate: 0.0,
             outbound_peer_count: 4,
             max_inbound_peer_count: 32,
@@ -94,6 +101,7 @@ impl EngineConfig {
                 signer: guard.as_ref().map(|guard| guard.public_key),
                 advertised_address: self.advertised_address,
                 bootstrap_addresses: self.bootstrap_addresses,
+                reserved_addresses: self.reserved_addresses,
                 outbound_peer_count: self.outbound_peer_count,
                 max_inbound_peer_count: self.max_inbound_peer_count,
                 max_link_count: self.max_link_count,

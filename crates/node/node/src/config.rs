@@ -2,12 +2,12 @@
 
 use std::{
     env,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{self, Component, Path, PathBuf},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use pawl_certificate::Hash;
 use pawl_engine::{CheckpointId, EngineConfig, NodeId};
 use pawl_rpc::{AllowedHost, AllowedOrigin};
@@ -22,6 +22,7 @@ pub const CONFIG_VERSION: u32 = 1;
 pub const DEFAULT_RPC_ADDRESS: SocketAddr = get_loopback_address(7401);
 const DEFAULT_PEER_ADDRESS: SocketAddr = get_loopback_address(7400);
 const MAX_PEER_COUNT: usize = 1024;
+const MAX_RESERVED_ADDRESS_COUNT: usize = 64;
 const MAX_DELAY: Duration = Duration::from_secs(60);
 /// How far the operator's clock may be ahead of the node's.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(600);
@@ -97,6 +98,8 @@ pub struct NetworkConfig {
     /// Where other nodes dial this one. Defaults to the bound `listen_address`.
     pub advertised_address: Option<SocketAddr>,
     pub bootstrap_addresses: Vec<BootstrapAddress>,
+    /// The addresses of miners and other peers that no flood may keep out.
+    pub reserved_addresses: Vec<IpAddr>,
     pub outbound_peer_count: usize,
     pub max_inbound_peer_count: usize,
     #[serde(with = "humantime_serde")]
@@ -112,6 +115,7 @@ impl Default for NetworkConfig {
             listen_address: DEFAULT_PEER_ADDRESS,
             advertised_address: None,
             bootstrap_addresses: Vec::new(),
+            reserved_addresses: Vec::new(),
             outbound_peer_count: defaults.outbound_peer_count,
             max_inbound_peer_count: defaults.max_inbound_peer_count,
             transaction_batch_delay: defaults.transaction_batch_delay,
@@ -302,6 +306,7 @@ impl NodeConfig {
 
     /// Overwrites the settings of `engine` that this file holds, except the bootstrap addresses.
     pub(crate) fn apply_settings(&self, engine: &mut EngineConfig) {
+        engine.reserved_addresses = self.network.reserved_addresses.clone();
         engine.outbound_peer_count = self.network.outbound_peer_count;
         engine.max_inbound_peer_count = self.network.max_inbound_peer_count;
         engine.transaction_batch_delay = self.network.transaction_batch_delay;
@@ -357,6 +362,14 @@ impl NodeConfig {
             ("network.max_inbound_peer_count", network.max_inbound_peer_count),
         ] {
             ensure!(count <= MAX_PEER_COUNT, "{field} is {count}, above {MAX_PEER_COUNT}");
+        }
+        let reserved_count = network.reserved_addresses.len();
+        ensure!(
+            reserved_count <= MAX_RESERVED_ADDRESS_COUNT,
+            "network.reserved_addresses has {reserved_count} elements, above {MAX_RESERVED_ADDRESS_COUNT}"
+        );
+        if let Some(address) = network.reserved_addresses.iter().find(|it| it.is_unspecified()) {
+            bail!("network.reserved_addresses: {address} is not the address of a peer");
         }
         let checkpoint_interval =
             self.signer.as_ref().and_then(|signer| signer.checkpoint_interval);

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use pawl_finality::signer_policy::check_genesis_time;
 use pawl_gadget::{ChainMessage, Completion, Input, Job, MAX_PRIORITY_TIME, Output};
-use pawl_network::{Network, NetworkEvent};
+use pawl_network::{Network, NetworkEvent, ReservedPeer};
 use pawl_peers::{ConnectionId, NodeId, decode_frame, encode_frame};
 use pawl_rpc::{RpcServer, ServedEngine};
 use pawl_signer::GuardEvent;
@@ -217,6 +217,11 @@ impl<C: HostedChain> EventLoop<C> {
         }
         if self.chain.get_gadget().needs_lease(now) {
             self.resolver.request_lookup(now);
+        }
+        if let Some(reservations) = self.chain.get_gadget().poll_reservations() {
+            self.network.set_reserved_peers(&Vec::from_iter(reservations.iter().map(|it| {
+                ReservedPeer { ip_address: it.ip_address, key: it.node_id.map(|id| id.0) }
+            })));
         }
         self.heap_policy.update_allocator(now);
         if self.logger.is_status_due(now) {

@@ -64,6 +64,7 @@ async fn expect_answer_to_each_peer(open_file_limit: usize) -> Vec<bool> {
             is_relay: false,
             address_record: None,
             approved_changes: Vec::new(),
+            work_proof: Vec::new(),
             instance_id: index.into(),
             status: PeerStatus {
                 checkpoint_height: 0,
@@ -109,13 +110,6 @@ async fn signer_with_1024_open_files_answers_64_peers() {
 }
 
 #[tokio::test]
-async fn signer_with_256_open_files_evicts_an_unstaked_peer_for_a_new_one() {
-    expect_answer_to_each_peer(256).await;
-}
-
-#[tokio::test]
-#[ignore = "each new link beyond the limit evicts an established one, whose peer then dials again"]
-#[should_panic(expected = "a peer was evicted")]
-async fn open_defect_signer_with_256_open_files_keeps_its_first_30_peers() {
+async fn signer_with_256_open_files_keeps_its_first_30_peers() {
     assert_eq!(expect_answer_to_each_peer(256).await[..30], [true; 30], "a peer was evicted");
 }

@@ -17,6 +17,7 @@ impl Session {
             is_relay: choices.is_likely(),
             address_record: (peer > 0).then(|| self.create_address_record(peer, choices)),
             approved_changes: Vec::new(),
+            work_proof: Vec::new(),
             instance_id: choices.vary_u64(0),
             status: self.create_status(choices),
         })))

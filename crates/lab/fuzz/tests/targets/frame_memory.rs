@@ -135,5 +135,5 @@ fn full_frames_and_false_lengths_of_every_message_type() {
             }
         }
     }
-    assert_eq!(types.len(), 25, "{types:?}");
+    assert_eq!(types.len(), 26, "{types:?}");
 }

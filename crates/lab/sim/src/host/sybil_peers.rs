@@ -136,6 +136,7 @@ impl<C: SimulatedChain> Simulator<C> {
             is_relay: true,
             address_record: None,
             approved_changes: Vec::new(),
+            work_proof: Vec::new(),
             instance_id: peers.rng.random(),
             status: peers.draw_status(),
         };

@@ -2,7 +2,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, encode};
+use pawl_chain::has_valid_work;
 use pawl_engine::*;
 
 use crate::{network::*, raw_peers::*};
@@ -116,11 +117,93 @@ fn run_campaign_of_dials_from_distinct_sources() {
 }
 
 #[test]
-#[ignore = "eviction (rule S12) ends most new links before they are overdue (rule S7)"]
-#[should_panic(expected = "no checkpoint for")]
-fn open_defect_miner_is_fetched_under_1000_dials_a_second_from_distinct_sources() {
+fn miner_is_fetched_under_1000_dials_a_second_from_distinct_sources() {
     for seed in 2..10 {
         let stall = measure_stall(1000, true, 65_536, 40, seed);
         assert!(stall < MAX_STALL, "seed {seed}: no checkpoint for {stall:?}");
     }
+}
+
+/// Opens one link from each of `source_count` addresses, and returns the links that node 0 has closed.
+fn dial_from_sources(
+    network: &mut Network,
+    peers: &mut RawPeers,
+    source_count: u32,
+) -> Vec<ConnectionId> {
+    for index in 0..source_count {
+        peers.hello.advertised_address.set_ip((1 << 24 | index).to_be_bytes().into());
+        peers.open_link(network, 0, None);
+    }
+    let messages = collect_messages(network, 0.1).into_iter();
+    let evictions = messages.filter(|it| matches!(it.1, Message::Link(LinkMessage::Evicted(_))));
+    evictions.map(|(link, _)| link.connection).collect()
+}
+
+/// Returns a signer with 63 slots for untrusted links, all of them taken.
+fn create_full_signer() -> (Network, RawPeers) {
+    let mut network = Network::with_fake_signatures();
+    network.add_node(|config| {
+        (config.hash_rate, config.max_link_count) = (0.0, 64);
+        config.reserved_addresses = vec![[192, 0, 2, 1].into()];
+    });
+    network.run_for(1.0);
+    let mut peers = RawPeers::new(&mut network);
+    dial_from_sources(&mut network, &mut peers, 64);
+    (network, peers)
+}
+
+#[test]
+fn four_links_of_a_reserved_address_outlast_any_dials() {
+    let (mut network, mut peers) = create_full_signer();
+    peers.hello.advertised_address.set_ip([192, 0, 2, 1].into());
+    let links = [(); 5].map(|()| peers.open_link(&mut network, 0, None).connection);
+    let evicted = dial_from_sources(&mut network, &mut peers, 20_000);
+    assert_eq!(links.map(|link| evicted.contains(&link)), [true, false, false, false, false]);
+}
+
+#[test]
+fn header_in_a_hello_exempts_one_link_and_only_with_valid_work() {
+    let (mut network, mut peers) = create_full_signer();
+    let header = create_block(peers.hello.status.tip, &[], Vec::new()).header;
+    let mut invalid_header = header.clone();
+    while has_valid_work(&invalid_header.compute_hash(), DIFFICULTY) {
+        invalid_header.nonce += 1;
+    }
+    let links = [&header, &header, &invalid_header].map(|header| {
+        peers.hello.work_proof = encode(header);
+        peers.open_link(&mut network, 0, None).connection
+    });
+    let evicted = dial_from_sources(&mut network, &mut peers, 20_000);
+    assert_eq!(links.map(|link| evicted.contains(&link)), [false, true, true]);
+}
+
+/// Returns the dials of node 0 in the last 100 s of 200, and the nodes with a lease at their end. Node 0
+/// has 9 slots, and each of the `signer_count` has the same stake.
+fn measure_overflow(signer_count: usize) -> (usize, usize) {
+    const FOLLOWER_COUNT: usize = 20;
+    let mut network = Network::with_fake_signatures();
+    network.genesis.parameters.term_length = 3600;
+    network.stake_keys(signer_count);
+    network.signer_count = signer_count;
+    network.add_node(|config| config.max_link_count = 9 + signer_count);
+    for _ in 1..signer_count + FOLLOWER_COUNT {
+        network
+            .add_node(|config| config.bootstrap_addresses = vec![get_address(0), get_address(1)]);
+    }
+    network.run_for(100.0);
+    network.dialed_addresses.clear();
+    network.run_for(100.0);
+    let dial_count = network.dialed_addresses.iter().filter(|it| **it == get_address(0)).count();
+    let statuses = (0..network.engines.len()).map(|index| network.get_status(index));
+    (dial_count, statuses.filter(|status| status.staleness_ms.is_some()).count())
+}
+
+#[test]
+fn evicted_nodes_back_off_and_move_to_other_members() {
+    // 11 nodes lack a slot, and each may dial once in 32 s.
+    let (dial_count, _) = measure_overflow(1);
+    assert!(dial_count <= 50, "{dial_count} dials of the only member");
+    let (dial_count, lease_count) = measure_overflow(3);
+    assert!(dial_count <= 20, "{dial_count} dials of the full member");
+    assert_eq!(lease_count, 23);
 }

@@ -3,6 +3,8 @@
 use pawl_chain::AccountKey;
 use pawl_status::FinalityState;
 
+use pawl_engine::{LinkMessage, Message};
+
 use crate::network::*;
 
 #[test]
@@ -61,4 +63,33 @@ fn nonces_that_two_nodes_accepted_while_cut_off_are_mined_together() {
             Ok(200)
         );
     }
+}
+
+/// Beyond 2,048 records, nodes hold those of different non-members, and would never end their repair.
+#[test]
+fn address_digest_covers_only_the_records_of_members() {
+    const KEY_COUNT: usize = 64;
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(KEY_COUNT);
+    network.genesis.stakes[..2].iter_mut().for_each(|stake| stake.amount.0 *= 100_000);
+    network.signer_count = 0;
+    network.add_node(|_| {});
+    network.attach_peer(0, network.create_hello());
+    let mut digests = Vec::new();
+    for key_index in [1, KEY_COUNT - 1, 0] {
+        let record = network.create_address_record(key_index, get_node_id(100), get_address(100));
+        network.send_message(0, LinkMessage::AddressRecords(vec![record]).into());
+        network.run_for(1.0);
+        network.send_message(0, LinkMessage::Ping.into());
+        let messages = network.scripted_inbox.drain(..).rev();
+        digests.extend(
+            messages
+                .filter_map(|message| match message {
+                    Message::Link(LinkMessage::Status(status)) => Some(status.address_digest),
+                    _ => None,
+                })
+                .take(1),
+        );
+    }
+    assert!(digests[0] == digests[1] && digests[1] != digests[2], "{digests:?}");
 }

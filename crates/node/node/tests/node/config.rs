@@ -75,6 +75,8 @@ fn error_names_the_field() {
         ("[network]\nbootstrap_addresses = ['localhost:0']", "network.bootstrap_addresses[0]"),
         ("[network]\nbootstrap_addresses = ['http://a:1']", "network.bootstrap_addresses[0]"),
         ("[network]\nbootstrap_addresses = ['127.0.1:1']", "network.bootstrap_addresses[0]"),
+        ("[network]\nreserved_addresses = ['192.0.2.1:7400']", "network.reserved_addresses[0]"),
+        ("[network]\nreserved_addresses = ['0.0.0.0']", "network.reserved_addresses"),
         ("[network]\noutbound_peer_count = -1", "network.outbound_peer_count"),
         ("[network]\nmax_inbound_peer_count = 9999", "network.max_inbound_peer_count"),
         ("[network]\ntransaction_batch_delay = 100", "network.transaction_batch_delay"),
