@@ -13,7 +13,7 @@ use pawl_store::StoreResult;
 use super::{
     BitcoinMessage, MAX_BLOCKS, MAX_HEADERS, Request, Response,
     message::{MAX_BLOCK_BYTES, MAX_PART_BYTES, MAX_PUSHED_BLOCK_BYTES},
-    parts::{BlockParts, list_excess_fetches},
+    parts::{BlockParts, FetchRank, list_excess_fetches},
 };
 use crate::{
     Context, RawBlock, RawHeader, Source, certified::Need, mirror::BlockTree, nodes::Step,
@@ -299,10 +299,12 @@ impl Downloader {
         Ok(())
     }
 
-    /// Returns the link, start time and received parts of each fetch of bodies.
-    fn iter_parts(&self) -> impl Iterator<Item = (ConnectionId, Duration, &BlockParts)> {
+    /// Returns the link, rank and received parts of each fetch of bodies.
+    fn iter_parts(&self) -> impl Iterator<Item = (ConnectionId, FetchRank, &BlockParts)> {
         self.fetches.iter().filter_map(|(connection, fetch)| match &fetch.state {
-            Task::Bodies { received, .. } => Some((connection, fetch.started_at, received)),
+            Task::Bodies { received, .. } => {
+                Some((connection, (fetch.is_trusted, fetch.started_at), received))
+            }
             _ => None,
         })
     }

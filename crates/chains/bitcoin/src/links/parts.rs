@@ -37,12 +37,15 @@ impl BlockParts {
     }
 }
 
-/// Returns the oldest of `fetches`, each with its start time, that exceed [`MAX_PART_COUNT`].
+/// Whether the link of a fetch is trusted (rule S17), and when the fetch started.
+pub(super) type FetchRank = (bool, Duration);
+
+/// Returns the `fetches` of the least rank that exceed [`MAX_PART_COUNT`].
 pub(super) fn list_excess_fetches<'a>(
-    fetches: impl Iterator<Item = (ConnectionId, Duration, &'a BlockParts)>,
+    fetches: impl Iterator<Item = (ConnectionId, FetchRank, &'a BlockParts)>,
 ) -> Vec<ConnectionId> {
     let mut fetches = Vec::from_iter(fetches);
-    fetches.sort_by_key(|(_, started_at, _)| Reverse(*started_at));
+    fetches.sort_by_key(|(_, rank, _)| Reverse(*rank));
     let mut kept_hashes = BTreeSet::new();
     fetches.retain(|(_, _, parts)| {
         let hashes = parts.0.iter().map(|(hash, _)| *hash);
@@ -69,18 +72,18 @@ mod tests {
         fetches
     }
 
-    /// The index of a fetch is its connection id and its start time.
+    /// The index of a fetch is its connection id and its start time. Only link 0 is trusted.
     fn list_excess_indexes(fetches: &[BlockParts]) -> Vec<u64> {
         let fetches = (0..).zip(fetches);
-        let fetches =
-            fetches.map(|(index, it)| (ConnectionId(index), Duration::from_secs(index), it));
+        let fetches = fetches
+            .map(|(index, it)| (ConnectionId(index), (index == 0, Duration::from_secs(index)), it));
         list_excess_fetches(fetches).into_iter().map(|connection| connection.0).collect()
     }
 
     #[test]
-    fn only_the_oldest_fetches_beyond_the_limit_are_cancelled() {
+    fn only_the_oldest_untrusted_fetches_beyond_the_limit_are_cancelled() {
         assert_eq!(list_excess_indexes(&create_fetches(0..8)), [0; 0]);
-        assert_eq!(list_excess_indexes(&create_fetches(0..10)), [1, 0]);
+        assert_eq!(list_excess_indexes(&create_fetches(0..10)), [2, 1]);
     }
 
     #[test]
