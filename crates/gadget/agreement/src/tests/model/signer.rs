@@ -94,7 +94,8 @@ pub fn list_values(round_count: u8) -> impl Iterator<Item = Value> {
 
 impl SignerExplorer {
     pub fn new(round_count: u8, delayed_requests: DelayedRequests) -> Self {
-        let signers = Signers::new(&[1; SIGNER_COUNT], 100);
+        // In a term of this length, height 1 needs no `vrf_proof`.
+        let signers = Signers::new(&[1; SIGNER_COUNT], 1000);
         let create_entry =
             |value: Value| (value, signers.create_checkpoint(value.0.into(), value.1.into()));
         let checkpoints: HashMap<_, _> = list_values(round_count).map(create_entry).collect();
