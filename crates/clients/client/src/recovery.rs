@@ -69,6 +69,16 @@ fn parse_line(line: io::Result<String>) -> Result<RecoveryLine, RecoveryError> {
 impl RecoveryHistory {
     /// Verifies that the file at `path` holds the history that the trusted `new_chain_id` continues.
     pub fn open(path: &Path, new_chain_id: Hash) -> Result<Self, RecoveryError> {
+        let history = Self::open_until(path, |link| link.compute_chain_id() == new_chain_id)?;
+        history.ok_or(RecoveryError::WrongSuccessor(new_chain_id))
+    }
+
+    /// Reads the file at `path` up to the first link that `is_last` accepts, if it has one. Checks only
+    /// that the entries lead to that link, so the caller must authenticate the result.
+    pub fn open_until(
+        path: &Path,
+        is_last: impl Fn(&RecoveryLink) -> bool,
+    ) -> Result<Option<Self>, RecoveryError> {
         let mut history =
             Self { file: TextFile::open(path)?, segments: Vec::new(), leaves: Vec::new() };
         let (mut hashes, mut has_transaction_hashes) = (Vec::new(), false);
@@ -90,18 +100,18 @@ impl RecoveryHistory {
                 }
                 RecoveryLine::Link(link) => {
                     history.append_segment(link, mem::take(&mut hashes))?;
-                    if link.compute_chain_id() != new_chain_id {
+                    if !is_last(&link) {
                         continue;
                     }
                     let is_complete = match link.tree {
                         Some(tree) => tree == RecoveredTree::new(history.leaves.clone()),
                         None => !has_transaction_hashes,
                     };
-                    return is_complete.then_some(history).ok_or(RecoveryError::WrongTree);
+                    return is_complete.then_some(Some(history)).ok_or(RecoveryError::WrongTree);
                 }
             }
         }
-        Err(RecoveryError::WrongSuccessor(new_chain_id))
+        Ok(None)
     }
 
     fn append_segment(

@@ -3,18 +3,12 @@
 //! The file has the format of a recovery history. No chain id commits to it, so the parent hashes from
 //! the database's last checkpoint authenticate it instead.
 
-use std::{
-    io::{BufRead, Write},
-    path::Path,
-};
+use std::io::Write;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use pawl_api::{RecoveredEntry, RecoveryLine};
 use pawl_certificate::{Committee, Hash, RecoveryLink, RecoveryPoint};
-use pawl_client::{
-    DepositStream, RecoveryHistory, SecretUrl, StreamCursor, TrustPolicy, VerifiedCheckpoint,
-};
-use pawl_text_file::open_text_file;
+use pawl_client::{DepositStream, SecretUrl, StreamCursor, TrustPolicy, VerifiedCheckpoint};
 use tokio::runtime::Runtime;
 
 use crate::nodes::Nodes;
@@ -65,17 +59,4 @@ pub fn export_history(
     };
     write_line(RecoveryLine::Link(RecoveryLink { point, genesis_hash: Hash::ZERO, tree: None }))?;
     Ok(output.flush()?)
-}
-
-/// Checks only that the file's checkpoints lead to its last line.
-pub(crate) fn open_previous_history(path: &Path) -> Result<RecoveryHistory> {
-    let mut lines = open_text_file(path)?.lines();
-    let last_line = lines.try_fold(String::new(), |last, line| {
-        line.map(|line| if line.trim().is_empty() { last } else { line })
-    })?;
-    let Ok(RecoveryLine::Link(link)) = serde_json::from_str(&last_line) else {
-        bail!("expected the complete output of `pawl deposits export-history`");
-    };
-    let history = RecoveryHistory::open(path, link.compute_chain_id())?;
-    Some(history).filter(|it| it.list_links().len() == 1).context("it has more than one network")
 }

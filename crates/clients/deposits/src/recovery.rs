@@ -14,7 +14,6 @@ use crate::{
     CheckpointName, ServiceConfig, TransferRow,
     database::{CREDITS_TABLE, TRANSFER_TABLES},
     position::Position,
-    previous_history::open_previous_history,
     registry::clear_first_positions,
     row_audit::{RowCounts, count_rows},
     schema::LOST_REVIEW_VALUE,
@@ -44,7 +43,10 @@ pub(crate) fn open_histories(config: &ServiceConfig) -> Result<Vec<Arc<RecoveryH
         ]);
     }
     let open_file = |path: &PathBuf| {
-        let history = open_previous_history(path);
+        let history = RecoveryHistory::open_until(path, |_| true).map_err(anyhow::Error::from);
+        let history = history.and_then(|it| {
+            it.context("expected the complete output of `pawl deposits export-history`")
+        });
         Ok(history.with_context(|| format!("--previous-history {}", path.display()))?.into())
     };
     config.previous_history_files.iter().map(open_file).collect()

@@ -99,6 +99,17 @@ fn retry_does_not_report_an_equal_payment_that_took_its_nonce() {
 }
 
 #[test]
+fn retry_without_a_key_decides_nothing_while_the_first_attempt_is_pending() {
+    let fixture = Fixture::new();
+    let node = start_network(&fixture);
+    // The unused nonce 0 keeps the first attempt pending.
+    let command = format_send(&node.rpc_url) + " --nonce 1";
+    let hash = fixture.run_pawl(&format!("{command} --wait=accepted"));
+    let log = fixture.expect_exit_code(&command, 4, "the payment may still take effect");
+    assert!(log.contains(hash.trim()), "{log}");
+}
+
+#[test]
 fn equal_payments_with_one_nonce_have_one_success_unless_they_have_one_key() {
     let fixture = Fixture::new();
     let node = start_network(&fixture);

@@ -1,6 +1,7 @@
 //! Rules V7 and V8.
 
 use std::{fs, time::UNIX_EPOCH};
+use std::{io::Write, os::fd::AsRawFd};
 
 use pawl_api::{RecoveredEntry, RecoveryLine};
 use pawl_certificate::{Address, Hash, Receipt, RecoveredTree, RecoveryLink, RecoveryPoint};
@@ -454,7 +455,11 @@ fn added_address_gets_its_deposits_of_the_previous_network() {
         fs::write(&file, changed_text).unwrap();
         assert_error(run_with(config.clone(), |_| {}), expected);
     }
-    fs::write(&file, text).unwrap();
+    // A pipe can be read only once.
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    thread::spawn(move || writer.write_all(text.as_bytes()));
+    let previous_history_files = vec![format!("/dev/fd/{}", reader.as_raw_fd()).into()];
+    let config = ServiceConfig { previous_history_files, ..config };
     assert_eq!(run_with(config, |_| {}).unwrap(), previous.list_receipts(6));
 }
 
