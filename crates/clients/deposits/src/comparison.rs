@@ -79,7 +79,7 @@ impl Operator {
             }
         }
         self.store.run_transaction(false, |store| {
-            store.disable_idle_timeout()?;
+            store.call_database(|database| database.disable_idle_timeout())?;
             let (state, mut page_id) = (store.load_state()?, 0);
             while let rows @ [.., last] = &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..] {
                 page_id = last.id;

@@ -1,15 +1,12 @@
 //! What differs between the database systems.
 
-use std::{
-    collections::HashSet,
-    path::Path,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
 use pawl_certificate::Hash;
 use pawl_client::SecretUrl;
+pub(crate) use rusqlite::types::Value;
 
 use crate::{postgres::PostgresDatabase, sqlite::SqliteDatabase};
 
@@ -25,6 +22,8 @@ pub(crate) const INSERTED_COLUMNS: &str = "id, transaction_hash, checkpoint_heig
 /// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
 pub type TransferKey = (Hash, u32);
 
+pub(crate) type Rows<'a> = &'a mut dyn Iterator<Item = Vec<Value>>;
+
 #[derive(Clone, Debug)]
 pub struct DatabaseConfig {
     /// A `postgres://` URL, or the path of a SQLite file.
@@ -38,14 +37,6 @@ pub(crate) fn get_transfer_key(transfer: &Deposit) -> TransferKey {
     (transfer.receipt.transaction_hash, transfer.receipt.output_index.unwrap_or(0))
 }
 
-/// Returns the value of the column `certified_at`, in RFC 3339.
-pub(crate) fn format_certified_time(transfer: &Deposit) -> Option<String> {
-    /// The end of the year 9999, above which formatting panics.
-    const MAX_TIME_MS: u64 = 253_402_300_799_999;
-    let time = UNIX_EPOCH + Duration::from_millis(transfer.certified_time_ms?.min(MAX_TIME_MS));
-    Some(humantime::format_rfc3339_millis(time).to_string())
-}
-
 /// A connection that runs one transaction at a time. Dropping it rolls that transaction back.
 pub(crate) trait Database {
     /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive
@@ -57,12 +48,28 @@ pub(crate) trait Database {
         Ok(())
     }
 
-    /// Creates the tables for the chain `chain_id` that are missing, and migrates older ones.
-    fn create_tables(&mut self, chain_id: &str) -> Result<()>;
+    /// Decides where the tables for the chain `chain_id` are, or will be.
+    fn select_schema(&mut self, _chain_id: &str) -> Result<()> {
+        Ok(())
+    }
+
+    /// Removes from `table` the constraint on `transaction_hash` that schema versions 1 and 2 had. Keeps it
+    /// if a foreign key needs it: it holds on every chain that those versions could read.
+    fn drop_hash_constraint(&mut self, table: &str) -> Result<()>;
+
+    /// Lets the rows of `table`, which has no primary key, be deleted while it is replicated.
+    fn set_replica_identity(&mut self, _table: &str) -> Result<()> {
+        Ok(())
+    }
 
     /// Fails if the pages of the tables are inconsistent. `should_check_indexes` adds a slow comparison
-    /// of each table with its indexes.
-    fn check_pages(&mut self, should_check_indexes: bool) -> Result<()>;
+    /// of each table with its indexes. A server checks its files by itself.
+    fn check_pages(&mut self, _should_check_indexes: bool) -> Result<()> {
+        Ok(())
+    }
+
+    /// Runs a `statement` in the dialect of PostgreSQL.
+    fn execute_statement(&mut self, statement: &str) -> Result<()>;
 
     /// Runs a `statement` whose parameters and columns are all text. `$1` must occur before `$2`.
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>>;
@@ -70,34 +77,16 @@ pub(crate) trait Database {
     /// Returns the rows of `query` for each of `keys` as `$1`, by one lookup in an index for each.
     fn query_each(&mut self, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>>;
 
-    /// Inserts `transfers` with ascending ids of at least `first_id`, and returns the keys of those
-    /// that `conflict_clause` does not skip.
-    fn insert_transfers(
-        &mut self,
-        table: &str,
-        transfers: &[Deposit],
-        first_id: i64,
-        conflict_clause: &str,
-    ) -> Result<HashSet<TransferKey>>;
+    /// Inserts `rows` into the `columns` of `table`. No text has a backslash or a control character.
+    fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()>;
 
-    /// Returns what must precede the values of an `INSERT` that assigns the column `id`.
-    fn get_explicit_id_clause(&self) -> &'static str {
-        ""
-    }
-
+    /// Returns whether a table, an index or a view has `name`.
     fn has_relation(&mut self, name: &str) -> Result<bool>;
 
-    /// Returns the statements that make `name` a view of `query`, unless it is one. `columns` has the
-    /// names and PostgreSQL types of its result.
-    fn list_view_statements(
-        &mut self,
-        name: &str,
-        _columns: &str,
-        query: &str,
-    ) -> Result<Vec<String>> {
-        Ok(Vec::from_iter(
-            (!self.has_relation(name)?).then(|| format!("CREATE VIEW {name} AS {query}")),
-        ))
+    /// Returns the query with which to define the view `name` of `query`. `columns` has the names and
+    /// PostgreSQL types of its result.
+    fn prepare_view(&mut self, _name: &str, _columns: &str, query: &str) -> Result<String> {
+        Ok(query.into())
     }
 
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool>;

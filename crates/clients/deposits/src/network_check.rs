@@ -12,9 +12,13 @@ pub(crate) const BUILT_IN_NETWORK_NAME: &str = "built-in";
 #[error("not every node has reported its network")]
 pub(crate) struct UnconfirmedNetwork;
 
+pub(crate) fn find_network(name: &str) -> Option<Network> {
+    Network::ALL.into_iter().find(|it| it.to_string() == name)
+}
+
 /// Fails unless the text of each of `addresses` is of the network `name`.
 pub(crate) fn check_network(addresses: &[ListedAddress], name: &str) -> Result<()> {
-    let network = Network::ALL.into_iter().find(|it| it.to_string() == name);
+    let network = find_network(name);
     addresses.iter().filter_map(|(_, text)| text.as_deref()).try_for_each(|text| {
         let network = network.with_context(|| {
             format!("{text:?} is of a Bitcoin-family chain, but the nodes run the built-in chain")
@@ -42,7 +46,7 @@ pub(crate) fn confirm_network(
         return Ok(());
     }
     match check_network(addresses, &names[0]) {
-        result if names.len() == nodes.count_nodes() => result,
+        result if names.len() == nodes.clients.len() => result,
         result => result.context(UnconfirmedNetwork),
     }
 }

@@ -5,9 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use pawl_api::{
     methods::{GetCheckpoints, GetStatus, Method},
-    work_chain::{GetWorkChain, WorkChainInfo},
+    work_chain::GetWorkChain,
 };
-use pawl_bitcoin_types::Network;
 use pawl_certificate::{Bls, Certificate, Committee, HandoffProof, Hash};
 use pawl_client::{
     ChainOrigin, Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_chain_origin,
@@ -20,21 +19,13 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::{enforcing_node_check::EnforcingNodeCheck, network_check::BUILT_IN_NETWORK_NAME};
+use crate::network_check::{BUILT_IN_NETWORK_NAME, find_network};
 
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other nodes may take once one has answered.
 const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const METHOD_NOT_FOUND_CODE: i32 = -32601;
-
-/// Every node has failed a call, which may succeed later.
-#[derive(Debug, thiserror::Error)]
-#[error("no node has answered {method}: {reason}")]
-pub(crate) struct NoAnswer {
-    method: &'static str,
-    reason: String,
-}
 
 /// A download of what a chain id commits to, which ends once a node has proven it.
 pub(crate) struct OriginRequest {
@@ -82,7 +73,7 @@ async fn follow_handoffs(
 
 #[derive(Clone)]
 pub(crate) struct Nodes {
-    clients: Vec<Client>,
+    pub clients: Vec<Client>,
     runtime: Handle,
 }
 
@@ -91,47 +82,6 @@ impl Nodes {
         ensure!(!urls.is_empty(), StreamError::NoNodes);
         let clients = urls.iter().map(|url| Client::new(url.expose_secret()));
         Ok(Self { clients: clients.collect::<Result<_, _>>()?, runtime })
-    }
-
-    pub fn count_nodes(&self) -> usize {
-        self.clients.len()
-    }
-
-    /// Returns the results that `is_relevant` accepts, of the nodes that answer in time: at least one.
-    /// That of a node without the method is `None`.
-    fn call_nodes<M: Method + Clone>(
-        &self,
-        parameters: M,
-        other_answers_timeout: Duration,
-        is_relevant: impl Fn(&M::Output) -> bool,
-    ) -> Result<Vec<Option<M::Output>>, NoAnswer> {
-        self.runtime.block_on(async {
-            let mut calls = JoinSet::new();
-            for client in &self.clients {
-                let (client, parameters) = (client.clone(), parameters.clone());
-                calls.spawn(async move { client.call(parameters).await });
-            }
-            let (mut deadline, mut results) = (Instant::now() + FIRST_ANSWER_TIMEOUT, Vec::new());
-            let mut reason = "the calls timed out".to_owned();
-            while let Ok(Some(Ok(result))) = timeout_at(deadline, calls.join_next()).await {
-                match result {
-                    Ok(result) if is_relevant(&result) => results.push(Some(result)),
-                    Err(ClientError::Rpc(error)) if error.code == METHOD_NOT_FOUND_CODE => {
-                        results.push(None)
-                    }
-                    result => {
-                        reason = result
-                            .err()
-                            .map_or("it is on another chain, or not current".into(), |it| {
-                                it.to_string()
-                            });
-                        continue;
-                    }
-                }
-                deadline = deadline.min(Instant::now() + other_answers_timeout);
-            }
-            (!results.is_empty()).then_some(results).ok_or(NoAnswer { method: M::NAME, reason })
-        })
     }
 
     pub fn request_origin(&self, chain_id: Hash) -> OriginRequest {
@@ -151,10 +101,6 @@ impl Nodes {
         request.get_origin()
     }
 
-    pub fn start_enforcing_node_check(&self) -> EnforcingNodeCheck {
-        EnforcingNodeCheck::start(self.clients.clone(), &self.runtime)
-    }
-
     /// Warns, in the background, of each node that reports another chain than `chain_id`.
     pub fn report_other_chains(&self, chain_id: Hash) {
         for client in self.clients.clone() {
@@ -169,17 +115,29 @@ impl Nodes {
         }
     }
 
-    /// Returns the name of the network that each answering node reports.
-    pub fn fetch_network_names(
-        &self,
-        should_await_slow_nodes: bool,
-    ) -> Result<Vec<String>, NoAnswer> {
-        let is_known =
-            |info: &WorkChainInfo| Network::ALL.iter().any(|it| it.to_string() == info.network);
-        let timeout =
-            if should_await_slow_nodes { FIRST_ANSWER_TIMEOUT } else { OTHER_ANSWERS_TIMEOUT };
-        let results = self.call_nodes(GetWorkChain {}, timeout, is_known)?.into_iter();
-        Ok(results.map(|info| info.map_or(BUILT_IN_NETWORK_NAME.into(), |it| it.network)).collect())
+    /// Returns the name of the network that each node reports in time: at least one.
+    pub fn fetch_network_names(&self, should_await_slow_nodes: bool) -> Result<Vec<String>> {
+        self.runtime.block_on(async {
+            let fetch = |client: Client| async move { client.call(GetWorkChain {}).await };
+            let mut calls = JoinSet::from_iter(self.clients.iter().cloned().map(fetch));
+            let (mut deadline, mut names) = (Instant::now() + FIRST_ANSWER_TIMEOUT, Vec::new());
+            let mut reason = "the calls timed out".to_owned();
+            while let Ok(Some(Ok(result))) = timeout_at(deadline, calls.join_next()).await {
+                match result {
+                    Ok(info) if find_network(&info.network).is_some() => names.push(info.network),
+                    Ok(_) => reason = "it reports an unknown network".into(),
+                    Err(ClientError::Rpc(error)) if error.code == METHOD_NOT_FOUND_CODE => {
+                        names.push(BUILT_IN_NETWORK_NAME.into())
+                    }
+                    Err(error) => reason = error.to_string(),
+                }
+                if !names.is_empty() && !should_await_slow_nodes {
+                    deadline = deadline.min(Instant::now() + OTHER_ANSWERS_TIMEOUT);
+                }
+            }
+            ensure!(!names.is_empty(), "no node has answered {}: {reason}", GetWorkChain::NAME);
+            Ok(names)
+        })
     }
 
     /// Returns the position before the checkpoint of `cursor`, if a node has that checkpoint.

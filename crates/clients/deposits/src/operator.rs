@@ -37,6 +37,10 @@ fn check_addresses(addresses: &[ListedAddress], state: &State) -> Result<()> {
     state.network_name.as_ref().map_or(Ok(()), |name| check_network(addresses, name))
 }
 
+fn is_on_placeholder(name: CheckpointName, state: &State) -> bool {
+    state.halted_chains.iter().any(|it| it.is_placeholder && Some(it.chain_id) == name.chain_id)
+}
+
 fn find_row(
     store: &mut Store,
     table: &str,
@@ -50,7 +54,8 @@ impl Operator {
     pub fn open(config: &DatabaseConfig) -> Result<Self> {
         let mut store = Store::open(config, false, Watchdog::default())?;
         ensure!(
-            store.run_transaction(false, |store| store.has_relation("pawl_cursor"))?,
+            store.run_transaction(false, |store| store
+                .call_database(|it| it.has_relation("pawl_cursor")))?,
             "the database has no table pawl_cursor; give the --database and --schema of the service, which creates it at its first start"
         );
         Ok(Self { store })
@@ -80,8 +85,8 @@ impl Operator {
                     RegistrationStart::Earliest => Position::MIN,
                     RegistrationStart::Unused => state.get_next_position(),
                     // A history can give that chain another index.
-RegistrationStart::From(name) if state.halted_chains.iter().any(|it| it.is_placeholder && Some(it.chain_id) == name.chain_id) => Position::MIN,
-RegistrationStart::From(name) => state.find_position(name)?,
+                    RegistrationStart::From(name) if is_on_placeholder(name, state) => Position::MIN,
+                    RegistrationStart::From(name) => state.find_position(name)?,
                 };
                 state.has_own_addresses |= role == Role::Own;
                 update_entries(store, state, chunk, |(address, text), entry| {

@@ -3,11 +3,9 @@
 //! A connection pool may run each transaction in another session, so this module uses no session
 //! state: settings are local to the transaction, and no statement outlives it.
 
-use std::{collections::HashSet, io::Write};
+use std::io::Write;
 
-use anyhow::{Context, Result, ensure};
-use pawl_api::Deposit;
-use pawl_certificate::Receipt;
+use anyhow::{Result, ensure};
 use postgres::{
     Client, Row, SimpleQueryMessage,
     error::SqlState,
@@ -15,12 +13,8 @@ use postgres::{
 };
 
 use crate::{
-    database::{
-        CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
-        TransferKey, format_certified_time, get_transfer_key,
-    },
+    database::{Database, Rows, Value},
     postgres_connection::connect_client,
-    store::parse_key,
 };
 
 /// The timeouts release the lock of an instance that is suspended or disconnected within a
@@ -55,60 +49,16 @@ const SELECT_SCHEMAS: &str = "
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
     WHERE relname = 'pawl_cursor' AND relkind = 'r'";
 
-const SELECT_TABLES: &str = "
-    SELECT relname::text FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-    WHERE nspname = $1 AND relname LIKE 'pawl%'";
-
-/// `memo` is binary, because `text` cannot hold NUL.
-const TRANSFER_COLUMNS: &str = "
-    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    transaction_hash text NOT NULL,
-    checkpoint_height bigint NOT NULL,
-    receipt_index bigint NOT NULL,
-    sender text NOT NULL,
-    recipient text NOT NULL,
-    amount numeric(20) NOT NULL,
-    memo bytea NOT NULL";
-
-/// Follows [`TRANSFER_COLUMNS`], in new and in migrated tables.
-const ADD_VERSION_3_COLUMNS: &str =
-    "ADD COLUMN output_index bigint NOT NULL DEFAULT 0, ADD COLUMN certified_at timestamptz";
-
-/// A publication refuses a `DELETE` from a table with neither a primary key nor a replica identity.
-const SELECT_DEFAULT_IDENTITY: &str = "
-    SELECT relname::text FROM pg_class WHERE oid = 'pawl_conflicts'::regclass AND relreplident = 'd'";
-
-/// Returns the constraint on `transaction_hash` that versions 1 and 2 had, unless a foreign key
-/// needs it. It holds on every chain that those versions could read.
 const SELECT_HASH_CONSTRAINT: &str = "
     SELECT quote_ident(conname) FROM pg_constraint AS own
     WHERE conrelid = $1::regclass AND pg_get_constraintdef(oid) = 'UNIQUE (transaction_hash)'
         AND NOT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND conindid = own.conindid)";
 
-const CURSOR_COLUMNS: &str = "
-    id integer PRIMARY KEY CHECK (id = 1),
-    version bigint NOT NULL,
-    checkpoint_height bigint NOT NULL,
-    cursor text NOT NULL,
-    updated_at timestamptz NOT NULL";
-
-const ADDRESS_CHANGE_COLUMNS: &str = "
-    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    address text NOT NULL,
-    action text NOT NULL,
-    first_height bigint NOT NULL";
-
-const CONFLICT_COLUMNS: &str =
-    "reason text NOT NULL, certificate text NOT NULL, detected_at timestamptz NOT NULL";
-
-const TABLES: [(&str, &str); 6] = [
-    ("pawl_cursor", CURSOR_COLUMNS),
-    (CREDITS_TABLE, TRANSFER_COLUMNS),
-    (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
-    ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
-    ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
-    ("pawl_conflicts", CONFLICT_COLUMNS),
-];
+/// Searches the schema `$2`, or if that is empty, the one whose cursor `search_path` selects.
+const SELECT_RELATION: &str = "
+    SELECT relname::text FROM pg_class WHERE relname = $1 AND relnamespace = coalesce(
+        (SELECT oid FROM pg_namespace WHERE nspname = $2),
+        (SELECT relnamespace FROM pg_class WHERE oid = to_regclass('pawl_cursor')))";
 
 pub(crate) struct PostgresDatabase {
     client: Client,
@@ -151,34 +101,6 @@ impl PostgresDatabase {
         schema.ok_or(anyhow::anyhow!("search_path names no existing schema"))
     }
 
-    fn migrate_transfer_table(&mut self, table: &str) -> Result<()> {
-        for name in self.query_rows(SELECT_HASH_CONSTRAINT, &[table])?.concat() {
-            tracing::info!(table, "migrating; this reads every row once");
-            self.client.batch_execute(&format!("ALTER TABLE {table} DROP CONSTRAINT {name}"))?;
-        }
-        Ok(self.client.batch_execute(&format!("ALTER TABLE {table} {ADD_VERSION_3_COLUMNS}"))?)
-    }
-
-    /// Inserts all `transfers`. The server parses some while the next ones are formatted.
-    fn copy_transfers(&mut self, table: &str, transfers: &[Deposit], first_id: i64) -> Result<()> {
-        let mut writer =
-            self.client.copy_in(&format!("COPY {table} ({INSERTED_COLUMNS}) FROM STDIN"))?;
-        for (id, transfer @ Deposit { receipt, checkpoint_height, index, .. }) in
-            (first_id..).zip(transfers)
-        {
-            let Receipt { transaction_hash, sender, recipient, amount, memo, .. } = receipt;
-            let (memo, output_index) = (const_hex::encode(memo), get_transfer_key(transfer).1);
-            let time = format_certified_time(transfer).unwrap_or(r"\N".into());
-            writeln!(
-                writer,
-                "{id}\t{transaction_hash}\t{checkpoint_height}\t{index}\t{sender}\t{recipient}\t{amount}\t\
-                 \\\\x{memo}\t{output_index}\t{time}"
-            )?;
-        }
-        writer.finish()?;
-        Ok(())
-    }
-
     /// Has no effect if the role lacks a privilege for that.
     fn terminate_stalled_lock_holder(&mut self) -> Result<()> {
         let result = self.client.batch_execute(&format!(
@@ -206,10 +128,6 @@ impl PostgresDatabase {
     }
 }
 
-fn collect_column<'a, T>(rows: &'a [Deposit], get_field: impl Fn(&'a Deposit) -> T) -> Vec<T> {
-    rows.iter().map(get_field).collect()
-}
-
 impl Database for PostgresDatabase {
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
         let level = if is_exclusive { "READ COMMITTED" } else { "REPEATABLE READ" };
@@ -231,38 +149,30 @@ impl Database for PostgresDatabase {
         Ok(self.client.batch_execute("SET LOCAL idle_in_transaction_session_timeout = 0")?)
     }
 
-    fn create_tables(&mut self, chain_id: &str) -> Result<()> {
-        let schema = self.schema.clone().map_or_else(|| self.locate_schema(chain_id), Ok)?;
-        let existing_tables = self.query_rows(SELECT_TABLES, &[&schema])?.concat();
-        self.schema = Some(schema);
-        self.set_search_path()?;
-        for (table, columns) in TABLES {
-            if !existing_tables.iter().any(|name| name == table) {
-                (self.client.batch_execute(&format!("CREATE TABLE {table} ({columns})")))
-                    .with_context(|| {
-                        format!(
-                            "cannot create {table}; start once as a role that may create tables"
-                        )
-                    })?;
-            }
-        }
-        for table in TRANSFER_TABLES {
-            if !self.has_column(table, "output_index")? {
-                (self.migrate_transfer_table(table)).with_context(|| {
-                    format!("cannot migrate {table}; start once as the role that owns it")
-                })?;
-            }
-        }
-        if !self.query_rows(SELECT_DEFAULT_IDENTITY, &[])?.is_empty() {
-            (self.client.batch_execute("ALTER TABLE pawl_conflicts REPLICA IDENTITY FULL"))
-                .context("cannot migrate pawl_conflicts; start once as the role that owns it")?;
+    fn select_schema(&mut self, chain_id: &str) -> Result<()> {
+        self.schema = Some(self.schema.clone().map_or_else(|| self.locate_schema(chain_id), Ok)?);
+        self.set_search_path()
+    }
+
+    fn drop_hash_constraint(&mut self, table: &str) -> Result<()> {
+        for name in self.query_rows(SELECT_HASH_CONSTRAINT, &[table])?.concat() {
+            tracing::info!(table, "migrating; this reads every row once");
+            self.execute_statement(&format!("ALTER TABLE {table} DROP CONSTRAINT {name}"))?;
         }
         Ok(())
     }
 
-    /// The server refuses a write-ahead log that does not belong to its data files.
-    fn check_pages(&mut self, _should_check_indexes: bool) -> Result<()> {
+    /// A publication refuses a `DELETE` from a table with neither a primary key nor a replica identity.
+    fn set_replica_identity(&mut self, table: &str) -> Result<()> {
+        let query = "SELECT FROM pg_class WHERE oid = $1::regclass AND relreplident = 'd'";
+        if !self.query_rows(query, &[table])?.is_empty() {
+            self.execute_statement(&format!("ALTER TABLE {table} REPLICA IDENTITY FULL"))?;
+        }
         Ok(())
+    }
+
+    fn execute_statement(&mut self, statement: &str) -> Result<()> {
+        Ok(self.client.batch_execute(statement)?)
     }
 
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
@@ -280,69 +190,31 @@ impl Database for PostgresDatabase {
         self.query_typed(&query, &[(&keys, Type::TEXT_ARRAY)])
     }
 
-    fn insert_transfers(
-        &mut self,
-        table: &str,
-        transfers: &[Deposit],
-        first_id: i64,
-        conflict_clause: &str,
-    ) -> Result<HashSet<TransferKey>> {
-        if conflict_clause.is_empty() {
-            self.copy_transfers(table, transfers, first_id)?;
-            return Ok(transfers.iter().map(get_transfer_key).collect());
+    /// The server parses some rows while the next ones are formatted.
+    fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
+        let mut writer = self.client.copy_in(&format!("COPY {table} ({columns}) FROM STDIN"))?;
+        let format_value = |value| match value {
+            Value::Null => r"\N".into(),
+            Value::Integer(number) => number.to_string(),
+            Value::Real(number) => number.to_string(),
+            Value::Text(text) => text,
+            Value::Blob(bytes) => format!(r"\\x{}", const_hex::encode(bytes)),
+        };
+        for row in rows {
+            writeln!(writer, "{}", Vec::from_iter(row.into_iter().map(format_value)).join("\t"))?;
         }
-        let statement = format!(
-            "INSERT INTO {table} ({INSERTED_COLUMNS}) OVERRIDING SYSTEM VALUE
-             SELECT * FROM unnest($1, $2, $3, $4, $5, $6, $7::numeric[], $8, $9, $10::timestamptz[])
-             {conflict_clause}
-             RETURNING transaction_hash, output_index::text"
-        );
-        let ids = Vec::from_iter((first_id..).take(transfers.len()));
-        let hashes = collect_column(transfers, |row| row.receipt.transaction_hash.to_string());
-        let heights = collect_column(transfers, |row| row.checkpoint_height as i64);
-        let indexes = collect_column(transfers, |row| i64::from(row.index));
-        let senders = collect_column(transfers, |row| row.receipt.sender.to_string());
-        let recipients = collect_column(transfers, |row| row.receipt.recipient.to_string());
-        let amounts = collect_column(transfers, |row| row.receipt.amount.to_string());
-        let memos = collect_column(transfers, |row| row.receipt.memo.as_bytes());
-        let output_indexes = collect_column(transfers, |row| i64::from(get_transfer_key(row).1));
-        let times = collect_column(transfers, format_certified_time);
-        let rows = self.query_typed(
-            &statement,
-            &[
-                (&ids, Type::INT8_ARRAY),
-                (&hashes, Type::TEXT_ARRAY),
-                (&heights, Type::INT8_ARRAY),
-                (&indexes, Type::INT8_ARRAY),
-                (&senders, Type::TEXT_ARRAY),
-                (&recipients, Type::TEXT_ARRAY),
-                (&amounts, Type::TEXT_ARRAY),
-                (&memos, Type::BYTEA_ARRAY),
-                (&output_indexes, Type::INT8_ARRAY),
-                (&times, Type::TEXT_ARRAY),
-            ],
-        )?;
-        rows.iter().map(|row| parse_key(&row[0], &row[1])).collect()
-    }
-
-    fn get_explicit_id_clause(&self) -> &'static str {
-        "OVERRIDING SYSTEM VALUE"
+        writer.finish()?;
+        Ok(())
     }
 
     fn has_relation(&mut self, name: &str) -> Result<bool> {
-        let query = "SELECT relname::text FROM pg_class WHERE relname = $1 AND relnamespace =
-            (SELECT relnamespace FROM pg_class WHERE oid = to_regclass('pawl_cursor'))";
-        Ok(!self.query_rows(query, &[name])?.is_empty())
+        let schema = self.schema.clone().unwrap_or_default();
+        Ok(!self.query_rows(SELECT_RELATION, &[name, &schema])?.is_empty())
     }
 
     /// A view of the tables themselves would keep `pg_restore --clean` of an earlier dump from dropping
     /// them, and it would then add every row again. A function's body is no dependency, and is inlined.
-    fn list_view_statements(
-        &mut self,
-        name: &str,
-        columns: &str,
-        query: &str,
-    ) -> Result<Vec<String>> {
+    fn prepare_view(&mut self, name: &str, columns: &str, query: &str) -> Result<String> {
         let schema =
             self.query_rows("SELECT quote_ident(current_schema())", &[])?.concat().concat();
         let body = query.replace("FROM pawl_", &format!("FROM {schema}.pawl_"));
@@ -351,12 +223,10 @@ impl Database for PostgresDatabase {
             "SELECT format('CREATE OR REPLACE FUNCTION %s RETURNS TABLE ({columns}) LANGUAGE sql STABLE AS %L', $1, $2)
              WHERE NOT EXISTS (SELECT FROM pg_proc WHERE oid = to_regprocedure($1) AND prosrc = $2)"
         );
-        let mut statements = self.query_rows(&select_statement, &[&function, &body])?.concat();
-        statements.extend(
-            (!self.has_relation(name)?)
-                .then(|| format!("CREATE VIEW {name} AS SELECT * FROM {function}")),
-        );
-        Ok(statements)
+        for statement in self.query_rows(&select_statement, &[&function, &body])?.concat() {
+            self.execute_statement(&statement)?;
+        }
+        Ok(format!("SELECT * FROM {function}"))
     }
 
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {

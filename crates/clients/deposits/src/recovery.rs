@@ -123,7 +123,7 @@ pub(crate) fn move_to_recovered_chain(
     let mut first_unscanned = state.get_next_position();
     match history.check_cursor(&state.cursor) {
         Err(error @ RecoveryError::CursorNotOnHistory(_)) => {
-            store.disable_idle_timeout()?;
+            store.call_database(|database| database.disable_idle_timeout())?;
             let count = print_lost_transfers(history, store, state)?;
             let RowCounts { tables: [credits, internal_transfers, _], held_count } =
                 count_rows(store)?;

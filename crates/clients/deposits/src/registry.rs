@@ -156,19 +156,19 @@ pub(crate) fn update_entries(
         state.address_count = (state.address_count + u64::from(role != Role::Foreign))
             .saturating_sub(u64::from(old.role != Role::Foreign));
         let action = if is_explicit { "set-role" } else { "add" };
-        let position = match first_position {
-            Position::MIN => "NULL, 1".into(),
-            Position { chain_index, height } => format!("{chain_index}, {height}"),
-        };
-        rows.push(format!("('{address}', '{action}', '{role}', {position})"));
-    }
-    for chunk in rows.chunks(STATEMENT_ROW_COUNT) {
-        let columns = "address, action, role, first_chain_index, first_height";
-        let statement =
-            format!("INSERT INTO pawl_address_changes ({columns}) VALUES {}", chunk.join(","));
-        store.query_rows(&statement, &[])?;
+        let position = Some(first_position).filter(|it| *it != Position::MIN);
+        rows.push(vec![
+            address.to_string().into(),
+            action.to_owned().into(),
+            role.to_string().into(),
+            position.map(|it| it.chain_index).into(),
+            position.map_or(1, |it| it.height as i64).into(),
+        ]);
     }
     state.address_changes.row_count += rows.len() as u64;
+    let columns = "address, action, role, first_chain_index, first_height";
+    store
+        .call_database(|it| it.insert_rows("pawl_address_changes", columns, &mut rows.drain(..)))?;
     [state.address_changes.last_id] = store.find_last_ids(["pawl_address_changes"])?;
     // Under the wildcard, every recipient but a foreign one already has its rows.
     for range in Vec::from_iter(state.wildcard_ranges.gaps(&(first_unscanned..Position::MAX))) {

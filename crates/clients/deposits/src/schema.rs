@@ -1,11 +1,46 @@
-//! The columns, indexes and views whose definition both database systems accept.
+//! The tables, indexes and views, in the dialect of PostgreSQL.
 
 use anyhow::{Context, Result};
 
-use crate::{
-    database::{CREDITS_TABLE, INSERTED_COLUMNS, TRANSFER_TABLES},
-    store::Store,
+use crate::database::{
+    CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
 };
+
+/// `memo` is binary, because `text` cannot hold NUL.
+const TRANSFER_COLUMNS: &str = "
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    transaction_hash text NOT NULL,
+    checkpoint_height bigint NOT NULL,
+    receipt_index bigint NOT NULL,
+    sender text NOT NULL,
+    recipient text NOT NULL,
+    amount numeric(20) NOT NULL,
+    memo bytea NOT NULL";
+
+const CURSOR_COLUMNS: &str = "
+    id integer PRIMARY KEY CHECK (id = 1),
+    version bigint NOT NULL,
+    checkpoint_height bigint NOT NULL,
+    cursor text NOT NULL,
+    updated_at timestamptz NOT NULL";
+
+const ADDRESS_CHANGE_COLUMNS: &str = "
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    address text NOT NULL,
+    action text NOT NULL,
+    first_height bigint NOT NULL";
+
+const CONFLICT_COLUMNS: &str =
+    "reason text NOT NULL, certificate text NOT NULL, detected_at timestamptz NOT NULL";
+
+pub(crate) const TABLES: [(&str, &str); 6] = [
+    ("pawl_cursor", CURSOR_COLUMNS),
+    (CREDITS_TABLE, TRANSFER_COLUMNS),
+    (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
+    ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
+    ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
+    ("pawl_conflicts", CONFLICT_COLUMNS),
+];
 
 /// The definition of `pawl_address_roles`. An address's newest row applies.
 pub(crate) const ROLES_QUERY: &str = "
@@ -21,11 +56,15 @@ const TYPED_TRANSFER_COLUMNS: &str = "id bigint, transaction_hash text, checkpoi
 /// The value of `is_reviewed` for a transfer that a recovery has lost.
 pub(crate) const LOST_REVIEW_VALUE: u64 = 2;
 
-/// The table, name and type of each column that schema version 5 adds, in new and in migrated tables.
-const VERSION_5_COLUMNS: [[&str; 3]; 3] = [
+/// The table, name and type of each column that schema versions 3 and 5 add, in new and in migrated tables.
+const ADDED_COLUMNS: [[&str; 3]; 7] = [
+    [CREDITS_TABLE, "output_index", "bigint NOT NULL DEFAULT 0"],
+    [CREDITS_TABLE, "certified_at", "timestamptz"],
+    [INTERNAL_TRANSFERS_TABLE, "output_index", "bigint NOT NULL DEFAULT 0"],
+    [INTERNAL_TRANSFERS_TABLE, "certified_at", "timestamptz"],
+    [INTERNAL_TRANSFERS_TABLE, "is_reviewed", "integer NOT NULL DEFAULT 0"],
     ["pawl_address_changes", "role", "text NOT NULL DEFAULT 'deposit'"],
     ["pawl_address_changes", "first_chain_index", "integer"],
-    ["pawl_internal_transfers", "is_reviewed", "integer NOT NULL DEFAULT 0"],
 ];
 
 /// Returns the definition of `pawl_held_transfers`. The service reads no view, so that its role needs
@@ -37,53 +76,66 @@ pub(crate) fn format_held_query() -> String {
     )
 }
 
-/// Creates what the tables of `Database::create_tables` lack. Runs no statement that needs their owner
-/// if nothing is missing.
-pub(crate) fn complete_schema(store: &mut Store) -> Result<()> {
-    let mut statements = Vec::new();
-    for [table, name, definition] in VERSION_5_COLUMNS {
-        if !store.has_column(table, name)? {
-            statements.push(format!("ALTER TABLE {table} ADD COLUMN {name} {definition}"));
+/// Runs `CREATE {kind} {name} {definition}`, unless a relation has that name.
+fn create_relation(
+    database: &mut dyn Database,
+    kind: &str,
+    name: &str,
+    definition: &str,
+) -> Result<()> {
+    if database.has_relation(name)? {
+        return Ok(());
+    }
+    database.execute_statement(&format!("CREATE {kind} {name} {definition}"))
+}
+
+/// Creates what the database lacks, and drops the indexes of `pawl_credits` unless it `has_indexes`. Runs
+/// no statement that needs the tables' owner if nothing changes.
+pub(crate) fn complete_schema(database: &mut dyn Database, has_indexes: bool) -> Result<()> {
+    for (table, columns) in TABLES {
+        create_relation(database, "TABLE", table, &format!("({columns})"))?;
+    }
+    for [table, name, definition] in ADDED_COLUMNS {
+        if !database.has_column(table, name)? {
+            if name == "output_index" {
+                database.drop_hash_constraint(table)?;
+            }
+            database.execute_statement(&format!("ALTER TABLE {table} ADD {name} {definition}"))?;
         }
     }
+    database.set_replica_identity("pawl_conflicts")?;
+    // The index has every column, so that a lookup reads one leaf page.
+    let index =
+        "ON pawl_address_changes (address, id, action, role, first_chain_index, first_height)";
+    create_relation(database, "INDEX", "pawl_address_changes_address", index)?;
     let invalid_query = format!(
         "SELECT {INSERTED_COLUMNS} FROM pawl_credits
          WHERE EXISTS (SELECT 1 FROM ({ROLES_QUERY}) AS entry WHERE address = recipient AND role <> 'deposit')"
     );
-    // The index has every column, so that a lookup reads one leaf page.
-    let index =
-        "ON pawl_address_changes (address, id, action, role, first_chain_index, first_height)";
-    if !store.has_relation("pawl_address_changes_address")? {
-        statements.push(format!("CREATE INDEX pawl_address_changes_address {index}"));
-    }
     for (name, columns, query) in [
         ("pawl_address_roles", "address text, role text", ROLES_QUERY.into()),
         ("pawl_held_transfers", TYPED_TRANSFER_COLUMNS, format_held_query()),
         ("pawl_invalid_credits", TYPED_TRANSFER_COLUMNS, invalid_query),
     ] {
-        statements.extend(store.list_view_statements(name, columns, &query)?);
+        let query = database.prepare_view(name, columns, &query)?;
+        create_relation(database, "VIEW", name, &format!("AS {query}"))?;
     }
     for table in TRANSFER_TABLES {
         let (key_index, recipient_index) =
             (format!("{table}_output"), format!("{table}_recipient"));
-        match (store.has_relation(&key_index)?, store.has_indexes || table != CREDITS_TABLE) {
-            (false, true) => statements.extend([
-                format!(
-                    "CREATE UNIQUE INDEX {key_index} ON {table} (transaction_hash, output_index)"
-                ),
-                format!("CREATE INDEX IF NOT EXISTS {recipient_index} ON {table} (recipient, id)"),
-            ]),
-            (true, false) => statements.extend(
-                [key_index, recipient_index].map(|it| format!("DROP INDEX IF EXISTS {it}")),
-            ),
+        match (database.has_relation(&key_index)?, has_indexes || table != CREDITS_TABLE) {
+            (false, true) => {
+                let key = format!("ON {table} (transaction_hash, output_index)");
+                create_relation(database, "UNIQUE INDEX", &key_index, &key)
+                    .context("if a key has two rows, restore a backup into an empty database")?;
+                let recipient = format!("ON {table} (recipient, id)");
+                create_relation(database, "INDEX", &recipient_index, &recipient)?;
+            }
+            (true, false) => database.execute_statement(&format!(
+                "DROP INDEX {key_index}; DROP INDEX IF EXISTS {recipient_index}"
+            ))?,
             _ => {}
         }
     }
-    statements.iter().try_for_each(|statement| {
-        let advice = match statement.starts_with("CREATE UNIQUE") {
-            true => "start once as the role that owns them, or if a key has two rows, restore a backup into an empty database",
-            false => "start once as the role that owns them",
-        };
-        store.scan_rows(statement).map(drop).with_context(|| format!("cannot change the tables; {advice}"))
-    })
+    Ok(())
 }

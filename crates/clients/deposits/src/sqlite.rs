@@ -1,7 +1,6 @@
 //! Credits in a SQLite file.
 
 use std::{
-    collections::HashSet,
     fs,
     os::unix::fs::MetadataExt,
     path::{self, PathBuf},
@@ -10,15 +9,12 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use pawl_api::Deposit;
-use rusqlite::{Connection, ErrorCode, Row, Statement, params, params_from_iter};
+use rusqlite::{Connection, ErrorCode, Row, Statement, params_from_iter};
 
 use crate::{
-    database::{
-        CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
-        TransferKey, format_certified_time, get_transfer_key,
-    },
+    database::{Database, Rows},
     failure::TemporaryFailure,
+    schema::TABLES,
     watchdog::OPERATION_TIMEOUT,
 };
 
@@ -29,49 +25,20 @@ const MAX_CACHE_KIB: i64 = 512 << 10;
 /// SQLite's own handler backs off to 100 ms, and then misses the pauses of a busy writer.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-/// `amount` is text, because SQLite's integers end at 2^63.
-const TRANSFER_COLUMNS: &str = "
-    id INTEGER PRIMARY KEY,
-    transaction_hash TEXT NOT NULL,
-    checkpoint_height INTEGER NOT NULL,
-    receipt_index INTEGER NOT NULL,
-    sender TEXT NOT NULL,
-    recipient TEXT NOT NULL,
-    amount TEXT NOT NULL,
-    memo BLOB NOT NULL";
-
-/// Follows [`TRANSFER_COLUMNS`], in new and in migrated tables.
-const VERSION_3_COLUMNS: [&str; 2] =
-    ["output_index INTEGER NOT NULL DEFAULT 0", "certified_at TEXT"];
+/// Each part of a statement that only PostgreSQL accepts, and its replacement. `amount` is text, because
+/// SQLite's integers end at 2^63.
+const TRANSLATIONS: [(&str, &str); 6] = [
+    (" GENERATED ALWAYS AS IDENTITY", ""),
+    (" OVERRIDING SYSTEM VALUE", ""),
+    (" bigint", " INTEGER"),
+    (" numeric(20)", " TEXT"),
+    (" timestamptz", " TEXT"),
+    (" bytea", " BLOB"),
+];
 
 const SELECT_REFERENCES: &str = "
     SELECT entry.name FROM sqlite_schema AS entry, pragma_foreign_key_list(entry.name) AS reference
     WHERE entry.type = 'table' AND reference.\"table\" = $1 COLLATE NOCASE";
-
-const CURSOR_COLUMNS: &str = "
-    id INTEGER PRIMARY KEY CHECK (id = 1),
-    version INTEGER NOT NULL,
-    checkpoint_height INTEGER NOT NULL,
-    cursor TEXT NOT NULL,
-    updated_at TEXT NOT NULL";
-
-const ADDRESS_CHANGE_COLUMNS: &str = "
-    id INTEGER PRIMARY KEY,
-    address TEXT NOT NULL,
-    action TEXT NOT NULL,
-    first_height INTEGER NOT NULL";
-
-const TABLES: [(&str, &str); 6] = [
-    ("pawl_cursor", CURSOR_COLUMNS),
-    (CREDITS_TABLE, TRANSFER_COLUMNS),
-    (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
-    ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
-    ("pawl_addresses", "recipient TEXT PRIMARY KEY, address TEXT NOT NULL"),
-    (
-        "pawl_conflicts",
-        "reason TEXT NOT NULL, certificate TEXT NOT NULL, detected_at TEXT NOT NULL",
-    ),
-];
 
 pub(crate) struct SqliteDatabase {
     connection: Connection,
@@ -113,38 +80,6 @@ impl SqliteDatabase {
         connection.pragma_update(None, "cache_size", -MAX_CACHE_KIB)?;
         Ok(Self { connection, inode: fs::metadata(&path)?.ino(), path })
     }
-
-    /// Rebuilds `table` without the constraint on `transaction_hash` that versions 1 and 2 had.
-    /// Keeps the operator's columns, indexes, triggers and views.
-    fn drop_hash_constraint(&mut self, table: &str) -> Result<()> {
-        const OLD_COLUMN: &str = "transaction_hash TEXT NOT NULL UNIQUE";
-        let query = "SELECT sql FROM sqlite_schema WHERE tbl_name = $1 COLLATE NOCASE AND sql IS NOT NULL ORDER BY type <> 'table'";
-        let statements = self.query_rows(query, &[table])?.concat();
-        // A foreign key may need the constraint, which holds on every chain that those versions
-        // could read. Dropping the table would also run the key's ON DELETE action.
-        if !statements[0].contains(OLD_COLUMN)
-            || !self.query_rows(SELECT_REFERENCES, &[table])?.is_empty()
-        {
-            return Ok(());
-        }
-        tracing::info!(table, "migrating; this copies every row once");
-        let create_table = statements[0].replace(OLD_COLUMN, "transaction_hash TEXT NOT NULL");
-        // With `legacy_alter_table`, views and other tables' triggers keep the table's name.
-        self.connection.execute_batch(&format!(
-            "PRAGMA legacy_alter_table = ON;
-             ALTER TABLE {table} RENAME TO pawl_migration;
-             PRAGMA legacy_alter_table = OFF;
-             {create_table}"
-        ))?;
-        let query = "SELECT format('\"%w\"', name) FROM pragma_table_info($1)";
-        let columns = self.query_rows(query, &[table])?.concat().join(",");
-        self.connection.execute_batch(&format!(
-            "INSERT INTO {table} ({columns}) SELECT {columns} FROM pawl_migration; DROP TABLE pawl_migration"
-        ))?;
-        statements[1..]
-            .iter()
-            .try_for_each(|statement| Ok(self.connection.execute_batch(statement)?))
-    }
 }
 
 fn append_rows(
@@ -173,21 +108,34 @@ impl Database for SqliteDatabase {
         Ok(())
     }
 
-    fn create_tables(&mut self, _chain_id: &str) -> Result<()> {
-        for (table, columns) in TABLES {
-            let statement = format!("CREATE TABLE IF NOT EXISTS {table} ({columns}) STRICT");
-            self.connection.execute_batch(&statement)?;
+    /// Rebuilds `table`, and keeps the operator's columns, indexes, triggers and views.
+    fn drop_hash_constraint(&mut self, table: &str) -> Result<()> {
+        const OLD_COLUMN: &str = "transaction_hash TEXT NOT NULL UNIQUE";
+        let query = "SELECT sql FROM sqlite_schema WHERE tbl_name = $1 COLLATE NOCASE AND sql IS NOT NULL ORDER BY type <> 'table'";
+        let statements = self.query_rows(query, &[table])?.concat();
+        // Dropping the table would also run a foreign key's ON DELETE action.
+        if !statements[0].contains(OLD_COLUMN)
+            || !self.query_rows(SELECT_REFERENCES, &[table])?.is_empty()
+        {
+            return Ok(());
         }
-        for table in TRANSFER_TABLES {
-            if !self.has_column(table, "output_index")? {
-                self.drop_hash_constraint(table)?;
-                for column in VERSION_3_COLUMNS {
-                    self.connection
-                        .execute_batch(&format!("ALTER TABLE {table} ADD COLUMN {column}"))?;
-                }
-            }
-        }
-        Ok(())
+        tracing::info!(table, "migrating; this copies every row once");
+        let create_table = statements[0].replace(OLD_COLUMN, "transaction_hash TEXT NOT NULL");
+        // With `legacy_alter_table`, views and other tables' triggers keep the table's name.
+        self.connection.execute_batch(&format!(
+            "PRAGMA legacy_alter_table = ON;
+             ALTER TABLE {table} RENAME TO pawl_migration;
+             PRAGMA legacy_alter_table = OFF;
+             {create_table}"
+        ))?;
+        let query = "SELECT format('\"%w\"', name) FROM pragma_table_info($1)";
+        let columns = self.query_rows(query, &[table])?.concat().join(",");
+        self.connection.execute_batch(&format!(
+            "INSERT INTO {table} ({columns}) SELECT {columns} FROM pawl_migration; DROP TABLE pawl_migration"
+        ))?;
+        statements[1..]
+            .iter()
+            .try_for_each(|statement| Ok(self.connection.execute_batch(statement)?))
     }
 
     fn check_pages(&mut self, should_check_indexes: bool) -> Result<()> {
@@ -197,6 +145,13 @@ impl Database for SqliteDatabase {
             ensure!(problems == ["ok"], "{table} is corrupt: {}", problems[0]);
         }
         Ok(())
+    }
+
+    fn execute_statement(&mut self, statement: &str) -> Result<()> {
+        let suffix = if statement.starts_with("CREATE TABLE") { " STRICT" } else { "" };
+        let translate = |text: String, (from, to): &(&str, &str)| text.replace(from, to);
+        let statement = TRANSLATIONS.iter().fold(format!("{statement}{suffix}"), translate);
+        Ok(self.connection.execute_batch(&statement)?)
     }
 
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
@@ -211,34 +166,14 @@ impl Database for SqliteDatabase {
         Ok(rows)
     }
 
-    fn insert_transfers(
-        &mut self,
-        table: &str,
-        transfers: &[Deposit],
-        first_id: i64,
-        conflict_clause: &str,
-    ) -> Result<HashSet<TransferKey>> {
-        let mut statement = self.connection.prepare_cached(&format!(
-            "INSERT INTO {table} ({INSERTED_COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?) {conflict_clause}"
-        ))?;
-        let mut inserted = HashSet::new();
-        for transfer @ Deposit { receipt, checkpoint_height, index, .. } in transfers {
-            let key @ (hash, output_index) = get_transfer_key(transfer);
-            let row_count = statement.execute(params![
-                first_id + inserted.len() as i64,
-                hash.to_string(),
-                i64::try_from(*checkpoint_height)?,
-                index,
-                receipt.sender.to_string(),
-                receipt.recipient.to_string(),
-                receipt.amount.to_string(),
-                receipt.memo.as_bytes(),
-                output_index,
-                format_certified_time(transfer),
-            ])?;
-            inserted.extend((row_count == 1).then_some(key));
+    fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
+        let parameters = Vec::from_iter(columns.split(',').map(|_| "?")).join(",");
+        let statement = format!("INSERT INTO {table} ({columns}) VALUES ({parameters})");
+        let mut statement = self.connection.prepare_cached(&statement)?;
+        for row in rows {
+            statement.execute(params_from_iter(row))?;
         }
-        Ok(inserted)
+        Ok(())
     }
 
     fn has_relation(&mut self, name: &str) -> Result<bool> {

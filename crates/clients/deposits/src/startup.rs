@@ -19,7 +19,6 @@ use crate::{
     registry::clear_first_positions,
     row_audit::{check_last_rows, count_rows},
     scan::OWN_ADDRESSES_ADVICE,
-    schema::complete_schema,
     state::{SCHEMA_VERSION, State},
     store::{LOST_CURSOR_ERROR, Store},
     watchdog::Watchdog,
@@ -162,7 +161,6 @@ impl Startup<'_> {
             "the nodes run the built-in chain, which needs --recovery-history instead of --previous-chain"
         );
         store.create_tables(config.initial_cursor.chain_id)?;
-        complete_schema(store)?;
         let (mut state, is_new) = self.load_state(store)?;
         check_last_rows(store, &mut state)?;
         if config.has_wildcard && !state.has_wildcard() {

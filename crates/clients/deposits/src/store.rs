@@ -12,9 +12,10 @@ use pawl_certificate::{Address, Certificate, Hash};
 use crate::{
     database::{
         CREDITS_TABLE, Database, DatabaseConfig, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE,
-        TransferKey, get_transfer_key, open_database,
+        TRANSFER_TABLES, TransferKey, Value, get_transfer_key, open_database,
     },
     row_audit::check_last_rows,
+    schema::complete_schema,
     state::{SCHEMA_VERSION, State, TableSummary},
     watchdog::{OPERATION_TIMEOUT, Watchdog},
 };
@@ -61,7 +62,7 @@ impl Store {
         self.watchdog = Watchdog::default();
     }
 
-    fn call_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
+    pub fn call_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
         let subject = "the database, which is locked or does not respond";
         self.watchdog.run_operation(subject, OPERATION_TIMEOUT, || call(&mut *self.database))
     }
@@ -137,31 +138,13 @@ impl Store {
         })
     }
 
+    /// Creates or migrates the tables for the chain `chain_id`.
     pub fn create_tables(&mut self, chain_id: Hash) -> Result<()> {
-        self.scan_database(|database| database.create_tables(&chain_id.to_string()))
-    }
-
-    /// Returns whether a table, an index or a view has `name`.
-    pub fn has_relation(&mut self, name: &str) -> Result<bool> {
-        self.call_database(|database| database.has_relation(name))
-    }
-
-    /// See `Database::list_view_statements`.
-    pub fn list_view_statements(
-        &mut self,
-        name: &str,
-        columns: &str,
-        query: &str,
-    ) -> Result<Vec<String>> {
-        self.call_database(|database| database.list_view_statements(name, columns, query))
-    }
-
-    pub fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {
-        self.call_database(|database| database.has_column(table, name))
-    }
-
-    pub fn disable_idle_timeout(&mut self) -> Result<()> {
-        self.call_database(|database| database.disable_idle_timeout())
+        self.call_database(|database| database.select_schema(&chain_id.to_string()))?;
+        let has_indexes = self.has_indexes;
+        self.scan_database(|database| complete_schema(database, has_indexes)).context(
+            "cannot change the tables; start once as a role that may create tables, and owns the existing ones",
+        )
     }
 
     /// See `Database::check_pages`.
@@ -267,31 +250,23 @@ impl Store {
         mut transfers: Vec<Deposit>,
         state: &mut State,
     ) -> Result<Vec<Deposit>> {
-        let (summary, other_table, other_summary) = match table {
-            CREDITS_TABLE => {
-                (&mut state.credits, INTERNAL_TRANSFERS_TABLE, state.internal_transfers)
+        let mut keys = HashSet::with_capacity(transfers.len());
+        for (table, summary) in TRANSFER_TABLES.into_iter().zip(state.list_summaries()) {
+            if self.has_indexes && summary.last_id > 0 {
+                let hashes = transfers.iter().map(|it| it.receipt.transaction_hash);
+                keys.extend(self.find_keys(table, hashes)?);
             }
-            _ => (&mut state.internal_transfers, CREDITS_TABLE, state.credits),
-        };
-        if other_summary.row_count > 0 {
-            let hashes = transfers.iter().map(|it| it.receipt.transaction_hash);
-            let other_keys = self.find_keys(other_table, hashes)?;
-            transfers.retain(|transfer| !other_keys.contains(&get_transfer_key(transfer)));
         }
-        let conflict_clause = match self.has_indexes {
-            true => "ON CONFLICT (transaction_hash, output_index) DO NOTHING",
-            false => "",
-        };
-        let mut new_keys = HashSet::with_capacity(transfers.len());
+        transfers.retain(|transfer| keys.insert(get_transfer_key(transfer)));
+        let summary =
+            if table == CREDITS_TABLE { &mut state.credits } else { &mut state.internal_transfers };
         for chunk in transfers.chunks(CHUNK_ROW_COUNT) {
             let first_id = select_next_id(summary);
-            new_keys.extend(self.call_database(|database| {
-                database.insert_transfers(table, chunk, first_id, conflict_clause)
-            })?);
-            [summary.last_id] = self.find_last_ids([table])?;
+            let mut rows = (first_id..).zip(chunk).map(|(id, transfer)| create_row(id, transfer));
+            self.call_database(|it| it.insert_rows(table, INSERTED_COLUMNS, &mut rows))?;
+            summary.last_id = first_id + chunk.len() as i64 - 1;
+            summary.row_count += chunk.len() as u64;
         }
-        summary.row_count += new_keys.len() as u64;
-        transfers.retain(|transfer| new_keys.remove(&get_transfer_key(transfer)));
         Ok(transfers)
     }
 
@@ -299,16 +274,12 @@ impl Store {
     pub fn move_to_credits(&mut self, id: i64, state: &mut State) -> Result<()> {
         let columns =
             INSERTED_COLUMNS.replacen("id", &select_next_id(&state.credits).to_string(), 1);
-        let clause = self.database.get_explicit_id_clause();
-        for statement in [
-            format!(
-                "INSERT INTO pawl_credits ({INSERTED_COLUMNS}) {clause}
-                 SELECT {columns} FROM pawl_internal_transfers WHERE id = {id}"
-            ),
-            format!("DELETE FROM pawl_internal_transfers WHERE id = {id}"),
-        ] {
-            self.query_rows(&statement, &[])?;
-        }
+        let statement = format!(
+            "INSERT INTO pawl_credits ({INSERTED_COLUMNS}) OVERRIDING SYSTEM VALUE
+             SELECT {columns} FROM pawl_internal_transfers WHERE id = {id};
+             DELETE FROM pawl_internal_transfers WHERE id = {id}"
+        );
+        self.call_database(|database| database.execute_statement(&statement))?;
         let (credits, internal_transfers) = (&mut state.credits, &mut state.internal_transfers);
         [credits.last_id, internal_transfers.last_id] =
             self.find_last_ids([CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE])?;
@@ -316,6 +287,26 @@ impl Store {
         internal_transfers.row_count = internal_transfers.row_count.saturating_sub(1);
         Ok(())
     }
+}
+
+/// Returns the values of `INSERTED_COLUMNS`.
+fn create_row(id: i64, transfer: &Deposit) -> Vec<Value> {
+    /// The end of the year 9999, above which formatting panics.
+    const MAX_TIME_MS: u64 = 253_402_300_799_999;
+    let Deposit { receipt, checkpoint_height, index, certified_time_ms, .. } = transfer;
+    let time = certified_time_ms.map(|it| UNIX_EPOCH + Duration::from_millis(it.min(MAX_TIME_MS)));
+    vec![
+        id.into(),
+        receipt.transaction_hash.to_string().into(),
+        (*checkpoint_height as i64).into(),
+        (*index).into(),
+        receipt.sender.to_string().into(),
+        receipt.recipient.to_string().into(),
+        receipt.amount.to_string().into(),
+        receipt.memo.as_bytes().to_vec().into(),
+        get_transfer_key(transfer).1.into(),
+        time.map(|time| humantime::format_rfc3339_millis(time).to_string()).into(),
+    ]
 }
 
 /// Returns the id of the next row of a table of transfers. The Unix time in microseconds keeps it above

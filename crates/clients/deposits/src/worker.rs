@@ -117,7 +117,7 @@ impl Worker {
         let state = watch::Sender::new(state);
         let backfill =
             Backfill::start(config.clone(), nodes.clone(), histories, state.subscribe(), &runtime);
-        let enforcing_node_check = nodes.start_enforcing_node_check();
+        let enforcing_node_check = EnforcingNodeCheck::start(nodes.clients.clone(), &runtime);
         Ok(Self {
             stock_node: StockNodeMonitor::start(config.stock_node.clone(), &runtime),
             is_limit_reached: false,

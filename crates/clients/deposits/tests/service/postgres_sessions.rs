@@ -2,9 +2,10 @@
 
 use std::{env, net::TcpListener};
 
+use pawl_deposits::{DatabaseConfig, Operator};
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, run_with};
+use crate::{Setup, assert_error, create_database_config, run_with};
 
 #[test]
 #[ignore = "needs PAWL_TEST_PGBOUNCER_URL"]
@@ -56,6 +57,11 @@ fn a_changed_search_path_creates_no_second_tables() {
     };
     assert_error(run_in_schema("absent"), "does not exist");
     assert_eq!(run_in_schema("public").unwrap(), create_receipts(60..62));
+    // A command must not fall back to the tables of another schema in `search_path`.
+    database.execute_sql(&format!("ALTER DATABASE \"{name}\" SET search_path = public"));
+    let config =
+        DatabaseConfig { schema: Some("Other one".into()), ..create_database_config(&database) };
+    assert_error(Operator::open(&config).map(drop), "has no table pawl_cursor");
     assert_eq!(run_in_schema("Other one").unwrap(), setup.list_receipts(6));
 }
 
