@@ -40,7 +40,13 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     }
     let mut strategies = Strategy::list_censoring();
     strategies.extend(Strategy::list_spending(Attack::MINER_ACCOUNT));
+    let create_full_blocks = |withholding_time| Strategy::FullBlocks {
+        account: Attack::MINER_ACCOUNT,
+        withholding_time,
+    };
     strategies.extend([
+        ("full_censor", create_full_blocks(Duration::ZERO)),
+        ("full_fork_70", create_full_blocks(delay * 70 / 180)),
         ("fan_out_4000", Strategy::FanOut { transaction_count: 4000 }),
         ("fork_10", Strategy::create_repeated_fork(delay * 10 / 180)),
         ("fork_80", Strategy::create_repeated_fork(delay * 80 / 180)),
@@ -52,6 +58,8 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         ("copy_170", Strategy::create_copying_fork(delay * 170 / 180)),
         ("balance", Strategy::Balance),
         ("rebalance", Strategy::Rebalance),
+        ("late_balance_12", Strategy::LateBalance { withholding_time: delay * 12 / 180 }),
+        ("late_balance_100", Strategy::LateBalance { withholding_time: delay * 100 / 180 }),
     ]);
     strategies.retain(|(name, _)| miners.is_none_or(|list| list.split(',').any(|it| it == *name)));
 

@@ -64,7 +64,10 @@ impl Attack {
     }
 
     fn is_balancing(&self) -> bool {
-        matches!(self.strategy, Strategy::Balance | Strategy::Rebalance)
+        matches!(
+            self.strategy,
+            Strategy::Balance | Strategy::Rebalance | Strategy::LateBalance { .. }
+        )
     }
 
     /// Returns the network, whose last node is the malicious miner.
@@ -96,6 +99,10 @@ impl Attack {
         // Without a handoff, the colluders keep exactly 99 seats.
         config.parameters.term_length = 1_000_000;
         config.parameters.max_epoch_blocks = (2048 * self.delay.as_secs().min(180) / 180) as u32;
+        if matches!(self.strategy, Strategy::FullBlocks { .. }) {
+            // Saves CPU time.
+            config.parameters.limits.max_block_transaction_bytes = 8192;
+        }
         config.traffic.account_count = Self::MINER_ACCOUNT;
         config.traffic.deposits_per_second = 0.5;
         config.heal_timeout = 20 * self.delay;

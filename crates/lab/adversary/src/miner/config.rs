@@ -71,6 +71,17 @@ pub enum Strategy {
     Balance,
     /// As `Balance`, but lets one empty block become final per delay, and balances again above it.
     Rebalance,
+    /// As `Balance`, but withholds one of the forks for `withholding_time` first.
+    LateBalance {
+        #[serde(with = "humantime_serde")]
+        withholding_time: Duration,
+    },
+    /// Fills its chain with transfers of the funded test account `account`, and releases it every `withholding_time`.
+    FullBlocks {
+        account: u64,
+        #[serde(with = "humantime_serde")]
+        withholding_time: Duration,
+    },
     /// As `Censor`, with a side chain of several epochs that only its own candidate references.
     Outscore,
     /// As `Censor`, but includes the pending transfers without each sender's first, so that all are skipped.

@@ -12,6 +12,8 @@ mod eclipse;
 mod fan_out;
 mod flip;
 mod flood;
+mod full_blocks;
+mod late_balance;
 mod orphan;
 mod outscore;
 mod overdraft;
@@ -91,6 +93,12 @@ fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
         Strategy::Stall => Box::<stall::Stall>::default(),
         Strategy::Balance => Box::<balance::Balance>::default(),
         Strategy::Rebalance => Box::<rebalance::Rebalance>::default(),
+        Strategy::LateBalance { withholding_time } => {
+            Box::new(late_balance::LateBalance::new(withholding_time))
+        }
+        Strategy::FullBlocks { account, withholding_time } => {
+            Box::new(full_blocks::FullBlocks::new(account, withholding_time))
+        }
         Strategy::Outscore => Box::<outscore::Outscore>::default(),
         Strategy::Skip => Box::new(selective::SelectiveCensor::new(selective::select_skipped)),
         Strategy::Throttle => {
