@@ -26,6 +26,8 @@ Seeds 30 to 59 have the same fingerprint, which covers the time and node of ever
 The runs beside Litecoin do change: a dial takes four one-way delays instead of 200 ms, a power loss closes no connection, and clocks start at random readings.
 I expected several scripted tests to depend on the old timing. None of the 111 did.
 A seed draws the host's faults from a stream of its own, so it keeps its earlier actions.
+I also expected the new faults to find bugs. Seeds 0 to 599 pass, with 302 crashes at a write, 201 disk errors and 233 outages of all signers.
+The eight planted bugs that these seeds must catch are caught, seven of them by seed 15. `bitcoin-unvalidated-block-is-valid` needs seed 138; it was rare on the old host too.
 
 Checkers of this chain read the store directly. With injected read errors they would have failed in the process's place, so `Disk::start_inspection` exempts them.
 The host applied a script's `MessageRewriter` twice to each frame; it now does so once.
