@@ -37,6 +37,7 @@ fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> BitcoinConfig {
     let (signer_count, delay_s) = (rng.random_range(4..=7), draw_item(rng, &[3, 6, 12]));
     let mut base = Config::with_equal_signers(signer_count, Duration::from_secs(delay_s));
     (base.seed, base.encodes_frames) = (seed, rng.random_bool(0.2));
+    base.sybil_link_count = if seed % 8 == 4 { 8 } else { 0 };
     base.parameters.term_length = rng.random_range(8..40);
     base.parameters.max_epoch_blocks = draw_item(rng, &[8, 2048]);
     base.parameters.stake.lock_time_ms = 60_000;

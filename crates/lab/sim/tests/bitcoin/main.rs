@@ -61,7 +61,14 @@ fn random_faults_break_no_promise() {
     ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
     }
-    for name in ["connection_resets", "crash_at_write", "disk_error", "slow_disk", "vote_loss"] {
+    for name in [
+        "connection_resets",
+        "crash_at_write",
+        "disk_error",
+        "slow_disk",
+        "sybil_link",
+        "vote_loss",
+    ] {
         assert!(campaign.faults.get_count(name) > 0, "no seed injected {name}");
     }
 }
