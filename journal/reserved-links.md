@@ -24,6 +24,7 @@ The gadget hands the host a list of reserved peers whenever the members' records
 | A new link never replaces one of its own source | | A source gains nothing by that. The cost: a peer that shares an address with an attacker needs a reservation or a header. |
 
 In the engine's deterministic tests, the miner under 1,000 dials a second from 65,536 addresses now has a checkpoint within 30 s on all 8 seeds, without configuration.
+With 20 followers of a signer with 9 slots, the dials in 100 s fell from 4,400 to under 50. 576 links that reconnect after each batch of transactions got 318 s of verification in 300 s, and now get under 165.
 
 The header is not bound to the miner's node id. An attacker that is the miner's peer can show it first, and only `network.reserved_addresses` excludes that. Beside a Bitcoin-family chain a `Hello` has no header: a miner has a new one only every few minutes.
 
