@@ -54,6 +54,10 @@ and 14 of nodes, six instances agreed with the ledger on 6,937 transfers, and 42
 The crate's `src` went from 6,596 to 6,173 lines in that commit, with six new commands. The estimate had been 1,800 fewer, and had counted neither those
 commands nor the migration.
 
+A later review took that crate and `crates/pawl/src/account` together from 8,679 lines to 8,453, against 8,605 in b94fd333. The tables had been defined and migrated once for each database, and rows were
+formatted in three ways. SQLite now translates six phrases of PostgreSQL's statements, and both look up the keys before a plain insert. The merge also exposed that a subcommand whose `--schema` had no tables
+used those of another schema in `search_path`. I found no dead option, and nothing in the wallet worth the risk.
+
 ## Where the code departs from the model
 
 | The model | The code | Why |

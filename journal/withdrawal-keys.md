@@ -24,6 +24,7 @@ With `--committee` it needs a verified receipt proof of that hash.
 ## What went wrong
 
 - A retry with `--nonce` alone first printed its new random key in its advice. If the first attempt then won, the advised command exited 6, "has no effect", for a paid withdrawal. Found by reading a script's output. Such a command now prints no key.
+- Such a retry exits 4 while the first attempt is pending, and names its hash. Waiting instead was rejected: it could only end in 7, which decides nothing either.
 - I assumed that a transfer of 0 units is always admitted. The mempool refuses it from an account without a balance, since transfers have no fee. `cancellation-without-a-balance.md` has the remedy.
 - The model failed 22 of 100 seeds with one honest node beside liars. All had a recovery during a command: the honest node then serves another chain, and is ignored. That is the stated limit without `--committee`, so that variant ends its commands at a recovery. The other two variants do not.
 
