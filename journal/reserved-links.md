@@ -7,7 +7,7 @@ Replaces "What remains" of [bugs/dial-flood-evicts-miner.md](bugs/dial-flood-evi
 The engine never evicted a member's link, but the transport below it knew no members. So sockets from 512 addresses evicted a member's TLS handshake, and unread responses to 32 other links closed its link.
 An unstaked miner had no means to differ from a flood, and an evicted peer redialed at once, so 40 peers of a node with 36 slots evicted each other without end. Three tests of open defects showed this.
 
-**Invariant.** No number of other peers takes the handshakes, link slots or buffers of a member or a configured peer (rule S17).
+**Invariant.** No number of other peers takes the handshakes, link slots or buffers of a member or a configured peer (rule S21).
 
 ## Design
 

@@ -297,7 +297,7 @@ impl<B: ChainBackend> Gadget<B> {
         self.links.set_bootstrap_addresses(addresses);
     }
 
-    /// Returns all peers for which the host must reserve resources, once after each change (rule S17).
+    /// Returns all peers for which the host must reserve resources, once after each change (rule S21).
     pub fn poll_reservations(&mut self) -> Option<&[Reservation]> {
         self.links.poll_reservations()
     }

@@ -15,7 +15,7 @@ pub(crate) struct Handshake {
     pub endpoint: Endpoint,
     /// For an outbound connection: whether it is for relay.
     pub dialed_for_relay: Option<bool>,
-    /// Whether the peer has a reservation (rule S17).
+    /// Whether the peer has a reservation (rule S21).
     is_reserved: bool,
     started_at: Duration,
     hello_at: Duration,

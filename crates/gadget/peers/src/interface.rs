@@ -36,7 +36,7 @@ pub struct LinkConfig {
     pub signer: Option<PublicKey>,
     pub advertised_address: SocketAddr,
     pub bootstrap_addresses: Vec<SocketAddr>,
-    /// Inbound links from these addresses are trusted (rule S17).
+    /// Inbound links from these addresses are trusted (rule S21).
     pub reserved_addresses: Vec<IpAddr>,
     /// Outbound relay links to maintain.
     pub outbound_peer_count: usize,

@@ -105,7 +105,7 @@ impl LinkManager {
         self.reservations.invalidate_entries();
     }
 
-    /// Returns all peers for which the host must reserve resources, once after each change (rule S17).
+    /// Returns all peers for which the host must reserve resources, once after each change (rule S21).
     pub fn poll_reservations(&mut self) -> Option<&[Reservation]> {
         self.reservations.poll_entries()
     }

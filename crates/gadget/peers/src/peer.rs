@@ -30,7 +30,7 @@ pub struct Peer {
     pub is_trusted: bool,
     /// Whether the operator has named the peer, by a bootstrap address.
     pub is_bootstrap: bool,
-    /// Whether the link holds one of the slots of a reserved address (rule S17).
+    /// Whether the link holds one of the slots of a reserved address (rule S21).
     pub(crate) is_reserved: bool,
     /// The staked key whose verified address record names this peer.
     pub signer: Option<PublicKey>,

@@ -1,4 +1,4 @@
-//! The peers for which the host reserves handshakes, link slots and buffers (rule S17).
+//! The peers for which the host reserves handshakes, link slots and buffers (rule S21).
 
 use std::net::{IpAddr, SocketAddr};
 

@@ -22,7 +22,7 @@ pub struct EngineConfig {
     /// Where other nodes can dial this one.
     pub advertised_address: SocketAddr,
     pub bootstrap_addresses: Vec<SocketAddr>,
-    /// Inbound links from these addresses are trusted (rule S17).
+    /// Inbound links from these addresses are trusted (rule S21).
     pub reserved_addresses: Vec<IpAddr>,
     /// Simulated hashes per second; blocks per second times the difficulty. Zero does not mine.
     pub hash_rate: f64,

@@ -37,7 +37,7 @@ impl BlockParts {
     }
 }
 
-/// Whether the link of a fetch is trusted (rule S17), and when the fetch started.
+/// Whether the link of a fetch is trusted (rule S21), and when the fetch started.
 pub(super) type FetchRank = (bool, Duration);
 
 /// Returns the `fetches` of the least rank that exceed [`MAX_PART_COUNT`].
