@@ -246,7 +246,12 @@ impl AccountKey {
 
     /// Returns the key of test account `index`. Anyone can derive it.
     pub fn derive_test_key(index: u64) -> Self {
-        Self::from_seed(hash_value("pawl/test-account", &index).0)
+        Self::from_seed(Self::derive_test_seed(index))
+    }
+
+    /// Returns the seed of [`Self::derive_test_key`].
+    pub fn derive_test_seed(index: u64) -> [u8; 32] {
+        hash_value("pawl/test-account", &index).0
     }
 
     /// Returns the secret seed.

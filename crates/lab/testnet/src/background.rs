@@ -3,15 +3,13 @@
 //! A sender's transfers take effect in the order of their nonces, which is that of the trace. So each
 //! receipt must equal its sender's next transfer, and no other host needs to report what it has sent.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    iter,
-};
+use std::{collections::BTreeMap, iter};
 
+use foldhash::HashMap;
 use pawl_certificate::{Address, Receipt};
-use pawl_chain::{AccountKey, GenesisAccount};
+use pawl_chain::GenesisAccount;
 
-use crate::trace::Transfer;
+use crate::{trace::Transfer, wallet::get_test_address};
 
 /// Follows the last transfer of a sender.
 const NO_INDEX: u32 = u32::MAX;
@@ -39,11 +37,6 @@ pub struct CreditChecker<'a> {
     successors: Vec<u32>,
 }
 
-fn get_address(known_accounts: &[GenesisAccount], index: u64) -> Address {
-    let known = known_accounts.get(index as usize).map(|account| account.address);
-    known.unwrap_or_else(|| AccountKey::derive_test_key(index).get_address())
-}
-
 impl<'a> CreditChecker<'a> {
     pub fn new(trace: &'a [Transfer], known_accounts: &'a [GenesisAccount]) -> Self {
         let sender_count = trace.iter().map(|it| it.sender_index as usize + 1).max().unwrap_or(0);
@@ -54,8 +47,9 @@ impl<'a> CreditChecker<'a> {
             successors[index] = std::mem::replace(first_index, index as u32);
         }
         let senders = iter::zip(0.., first_indexes).filter(|(_, index)| *index != NO_INDEX);
-        let next_indexes =
-            senders.map(|(sender, index)| (get_address(known_accounts, sender), index)).collect();
+        let next_indexes = senders
+            .map(|(sender, index)| (get_test_address(known_accounts, sender), index))
+            .collect();
         Self { trace, known_accounts, next_indexes, successors }
     }
 
@@ -65,7 +59,8 @@ impl<'a> CreditChecker<'a> {
         let Some(index) = self.next_indexes.get_mut(&receipt.sender) else { return Ok(None) };
         let transfer = self.trace.get(*index as usize).filter(|transfer| {
             transfer.amount == receipt.amount.0
-                && get_address(self.known_accounts, transfer.recipient_index) == receipt.recipient
+                && get_test_address(self.known_accounts, transfer.recipient_index)
+                    == receipt.recipient
         });
         let transfer = transfer.ok_or_else(|| {
             let Receipt { transaction_hash, sender, .. } = receipt;
@@ -90,8 +85,8 @@ mod tests {
     fn create_receipt(transfer: Transfer) -> Receipt {
         Receipt {
             transaction_hash: Hash::ZERO,
-            sender: get_address(&[], transfer.sender_index),
-            recipient: get_address(&[], transfer.recipient_index),
+            sender: get_test_address(&[], transfer.sender_index),
+            recipient: get_test_address(&[], transfer.recipient_index),
             amount: Amount(transfer.amount),
             memo: String::new(),
             output_index: None,

@@ -4,53 +4,62 @@
 //! refusal releases two more, so that a backlog drains quickly and is never repeated as a whole.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
-use pawl_certificate::Address;
+use foldhash::HashMap;
 
 const RELEASE_COUNT_PER_ANSWER: usize = 2;
 
 struct SenderQueue<T> {
     /// By nonce; never empty.
-    items: BTreeMap<u64, T>,
+    items: VecDeque<T>,
     /// Whether `resume_times` has an entry for this sender.
     is_suspended: bool,
 }
 
-/// Holds at most the transactions of the trace.
+/// Holds at most the transactions of the trace. The order of `T` is that of one sender's nonces.
 pub struct Backoff<T> {
-    queues: HashMap<Address, SenderQueue<T>>,
-    resume_times: BTreeSet<(Duration, Address)>,
+    queues: HashMap<u64, SenderQueue<T>>,
+    resume_times: BTreeSet<(Duration, u64)>,
     released: Vec<T>,
 }
 
-impl<T> Backoff<T> {
+impl<T: Ord> SenderQueue<T> {
+    fn insert_item(&mut self, item: T) {
+        let is_last = self.items.back().is_none_or(|last| *last < item);
+        let index =
+            if is_last { self.items.len() } else { self.items.partition_point(|it| *it < item) };
+        self.items.insert(index, item);
+    }
+}
+
+impl<T: Ord> Backoff<T> {
     pub fn new() -> Self {
-        Self { queues: HashMap::new(), resume_times: BTreeSet::new(), released: Vec::new() }
+        Self { queues: HashMap::default(), resume_times: BTreeSet::new(), released: Vec::new() }
     }
 
     /// Releases a new transaction at once, unless earlier ones of `sender` are held.
-    pub fn add_item(&mut self, sender: Address, nonce: u64, item: T) {
+    pub fn add_item(&mut self, sender: u64, item: T) {
         match self.queues.get_mut(&sender) {
-            Some(queue) => drop(queue.items.insert(nonce, item)),
+            Some(queue) => queue.insert_item(item),
             None => self.released.push(item),
         }
     }
 
     /// Holds a refused transaction, and all later ones of `sender`, until `resume_time`.
-    pub fn defer_item(&mut self, sender: Address, nonce: u64, item: T, resume_time: Duration) {
-        let empty = SenderQueue { items: BTreeMap::new(), is_suspended: false };
+    pub fn defer_item(&mut self, sender: u64, item: T, resume_time: Duration) {
+        let empty = SenderQueue { items: VecDeque::new(), is_suspended: false };
         let queue = self.queues.entry(sender).or_insert(empty);
-        queue.items.insert(nonce, item);
+        queue.insert_item(item);
         if !std::mem::replace(&mut queue.is_suspended, true) {
             self.resume_times.insert((resume_time, sender));
         }
     }
 
     /// Notes that a transaction of `sender` was accepted or has failed for good.
-    pub fn record_answer(&mut self, sender: Address) {
+    pub fn record_answer(&mut self, sender: u64) {
         (0..RELEASE_COUNT_PER_ANSWER).for_each(|_| self.release_item(sender));
     }
 
@@ -71,9 +80,9 @@ impl<T> Backoff<T> {
         immediately.or(self.resume_times.first().map(|(time, _)| *time))
     }
 
-    fn release_item(&mut self, sender: Address) {
+    fn release_item(&mut self, sender: u64) {
         if let Some(queue) = self.queues.get_mut(&sender).filter(|queue| !queue.is_suspended) {
-            self.released.extend(queue.items.pop_first().map(|(_, item)| item));
+            self.released.extend(queue.items.pop_front());
             if queue.items.is_empty() {
                 self.queues.remove(&sender);
             }
@@ -87,11 +96,11 @@ mod tests {
 
     #[test]
     fn refused_sender_waits_for_the_hint_and_resumes_in_nonce_order() {
-        let (refused, other, hint) = (Address([1; 32]), Address([2; 32]), Duration::from_secs(3));
+        let (refused, other, hint) = (1, 2, Duration::from_secs(3));
         let mut backoff = Backoff::new();
-        [1, 0].into_iter().for_each(|nonce| backoff.defer_item(refused, nonce, nonce, hint));
-        (2..4).for_each(|nonce| backoff.add_item(refused, nonce, nonce));
-        backoff.add_item(other, 0, 99);
+        [1, 0].into_iter().for_each(|nonce| backoff.defer_item(refused, nonce, hint));
+        (2..4).for_each(|nonce| backoff.add_item(refused, nonce));
+        backoff.add_item(other, 99);
         backoff.record_answer(refused);
         assert_eq!(backoff.take_released(hint / 2), [99]);
         assert_eq!(backoff.get_deadline(), Some(hint));
@@ -99,7 +108,7 @@ mod tests {
             assert_eq!(backoff.take_released(hint), expected);
             backoff.record_answer(refused);
         }
-        backoff.add_item(refused, 4, 4);
+        backoff.add_item(refused, 4);
         assert_eq!((backoff.take_released(hint), backoff.get_deadline()), (vec![4], None));
     }
 }

@@ -78,7 +78,7 @@ pub struct Network {
     genesis_json: Vec<u8>,
     pub genesis: GadgetGenesis,
     /// The funded test accounts, by index.
-    pub test_accounts: Vec<GenesisAccount>,
+    pub test_accounts: Arc<Vec<GenesisAccount>>,
     pub committee: Arc<Committee>,
     pub manifest: Manifest,
 }
@@ -284,7 +284,7 @@ impl Network {
             layout,
             genesis_json,
             genesis,
-            test_accounts,
+            test_accounts: Arc::new(test_accounts),
             committee: Arc::new(committee),
             manifest,
         })

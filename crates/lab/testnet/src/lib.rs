@@ -20,6 +20,7 @@ mod rpc;
 pub mod runner;
 pub mod scenario;
 mod submitter;
+mod test_signer;
 pub mod trace;
 mod wallet;
 pub mod work_chain;

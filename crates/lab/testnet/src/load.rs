@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     io::Write,
+    sync::Arc,
     time::Duration,
 };
 
@@ -10,7 +11,8 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use pawl_api::StateSelector;
 use pawl_certificate::{Address, Amount, Hash};
-use pawl_chain::{AccountKey, Action, Transaction};
+use pawl_chain::{AccountKey, GenesisAccount};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::{
@@ -20,7 +22,7 @@ use crate::{
     rpc::FailoverClient,
     submitter::{Outcome, Submitter},
     trace::Transfer,
-    wallet::Wallet,
+    wallet::{Wallet, get_test_address},
 };
 
 /// How long the first queries wait for a network that is starting.
@@ -82,12 +84,8 @@ async fn fetch_nonces(
     Ok(chunks.into_iter().flatten().collect())
 }
 
-/// Returns the recipient and amount of a transfer.
-fn get_transfer_fields(transaction: &Transaction) -> Option<(Address, Amount)> {
-    match transaction.get_body().action {
-        Action::Transfer { recipient, amount, .. } => Some((recipient, amount)),
-        _ => None,
-    }
+fn derive_account(index: u64) -> GenesisAccount {
+    GenesisAccount { address: get_test_address(&[], index), balance: Amount(0) }
 }
 
 /// Submits `trace` and writes one JSON line per transfer to `output`, in trace order.
@@ -108,22 +106,28 @@ pub async fn submit_trace(
         result = fetch_nonces(manifest.chain_id, trace, &urls) => result?,
         nonces = report_wait => nonces,
     };
-    let wallet = Wallet { chain_id: manifest.chain_id, known_accounts: &[], nonces };
-    let submitter = Submitter::new(&urls, SUBMIT_TIMEOUT)?;
+    let mut wallet = Wallet::new(manifest.chain_id, Arc::new(trace.to_vec()), Duration::ZERO);
+    let known_count = manifest.account_count.min(2 * trace.len() as u64);
+    wallet.known_accounts =
+        Arc::new((0..known_count).into_par_iter().map(derive_account).collect());
+    (wallet.first_nonces, wallet.start) = (nonces, get_unix_time());
+    let wallet = Arc::new(wallet);
+    let submitter = Submitter::new(wallet.clone(), &urls, SUBMIT_TIMEOUT)?;
     let mut summary =
         LoadSummary { accepted_count: 0, first_error: None, max_acceptance_time: Duration::ZERO };
     let (mut unwritten, mut written_count) = (BTreeMap::new(), 0);
     let write_outcomes = |outcomes: Vec<Outcome>| {
-        for Outcome { submission, result, .. } in outcomes {
-            let (recipient, amount) =
-                get_transfer_fields(&submission.transaction).expect("a trace holds transfers");
+        let indexes = Vec::from_iter(outcomes.iter().map(|outcome| outcome.index));
+        let transactions = wallet.create_transactions(&indexes);
+        for (Outcome { index, result, .. }, transaction) in outcomes.into_iter().zip(transactions) {
+            let submission = wallet.get_submission(index);
             let line = OutputLine {
-                transaction_hash: submission.transaction.get_hash(),
-                recipient,
-                amount,
+                transaction_hash: transaction.get_hash(),
+                recipient: get_test_address(&wallet.known_accounts, trace[index].recipient_index),
+                amount: Amount(trace[index].amount),
                 submitted_at_ms: submission.unix_time.as_millis() as u64,
                 accepted: result.is_ok(),
-                is_deposit: trace[submission.index].is_deposit,
+                is_deposit: trace[index].is_deposit,
                 error: result.err(),
             };
             if line.accepted {
@@ -133,7 +137,7 @@ pub async fn submit_trace(
             } else if summary.first_error.is_none() {
                 summary.first_error = line.error.clone();
             }
-            unwritten.insert(submission.index, line);
+            unwritten.insert(index, line);
         }
         while let Some(line) = unwritten.remove(&written_count) {
             write_json_line(output, &line)?;
@@ -141,7 +145,6 @@ pub async fn submit_trace(
         }
         Ok(output.flush()?)
     };
-    let submissions = wallet.into_submissions(trace, get_unix_time(), |_| true);
-    submitter.submit_all(submissions, write_outcomes).await?;
+    submitter.submit_all(0..trace.len(), write_outcomes).await?;
     Ok(summary)
 }

@@ -3,17 +3,17 @@
 //! A lost transaction blocks all later nonces of its sender. So a node's acceptance is remembered
 //! until that node has had time to relay it, and is repeated elsewhere if the node fails before.
 
-use std::{collections::VecDeque, iter, time::Duration};
+use std::{collections::VecDeque, iter, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use pawl_api::{ErrorCode, RpcError, limits::MAX_SENT_TRANSACTIONS};
-use pawl_chain::{Transaction, TransactionBody};
+use pawl_api::{ErrorCode, RpcError, SendOutcome, limits::MAX_SENT_TRANSACTIONS};
 use pawl_client::{Client, ClientError};
 use tokio::task::JoinSet;
 
 use crate::{
     backoff::Backoff,
     clock::{get_unix_time, sleep_until},
+    wallet::Wallet,
 };
 
 /// A node that takes longer to answer counts as down until it answers a probe.
@@ -23,54 +23,36 @@ const RELAY_TIME: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A submitter that is behind its schedule handles the responses after this many submissions.
 const MAX_STEP_SUBMISSIONS: usize = 8192;
-/// Per node.
-const MAX_CONCURRENT_REQUESTS: usize = 6;
+/// Per node, which works on this many full requests at once.
+const MAX_CONCURRENT_REQUESTS: usize = 8;
 /// How often a transaction that cannot take effect is offered; the node may be behind.
-const MAX_INAPPLICABLE_COUNT: u32 = 40;
+const MAX_INAPPLICABLE_COUNT: u8 = 40;
 /// Overload is local to a node, so a refused transaction tries this many other nodes before its
 /// sender backs off.
-const MAX_REDIRECT_COUNT: usize = 2;
-
-#[derive(Clone)]
-pub struct Submission {
-    /// The caller's name for it.
-    pub index: usize,
-    pub unix_time: Duration,
-    pub transaction: Transaction,
-    /// Taken modulo the number of nodes.
-    pub entry_node_index: usize,
-}
+const MAX_REDIRECT_COUNT: u8 = 2;
 
 /// The one result of a submission.
 pub struct Outcome {
-    pub submission: Submission,
+    /// Its index in the wallet.
+    pub index: usize,
     /// The index of the node that accepted it, or the last error.
     pub result: Result<usize, String>,
     /// Whether an overloaded node refused it first.
     pub was_deferred: bool,
 }
 
+/// It is small, because an overload queues hundreds of millions.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Attempt {
-    submission: Submission,
+    /// Its index in the wallet.
+    index: u32,
     /// The node to try next.
-    node_index: usize,
-    inapplicable_count: u32,
+    node_index: u32,
+    inapplicable_count: u8,
     /// How often an overloaded node has refused it.
-    overload_count: usize,
+    overload_count: u8,
     /// Whether its outcome has been reported.
     was_accepted: bool,
-}
-
-impl Attempt {
-    fn new(submission: Submission, node_count: usize) -> Self {
-        Self {
-            node_index: submission.entry_node_index % node_count,
-            submission,
-            inapplicable_count: 0,
-            overload_count: 0,
-            was_accepted: false,
-        }
-    }
 }
 
 struct Node {
@@ -97,6 +79,9 @@ struct Response {
 }
 
 pub struct Submitter {
+    wallet: Arc<Wallet>,
+    /// Whether a sender's new transactions are sent on time while it has refused ones.
+    pub ignores_refusals: bool,
     nodes: Vec<Node>,
     /// How long after its scheduled time a transaction is given up.
     timeout: Duration,
@@ -111,8 +96,28 @@ pub struct Submitter {
     outcomes: Vec<Outcome>,
 }
 
+/// Signs and sends the transactions of `attempts`, and returns the error of each.
+async fn send_attempts(
+    client: &Client,
+    wallet: &Wallet,
+    attempts: &[Attempt],
+) -> Result<Vec<Option<RpcError>>, ClientError> {
+    let indexes = Vec::from_iter(attempts.iter().map(|attempt| attempt.index as usize));
+    let transactions = wallet.create_transactions(&indexes);
+    let outcomes = client.send_transactions(&transactions).await?;
+    let mut hashes = transactions.iter().map(|transaction| transaction.get_hash());
+    let check_outcome = |SendOutcome { transaction_hash, error }| {
+        if hashes.next() == Some(transaction_hash) {
+            return error;
+        }
+        let message = format!("the node answered with transaction_hash {transaction_hash}");
+        Some(RpcError::new(ErrorCode::InvalidTransaction, message))
+    };
+    Ok(outcomes.into_iter().map(check_outcome).collect())
+}
+
 impl Submitter {
-    pub fn new(urls: &[&str], timeout: Duration) -> Result<Self> {
+    pub fn new(wallet: Arc<Wallet>, urls: &[&str], timeout: Duration) -> Result<Self> {
         ensure!(!urls.is_empty(), "there is no entry node");
         let create_node = |url: &&str| {
             Ok(Node {
@@ -126,6 +131,8 @@ impl Submitter {
             })
         };
         Ok(Self {
+            wallet,
+            ignores_refusals: false,
             nodes: urls.iter().map(create_node).collect::<Result<_>>()?,
             timeout,
             requests: JoinSet::new(),
@@ -138,27 +145,30 @@ impl Submitter {
         })
     }
 
-    /// Submits each of `submissions`, which are sorted by time, and reports one outcome for each.
+    /// Submits the wallet's transactions at `indexes`, which are sorted by time, and reports one outcome for each.
     pub async fn submit_all(
         mut self,
-        submissions: impl Iterator<Item = Submission>,
+        indexes: impl Iterator<Item = usize>,
         mut report_outcomes: impl FnMut(Vec<Outcome>) -> Result<()>,
     ) -> Result<()> {
-        let mut submissions = submissions.peekable();
+        let wallet = self.wallet.clone();
+        let mut submissions = indexes.map(|index| (index, wallet.get_submission(index))).peekable();
         loop {
             let now = get_unix_time();
-            let due = iter::from_fn(|| submissions.next_if(|next| next.unix_time <= now));
-            for submission in due.take(MAX_STEP_SUBMISSIONS) {
+            let due = iter::from_fn(|| submissions.next_if(|(_, next)| next.unix_time <= now));
+            for (index, submission) in due.take(MAX_STEP_SUBMISSIONS) {
                 self.open_count += 1;
-                let &TransactionBody { sender, nonce, .. } = submission.transaction.get_body();
-                let attempt = Attempt::new(submission, self.nodes.len());
-                self.backoff.add_item(sender, nonce, attempt);
+                let attempt = self.create_attempt(index, submission.entry_node_index);
+                match self.ignores_refusals {
+                    true => self.route_attempt(now, attempt),
+                    false => self.backoff.add_item(submission.sender_id, attempt),
+                }
             }
             self.start_requests(now);
             if !self.outcomes.is_empty() {
                 report_outcomes(std::mem::take(&mut self.outcomes))?;
             }
-            let next_time = submissions.peek().map(|next| next.unix_time);
+            let next_time = submissions.peek().map(|(_, next)| next.unix_time);
             if next_time.is_none() && self.open_count == 0 {
                 return Ok(());
             }
@@ -178,18 +188,34 @@ impl Submitter {
         }
     }
 
+    fn create_attempt(&self, index: usize, entry_node_index: usize) -> Attempt {
+        Attempt {
+            index: index.try_into().expect("a trace has fewer than 2^32 transfers"),
+            node_index: (entry_node_index % self.nodes.len()) as u32,
+            inapplicable_count: 0,
+            overload_count: 0,
+            was_accepted: false,
+        }
+    }
+
+    fn get_sender_id(&self, attempt: &Attempt) -> u64 {
+        self.wallet.get_submission(attempt.index as usize).sender_id
+    }
+
     /// Queues `attempt` at the first node, from its own, that is not down.
     fn route_attempt(&mut self, now: Duration, mut attempt: Attempt) {
         let node_count = self.nodes.len();
-        let mut indexes = (0..node_count).map(|step| (attempt.node_index + step) % node_count);
+        let mut indexes =
+            (0..node_count).map(|step| (attempt.node_index as usize + step) % node_count);
         match indexes.find(|&index| self.nodes[index].failure.is_none()) {
             Some(node_index) => {
-                attempt.node_index = node_index;
+                attempt.node_index = node_index as u32;
                 self.nodes[node_index].queue.push_back(attempt);
                 self.ready_indexes.push(node_index);
             }
             None => {
-                let error = self.nodes[attempt.node_index].failure.clone().unwrap_or_default();
+                let error =
+                    self.nodes[attempt.node_index as usize].failure.clone().unwrap_or_default();
                 self.retry_attempt(now, attempt, error);
             }
         }
@@ -199,7 +225,7 @@ impl Submitter {
         if self.is_expired(now, &attempt) {
             return self.refuse_attempt(attempt, error);
         }
-        attempt.node_index = (attempt.node_index + 1) % self.nodes.len();
+        attempt.node_index = (attempt.node_index + 1) % self.nodes.len() as u32;
         self.retries.push_back((now + RETRY_INTERVAL, attempt));
     }
 
@@ -209,16 +235,17 @@ impl Submitter {
     }
 
     fn record_result(&mut self, attempt: &Attempt, result: Result<usize, String>) {
-        let Attempt { ref submission, overload_count, was_accepted, .. } = *attempt;
-        self.backoff.record_answer(submission.transaction.get_body().sender);
+        let Attempt { index, overload_count, was_accepted, .. } = *attempt;
+        self.backoff.record_answer(self.get_sender_id(attempt));
         if !was_accepted {
-            let submission = submission.clone();
-            self.outcomes.push(Outcome { submission, result, was_deferred: overload_count > 0 });
+            let index = index as usize;
+            self.outcomes.push(Outcome { index, result, was_deferred: overload_count > 0 });
         }
     }
 
     fn is_expired(&self, now: Duration, attempt: &Attempt) -> bool {
-        now.saturating_sub(attempt.submission.unix_time) > self.timeout
+        now.saturating_sub(self.wallet.get_submission(attempt.index as usize).unix_time)
+            > self.timeout
     }
 
     fn start_requests(&mut self, now: Duration) {
@@ -249,15 +276,12 @@ impl Submitter {
         node.request_count += 1;
         let batch_size = node.queue.len().min(MAX_SENT_TRANSACTIONS);
         let attempts: Vec<_> = node.queue.drain(..batch_size).collect();
-        let client = node.client.clone();
+        let (client, wallet) = (node.client.clone(), self.wallet.clone());
         self.requests.spawn(async move {
-            let transactions: Vec<_> =
-                attempts.iter().map(|attempt| &attempt.submission.transaction).collect();
             let result = if attempts.is_empty() {
                 client.get_status().await.map(|_| Vec::new())
             } else {
-                let outcomes = client.send_transactions(&transactions).await;
-                outcomes.map(|outcomes| outcomes.into_iter().map(|outcome| outcome.error).collect())
+                send_attempts(&client, &wallet, &attempts).await
             };
             Response { node_index, request_time, attempts, result }
         });
@@ -308,26 +332,25 @@ impl Submitter {
 
     fn handle_answer(&mut self, now: Duration, mut attempt: Attempt, error: Option<RpcError>) {
         let Some(error) = error else {
-            self.record_result(&attempt, Ok(attempt.node_index));
+            self.record_result(&attempt, Ok(attempt.node_index as usize));
             attempt.was_accepted = true;
-            return self.nodes[attempt.node_index].unrelayed.push_back((now, attempt));
+            return self.nodes[attempt.node_index as usize].unrelayed.push_back((now, attempt));
         };
         if error.has_code(ErrorCode::MempoolFull) && !self.is_expired(now, &attempt) {
-            attempt.overload_count += 1;
+            attempt.overload_count = attempt.overload_count.saturating_add(1);
             let delay = error.get_retry_delay().unwrap_or(RETRY_INTERVAL).min(self.timeout);
-            self.nodes[attempt.node_index].overload_end_time = now + delay;
+            self.nodes[attempt.node_index as usize].overload_end_time = now + delay;
             if attempt.overload_count <= MAX_REDIRECT_COUNT {
-                let (first_index, node_count) = (attempt.node_index, self.nodes.len());
+                let (first_index, node_count) = (attempt.node_index as usize, self.nodes.len());
                 let mut indexes = (1..node_count).map(|step| (first_index + step) % node_count);
                 if let Some(index) = indexes.find(|&it| self.nodes[it].overload_end_time <= now) {
-                    attempt.node_index = index;
+                    attempt.node_index = index as u32;
                     return self.route_attempt(now, attempt);
                 }
             }
-            let &TransactionBody { sender, nonce, .. } = attempt.submission.transaction.get_body();
-            return self.backoff.defer_item(sender, nonce, attempt, now + delay);
+            return self.backoff.defer_item(self.get_sender_id(&attempt), attempt, now + delay);
         }
-        attempt.inapplicable_count += u32::from(
+        attempt.inapplicable_count += u8::from(
             error.has_code(ErrorCode::InapplicableTransaction)
                 || error.has_code(ErrorCode::DeclinedTransaction),
         );
@@ -343,21 +366,17 @@ impl Submitter {
 
 #[cfg(test)]
 mod tests {
-    use pawl_certificate::{Amount, Hash};
-    use pawl_chain::{AccountKey, Action};
+    use pawl_certificate::Hash;
 
     use super::*;
+    use crate::trace::Transfer;
 
     const HINT: Duration = Duration::from_secs(3);
 
     /// Refuses a transaction of a new sender wherever it is queued, and returns those nodes' indexes.
-    fn refuse_until_backoff(submitter: &mut Submitter, sender_index: u64) -> Vec<usize> {
-        let (key, now) = (AccountKey::derive_test_key(sender_index), Duration::ZERO);
-        let (recipient, memo) = (key.get_address(), String::new());
-        let action = Action::Transfer { recipient, amount: Amount(1), memo };
-        let transaction = key.sign_transaction(&Hash([0; 32]), 0, action);
-        let submission = Submission { index: 0, unix_time: now, transaction, entry_node_index: 0 };
-        submitter.route_attempt(now, Attempt::new(submission, submitter.nodes.len()));
+    fn refuse_until_backoff(submitter: &mut Submitter, sender_index: usize) -> Vec<u32> {
+        let now = Duration::ZERO;
+        submitter.route_attempt(now, submitter.create_attempt(sender_index, 0));
         let mut node_indexes = Vec::new();
         while let Some(attempt) = submitter.nodes.iter_mut().find_map(|it| it.queue.pop_front()) {
             node_indexes.push(attempt.node_index);
@@ -369,7 +388,10 @@ mod tests {
     #[tokio::test]
     async fn refused_transaction_tries_two_nodes_without_a_hint_before_its_sender_backs_off() {
         // No request is sent.
-        let mut submitter = Submitter::new(&["http://127.0.0.1:1"; 4], HINT).unwrap();
+        let create_transfer = |sender_index| Transfer { sender_index, ..Transfer::default() };
+        let trace = Arc::new(Vec::from_iter((0..3).map(create_transfer)));
+        let wallet = Arc::new(Wallet::new(Hash::ZERO, trace, Duration::ZERO));
+        let mut submitter = Submitter::new(wallet, &["http://127.0.0.1:1"; 4], HINT).unwrap();
         assert_eq!(refuse_until_backoff(&mut submitter, 0), [0, 1, 2]);
         assert_eq!(refuse_until_backoff(&mut submitter, 1), [0, 3]);
         assert_eq!(refuse_until_backoff(&mut submitter, 2), [0]);

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use pawl_certificate::Amount;
 use rand::{RngExt, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 /// Exponent of the Zipf distributions of senders and recipients.
@@ -15,11 +16,13 @@ const BURST_SHARE: f64 = 0.2;
 /// A burst holds this much time's worth of traffic, and arrives within [`BURST_DURATION_S`].
 const BURST_VOLUME_S: f64 = 2.0;
 const BURST_DURATION_S: f64 = 0.25;
-/// Upper bound on generated transfers; at 48 bytes each, 4.8 GB.
-const MAX_GENERATED_COUNT: f64 = 100e6;
+/// Upper bound on generated transfers; at 48 bytes each, 19 GB.
+const MAX_GENERATED_COUNT: f64 = 400e6;
+/// Each chunk of this many transfers is drawn from a random stream of its own, in parallel.
+const CHUNK_TRANSFERS: usize = 1 << 20;
 
 /// One line of a trace. Indexes name deterministic test accounts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
     pub at_ms: u64,
     pub sender_index: u64,
@@ -113,9 +116,9 @@ pub fn generate_skewed_trace(
             &mut times_s,
         );
     }
-    times_s.sort_unstable_by(f64::total_cmp);
+    times_s.par_sort_unstable_by(f64::total_cmp);
     let ranks = WeightedIndex::new((1..=account_count).map(|rank| (rank as f64).powf(-skew)))?;
-    let create_transfer = |time_s: f64| {
+    let create_transfer = |random: &mut ChaCha8Rng, time_s: f64| {
         let sender_index = random.sample(&ranks) as u64 % sender_count;
         // The busiest recipients are the least busy senders.
         let recipient_index = account_count - 1 - random.sample(&ranks) as u64;
@@ -129,7 +132,30 @@ pub fn generate_skewed_trace(
             entry_node_index: random.random_range(0..1 << 20),
         }
     };
-    Ok(times_s.into_iter().map(create_transfer).collect())
+    let mut trace = Vec::new();
+    trace.par_extend(rayon::iter::repeat_n(Transfer::default(), times_s.len()));
+    let chunks = trace.par_chunks_mut(CHUNK_TRANSFERS).zip(times_s.par_chunks(CHUNK_TRANSFERS));
+    chunks.enumerate().for_each(|(chunk_index, (transfers, times_s))| {
+        let mut random = random.clone();
+        random.set_stream(chunk_index as u64);
+        for (transfer, &time_s) in transfers.iter_mut().zip(times_s) {
+            *transfer = create_transfer(&mut random, time_s);
+        }
+    });
+    Ok(trace)
+}
+
+/// Merges two sorted traces in the memory of `second`. At equal times, those of `first` come first.
+pub fn merge_traces(first: &[Transfer], mut second: Vec<Transfer>) -> Vec<Transfer> {
+    let mut end = second.len();
+    second.reserve_exact(first.len());
+    second.extend_from_slice(first);
+    for (index, transfer) in first.iter().enumerate().rev() {
+        let start = second[..end].partition_point(|it| it.at_ms < transfer.at_ms);
+        second.copy_within(start..end, start + index + 1);
+        (second[start + index], end) = (*transfer, start);
+    }
+    second
 }
 
 /// Appends exactly `count` arrival times within `phase`.
@@ -166,6 +192,26 @@ mod tests {
         assert_eq!(get_error("\n".into()), "it holds no transfer");
         assert!(get_error(format_line(0, 10)).contains("sender_index 10"));
         assert!(get_error(format_line(0, 0).replace('5', "-5")).contains("line 1: amount"));
+    }
+
+    #[test]
+    fn merge_equals_a_stable_sort() {
+        let create_trace = |times_ms: &[u64], is_deposit| {
+            Vec::from_iter(times_ms.iter().map(|&at_ms| Transfer {
+                at_ms,
+                is_deposit,
+                ..Transfer::default()
+            }))
+        };
+        for first_ms in [&[][..], &[0, 2, 2, 9], &[5]] {
+            for second_ms in [&[][..], &[1, 2, 3, 5, 5]] {
+                let (first, second) =
+                    (create_trace(first_ms, true), create_trace(second_ms, false));
+                let mut expected = [&first[..], &second].concat();
+                expected.sort_by_key(|transfer| transfer.at_ms);
+                assert_eq!(merge_traces(&first, second), expected);
+            }
+        }
     }
 
     #[test]

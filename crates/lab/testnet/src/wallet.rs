@@ -1,94 +1,99 @@
-//! Signs the transfers of a trace on other threads, shortly before they are due.
+//! The transactions of a run, by index. A transfer is signed whenever it is sent, so that one which
+//! waits needs no memory besides its line of the trace.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    iter,
-    sync::mpsc::{Receiver, sync_channel},
-    time::Duration,
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use pawl_certificate::{Address, Amount, FORMAT_VERSION, Hash};
+use pawl_chain::{AccountKey, Action, GenesisAccount, Transaction, TransactionBody};
+
+use crate::{
+    test_signer::{TestSigner, UnsignedTransaction},
+    trace::Transfer,
 };
 
-use pawl_certificate::{Address, Amount, Hash};
-use pawl_chain::{AccountKey, Action, GenesisAccount};
+/// When, by whom and to which node a transaction is sent.
+#[derive(Clone, Copy)]
+pub struct Submission {
+    pub unix_time: Duration,
+    /// Equal for the transactions of one sender, whose nonces ascend with their indexes.
+    pub sender_id: u64,
+    /// Taken modulo the number of nodes.
+    pub entry_node_index: usize,
+}
 
-use crate::{submitter::Submission, trace::Transfer};
-
-const CHUNK_TRANSFERS: usize = 256;
-/// Signing runs this far ahead in the trace, which covers a burst.
-const LOOKAHEAD_MS: u64 = 3000;
-
-pub struct Wallet<'a> {
-    pub chain_id: Hash,
+pub struct Wallet {
+    signer: TestSigner,
+    trace: Arc<Vec<Transfer>>,
+    /// For each transfer, the number of earlier ones of its sender.
+    nonce_offsets: Vec<u32>,
+    /// The Unix time from which `at_ms` counts.
+    pub start: Duration,
     /// A prefix of the test accounts. The addresses of the others are derived.
-    pub known_accounts: &'a [GenesisAccount],
-    /// The next nonce of each sender, by index, unless it is zero.
-    pub nonces: HashMap<u64, u64>,
+    pub known_accounts: Arc<Vec<GenesisAccount>>,
+    /// The nonce of each sender's first transfer, by account index, unless it is zero.
+    pub first_nonces: HashMap<u64, u64>,
+    /// Signed transactions of other accounts, with their Unix times. Their indexes follow the trace's.
+    pub extra_transactions: Vec<(Duration, Transaction)>,
 }
 
-struct UnsignedTransfer {
-    index: usize,
-    transfer: Transfer,
-    nonce: u64,
-    recipient: Option<Address>,
+/// Returns the address of the test account `index`. `known_accounts` is a prefix of those accounts.
+pub fn get_test_address(known_accounts: &[GenesisAccount], index: u64) -> Address {
+    let known = known_accounts.get(index as usize).map(|account| account.address);
+    known.unwrap_or_else(|| AccountKey::derive_test_key(index).get_address())
 }
 
-fn sign_transfers(
-    chain_id: Hash,
-    start: Duration,
-    chunk: Vec<UnsignedTransfer>,
-) -> Vec<Submission> {
-    let mut keys = HashMap::new();
-    let sign_transfer = |UnsignedTransfer { index, transfer, nonce, recipient }| {
-        let Transfer { sender_index, recipient_index, .. } = transfer;
-        let recipient =
-            recipient.unwrap_or_else(|| AccountKey::derive_test_key(recipient_index).get_address());
-        let action =
-            Action::Transfer { recipient, amount: Amount(transfer.amount), memo: String::new() };
-        let key =
-            keys.entry(sender_index).or_insert_with(|| AccountKey::derive_test_key(sender_index));
-        Submission {
-            index,
-            unix_time: start + Duration::from_millis(transfer.at_ms),
-            transaction: key.sign_transaction(&chain_id, nonce, action),
-            entry_node_index: transfer.entry_node_index,
+impl Wallet {
+    pub fn new(chain_id: Hash, trace: Arc<Vec<Transfer>>, start: Duration) -> Self {
+        let sender_count = trace.iter().map(|it| it.sender_index as usize + 1).max().unwrap_or(0);
+        let mut transfer_counts = vec![0; sender_count];
+        let count_transfer = |transfer: &Transfer| {
+            let count = &mut transfer_counts[transfer.sender_index as usize];
+            std::mem::replace(count, *count + 1)
+        };
+        Self {
+            signer: TestSigner::new(chain_id, trace.len()),
+            nonce_offsets: trace.iter().map(count_transfer).collect(),
+            trace,
+            start,
+            known_accounts: Arc::default(),
+            first_nonces: HashMap::new(),
+            extra_transactions: Vec::new(),
         }
-    };
-    chunk.into_iter().map(sign_transfer).collect()
-}
-
-impl Wallet<'_> {
-    fn prepare_transfer(&mut self, index: usize, transfer: Transfer) -> UnsignedTransfer {
-        let next_nonce = self.nonces.entry(transfer.sender_index).or_default();
-        *next_nonce += 1;
-        let recipient = self.known_accounts.get(transfer.recipient_index as usize);
-        let recipient = recipient.map(|account| account.address);
-        UnsignedTransfer { index, transfer, nonce: *next_nonce - 1, recipient }
     }
 
-    /// Signs the transfers that `is_selected`. Each is due `at_ms` after the Unix time `start`.
-    pub fn into_submissions(
-        mut self,
-        trace: &[Transfer],
-        start: Duration,
-        is_selected: impl Fn(&Transfer) -> bool,
-    ) -> impl Iterator<Item = Submission> {
-        let mut chunks =
-            (0..).step_by(CHUNK_TRANSFERS).zip(trace.chunks(CHUNK_TRANSFERS)).peekable();
-        // The time of the last transfer of each chunk that is being signed, and its result.
-        let mut jobs = VecDeque::<(u64, Receiver<Vec<Submission>>)>::new();
-        let receive_chunk = move || {
-            while let Some((first_index, chunk)) = chunks.next_if(|(_, chunk)| {
-                jobs.front()
-                    .is_none_or(|(end_ms, _)| chunk[0].at_ms <= end_ms.saturating_add(LOOKAHEAD_MS))
-            }) {
-                let transfers = (first_index..).zip(chunk);
-                let unsigned = transfers.map(|(index, it)| self.prepare_transfer(index, *it));
-                let unsigned = unsigned.filter(|it| is_selected(&it.transfer)).collect();
-                let ((sender, receiver), chain_id) = (sync_channel(1), self.chain_id);
-                rayon::spawn(move || drop(sender.send(sign_transfers(chain_id, start, unsigned))));
-                jobs.push_back((chunk[chunk.len() - 1].at_ms, receiver));
-            }
-            Some(jobs.pop_front()?.1.recv().expect("each job sends its result"))
+    pub fn get_submission(&self, index: usize) -> Submission {
+        if let Some(&Transfer { at_ms, sender_index, entry_node_index, .. }) = self.trace.get(index)
+        {
+            let unix_time = self.start + Duration::from_millis(at_ms);
+            return Submission { unix_time, sender_id: sender_index, entry_node_index };
+        }
+        let (unix_time, ref transaction) = self.extra_transactions[index - self.trace.len()];
+        let prefix = transaction.get_body().sender.0.first_chunk().expect("it has 32 bytes");
+        Submission { unix_time, sender_id: u64::from_le_bytes(*prefix), entry_node_index: index }
+    }
+
+    fn prepare_transfer(&self, index: usize) -> Option<UnsignedTransaction> {
+        let &Transfer { sender_index, recipient_index, amount, .. } = self.trace.get(index)?;
+        let [sender, recipient] =
+            [sender_index, recipient_index].map(|it| get_test_address(&self.known_accounts, it));
+        let first_nonce = self.first_nonces.get(&sender_index).unwrap_or(&0);
+        let body = TransactionBody {
+            version: FORMAT_VERSION,
+            sender,
+            nonce: first_nonce + u64::from(self.nonce_offsets[index]),
+            action: Action::Transfer { recipient, amount: Amount(amount), memo: String::new() },
         };
-        iter::from_fn(receive_chunk).flatten()
+        Some(UnsignedTransaction { index, sender_index, body })
+    }
+
+    /// Returns the transactions at `indexes`. An index always gives the same one.
+    pub fn create_transactions(&self, indexes: &[usize]) -> Vec<Transaction> {
+        let unsigned = indexes.iter().filter_map(|&index| self.prepare_transfer(index));
+        let mut transfers = self.signer.sign_batch(unsigned.collect()).into_iter();
+        let take_transaction = |index: &usize| match index.checked_sub(self.trace.len()) {
+            Some(extra_index) => self.extra_transactions[extra_index].1.clone(),
+            None => transfers.next().expect("each transfer is signed"),
+        };
+        indexes.iter().map(take_transaction).collect()
     }
 }

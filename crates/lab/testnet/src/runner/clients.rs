@@ -1,6 +1,6 @@
 //! The payers and stakers of a scenario.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use itertools::Itertools;
@@ -8,20 +8,21 @@ use pawl_api::TransactionStatus;
 use pawl_client::Client;
 use pawl_history::{Event, Id};
 use pawl_observer::describe_transfer;
+use tokio::task::JoinSet;
 
 use super::{STATUS_TIMEOUT, Shared};
 use crate::{
     clock::sleep_until,
-    layout::Network,
     measurement::Measurement,
     scenario::Action,
-    submitter::{Outcome, Submission, Submitter},
-    trace::Transfer,
+    submitter::{Outcome, Submitter},
     wallet::Wallet,
 };
 
 /// Upper bound on the entry nodes, and so on the connections of the payers.
 const MAX_ENTRY_NODE_COUNT: usize = 512;
+/// Each submitter records this many of its refused transactions. The run's end counts the rest.
+const MAX_RECORDED_REFUSAL_COUNT: usize = 100;
 const STAKE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns nodes spread evenly over the entry groups, without the adversaries.
@@ -34,88 +35,144 @@ pub(super) fn list_entry_nodes(shared: &Shared) -> Vec<usize> {
     (0..count).map(|index| nodes[index * nodes.len() / count]).collect()
 }
 
-fn create_wallet(network: &Network) -> Wallet<'_> {
-    let known_accounts = &network.test_accounts;
-    Wallet { chain_id: network.manifest.chain_id, known_accounts, nonces: HashMap::new() }
+/// Returns the trace, followed by the faults' public transactions that this host has yet to send.
+fn create_wallet(shared: &Shared) -> Wallet {
+    let Shared { plan, network, trace, journal, roles, .. } = shared;
+    let chain_id = network.manifest.chain_id;
+    let stake_changes = &journal.get_past().stake_changes;
+    let fault_transactions = plan.create_fault_transactions(&chain_id).into_iter().filter(|item| {
+        roles.runs_exchange()
+            && item.node_index.is_none_or(|node| !stake_changes.contains(&(item.fault_index, node)))
+    });
+    let mut wallet = Wallet::new(chain_id, trace.clone(), plan.to_unix_time(Duration::ZERO));
+    wallet.known_accounts = network.test_accounts.clone();
+    wallet.extra_transactions = fault_transactions
+        .filter_map(|item| Some((plan.to_unix_time(item.public_time), item.public?)))
+        .collect();
+    wallet
+}
+
+/// Returns whether the wallet's transaction at `index` is a background transfer.
+fn is_background(shared: &Shared, index: usize) -> bool {
+    shared.trace.get(index).is_some_and(|transfer| !transfer.is_deposit)
 }
 
 /// Submits this host's share of the trace and of the faults' public transactions, except those that
 /// the history has.
 pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
-    let Shared { plan, network, trace, journal, .. } = &*shared;
-    let chain_id = network.manifest.chain_id;
-    let mut fault_transactions = plan.create_fault_transactions(&chain_id);
-    let stake_changes = &journal.get_past().stake_changes;
-    fault_transactions.retain(|item| {
-        shared.roles.runs_exchange()
-            && item.node_index.is_none_or(|node| !stake_changes.contains(&(item.fault_index, node)))
-    });
-    let fault_submissions = (trace.len()..).zip(&fault_transactions).filter_map(|(index, item)| {
-        let (unix_time, transaction) = (plan.to_unix_time(item.public_time), item.public.clone()?);
-        Some(Submission { index, unix_time, transaction, entry_node_index: index })
-    });
-    let start = plan.to_unix_time(Duration::ZERO);
-    let submissions = create_wallet(network)
-        .into_submissions(trace, start, |transfer| shared.roles.sends_transfer(transfer))
-        .merge_by(fault_submissions, |left, right| left.unix_time <= right.unix_time);
-    let is_new = |submission: &Submission| {
-        !journal
-            .get_past()
-            .submissions
-            .contains(&Id::from_bytes(&submission.transaction.get_hash().0))
+    let wallet = Arc::new(create_wallet(&shared));
+    let background = shared.plan.get_scenario().traffic.background.as_ref();
+    let mut tasks = JoinSet::new();
+    // Separate senders have separate connections, so that no deposit queues behind a flood here.
+    let has_own_senders = background.is_some_and(|it| it.has_own_senders);
+    for sends_flood in [false].into_iter().chain(has_own_senders.then_some(true)) {
+        let ignores_refusals = sends_flood && background.is_some_and(|it| it.ignores_refusals);
+        let is_selected = move |shared: &Shared, index| {
+            !has_own_senders || is_background(shared, index) == sends_flood
+        };
+        tasks.spawn(submit_selection(
+            shared.clone(),
+            wallet.clone(),
+            is_selected,
+            ignores_refusals,
+        ));
+    }
+    while let Some(result) = tasks.join_next().await {
+        result??;
+    }
+    shared.journal.finish_client_task();
+    Ok(())
+}
+
+async fn submit_selection(
+    shared: Arc<Shared>,
+    wallet: Arc<Wallet>,
+    is_selected: impl Fn(&Shared, usize) -> bool + Send + Sync,
+    ignores_refusals: bool,
+) -> Result<()> {
+    let Shared { plan, trace, journal, roles, .. } = &*shared;
+    let past_submissions = &journal.get_past().submissions;
+    let is_new = |index: usize| {
+        let compute_id = || Id::from_bytes(&wallet.create_transactions(&[index])[0].get_hash().0);
+        past_submissions.is_empty()
+            || shared.counts_background && is_background(&shared, index)
+            || !past_submissions.contains(&compute_id())
     };
+    let get_time = |index: usize| wallet.get_submission(index).unix_time;
+    let indexes = (0..trace.len())
+        .filter(|&index| roles.sends_transfer(&trace[index]))
+        .merge_by(trace.len()..trace.len() + wallet.extra_transactions.len(), |&left, &right| {
+            get_time(left) <= get_time(right)
+        })
+        .filter(|&index| is_selected(&shared, index) && is_new(index));
     let entry_nodes = list_entry_nodes(&shared);
-    let record_outcomes = |outcomes: Vec<Outcome>| {
-        let (mut events, mut background_times) = (Vec::new(), Vec::new());
-        let deferred_count = outcomes.iter().filter(|it| it.was_deferred).count();
-        journal.add_deferred_count(deferred_count as u64);
-        for Outcome { submission, result, .. } in outcomes {
-            let entry_index = *result.as_ref().unwrap_or(&submission.entry_node_index);
-            let node_index = entry_nodes[entry_index % entry_nodes.len()];
-            let transfer = trace.get(submission.index);
-            if shared.counts_background && transfer.is_some_and(|transfer| !transfer.is_deposit) {
-                background_times.extend(result.is_ok().then_some(submission.unix_time));
-            } else if let Some(mut description) =
-                describe_transfer(node_index, &submission.transaction)
+    let urls: Vec<_> = entry_nodes.iter().map(|&index| shared.get_url(index)).collect();
+    let mut submitter = Submitter::new(wallet.clone(), &urls, plan.get_scenario().duration)?;
+    submitter.ignores_refusals = ignores_refusals;
+    let mut refusal_count = 0;
+    let report_outcomes = |outcomes: Vec<Outcome>| {
+        for Outcome { index, result, .. } in &outcomes {
+            refusal_count += usize::from(result.is_err());
+            if let Err(error) = result
+                && refusal_count <= MAX_RECORDED_REFUSAL_COUNT
             {
-                description.is_accepted = result.is_ok();
-                description.is_deposit = transfer.is_none_or(|transfer| transfer.is_deposit);
-                description.is_double_spent = transfer.is_none();
-                events.push((submission.unix_time, Event::Submitted(description)));
-            }
-            if let Err(error) = result {
-                let hash = submission.transaction.get_hash();
+                let hash = wallet.create_transactions(&[*index])[0].get_hash();
                 let message = format!("no node accepted transaction {hash}: {error}");
                 journal.record_measurement(Measurement::Failure { message })?;
             }
         }
-        journal.count_background_submissions(&background_times);
-        journal.record_events(events)
+        record_outcomes(&shared, &wallet, &entry_nodes, outcomes)
     };
-    let urls: Vec<_> = entry_nodes.iter().map(|&index| shared.get_url(index)).collect();
-    let submitter = Submitter::new(&urls, plan.get_scenario().duration)?;
     // Erasing the closures' types lets the compiler prove that this future is `Send`.
-    let submissions: Box<dyn Iterator<Item = Submission> + Send> =
-        Box::new(submissions.filter(is_new));
-    submitter.submit_all(submissions, record_outcomes).await?;
-    journal.finish_client_task();
-    Ok(())
+    let indexes: Box<dyn Iterator<Item = usize> + Send> = Box::new(indexes);
+    submitter.submit_all(indexes, report_outcomes).await
+}
+
+fn record_outcomes(
+    shared: &Shared,
+    wallet: &Wallet,
+    entry_nodes: &[usize],
+    mut outcomes: Vec<Outcome>,
+) -> Result<()> {
+    let Shared { trace, journal, counts_background, .. } = shared;
+    journal.add_deferred_count(outcomes.iter().filter(|it| it.was_deferred).count() as u64);
+    let counted =
+        outcomes.extract_if(.., |it| *counts_background && is_background(shared, it.index));
+    let accepted = counted.filter(|outcome| outcome.result.is_ok());
+    let times = Vec::from_iter(accepted.map(|it| wallet.get_submission(it.index).unix_time));
+    journal.count_background_submissions(&times);
+    if outcomes.is_empty() {
+        return Ok(());
+    }
+    let transactions =
+        wallet.create_transactions(&Vec::from_iter(outcomes.iter().map(|it| it.index)));
+    let events = outcomes.into_iter().zip(transactions).filter_map(|(outcome, transaction)| {
+        let Outcome { index, result, .. } = outcome;
+        let submission = wallet.get_submission(index);
+        let entry_index = *result.as_ref().unwrap_or(&submission.entry_node_index);
+        let mut description =
+            describe_transfer(entry_nodes[entry_index % entry_nodes.len()], &transaction)?;
+        description.is_accepted = result.is_ok();
+        description.is_deposit = !is_background(shared, index);
+        description.is_double_spent = index >= trace.len();
+        Some((submission.unix_time, Event::Submitted(description)))
+    });
+    journal.record_events(events)
 }
 
 /// Records the deposits of the trace that no node has answered, so that their wait is infinite.
 pub(super) fn record_unanswered_deposits(shared: &Shared) -> Result<()> {
-    let Shared { plan, network, trace, journal, .. } = shared;
-    let is_selected = |it: &Transfer| it.is_deposit && shared.roles.sends_transfer(it);
-    let start = plan.to_unix_time(Duration::ZERO);
-    let submissions = create_wallet(network).into_submissions(trace, start, is_selected);
-    let answered = journal.read_submissions()?;
-    let describe_deposit = |submission: Submission| {
-        let mut description = describe_transfer(0, &submission.transaction)?;
+    let Shared { trace, journal, roles, .. } = shared;
+    let indexes =
+        Vec::from_iter(trace.iter().positions(|it| it.is_deposit && roles.sends_transfer(it)));
+    let (wallet, answered) = (create_wallet(shared), journal.read_submissions()?);
+    let deposits = indexes.iter().zip(wallet.create_transactions(&indexes));
+    journal.record_events(deposits.filter_map(|(&index, transaction)| {
+        let mut description = describe_transfer(0, &transaction)?;
         (description.is_deposit, description.is_accepted) = (true, false);
         (!answered.contains(&description.transaction))
-            .then_some((submission.unix_time, Event::Submitted(description)))
-    };
-    journal.record_events(submissions.filter_map(describe_deposit))
+            .then_some((wallet.get_submission(index).unix_time, Event::Submitted(description)))
+    }))
 }
 
 /// Records the statuses of the stake transactions, until each is final or failed.

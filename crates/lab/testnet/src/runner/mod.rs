@@ -72,7 +72,7 @@ struct Shared {
     plan: Plan,
     network: Network,
     roles: ClientRoles,
-    trace: Vec<Transfer>,
+    trace: Arc<Vec<Transfer>>,
     /// Whether background transfers are checked and counted during the run, and get no events.
     counts_background: bool,
     journal: Journal,
@@ -153,6 +153,7 @@ impl Run {
                 () = sleep_until(wake_time.min(deadline)) => {}
             }
             self.injector.run_due_steps()?;
+            disk_space::require_free_space(&self.options.network_directory)?;
             while let Some(message) = self.injector.find_unexpected_exit()? {
                 if get_unix_time() < shared.plan.to_unix_time(Duration::ZERO) {
                     bail!("{message}");

@@ -3,6 +3,7 @@
 use std::{
     fs, io,
     path::{self, Path},
+    sync::Arc,
     time::Duration,
 };
 
@@ -178,7 +179,7 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
     if !journal.get_past().has_ended {
         journal.record_measurement(Measurement::HostStarted { host_index, is_resumed })?;
     }
-    let output_directory = options.output_directory.clone();
+    let (output_directory, trace) = (options.output_directory.clone(), Arc::new(trace));
     Ok((
         Shared { plan, network, roles, trace, counts_background, journal, output_directory },
         ports,

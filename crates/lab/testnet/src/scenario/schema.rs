@@ -195,6 +195,12 @@ pub struct Background {
     pub skew: Option<f64>,
     /// Only the first this many accounts send; by default all.
     pub sender_count: Option<u64>,
+    /// Whether those are the last accounts instead, which then send no deposit.
+    #[serde(default)]
+    pub has_own_senders: bool,
+    /// Whether its own senders send each new transfer on time, also after a refusal.
+    #[serde(default)]
+    pub ignores_refusals: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

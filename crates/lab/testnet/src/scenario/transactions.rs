@@ -10,7 +10,7 @@ use pawl_signer::{SecretKey, create_registration};
 use super::{Action, Branch, Peak, Plan, Scenario};
 use crate::{
     layout::{DEFAULT_STAKE, MAX_ACCOUNT_COUNT, derive_owner_key, derive_signing_key},
-    trace::{Phase, Transfer, generate_skewed_trace, generate_trace, read_trace},
+    trace::{Phase, Transfer, generate_skewed_trace, generate_trace, merge_traces, read_trace},
 };
 
 /// A public transaction follows its private double spend by this much, so that the fork starts below it.
@@ -66,14 +66,19 @@ impl Scenario {
     pub fn generate_traffic(&self, seed: u64) -> Result<Vec<Transfer>> {
         let (traffic, account_count) = (&self.traffic, self.chain.account_count);
         let phases = self.list_phases(traffic.deposits_per_hour / 3600.0, traffic.peak.as_ref());
-        let mut trace = generate_trace(&phases, account_count, seed)?;
+        let own_senders = traffic.background.as_ref().filter(|it| it.has_own_senders);
+        let first_own_sender = own_senders.and_then(|it| Some(account_count - it.sender_count?));
+        let mut trace = generate_trace(&phases, first_own_sender.unwrap_or(account_count), seed)?;
         if let Some(background) = &traffic.background {
             let phases = self.list_phases(background.transfers_per_s, background.peak.as_ref());
             let (skew, sender_count) = (background.skew, background.sender_count);
-            let transfers =
+            let mut transfers =
                 generate_skewed_trace(&phases, account_count, skew, sender_count, !seed)?;
-            trace.extend(transfers.into_iter().map(|it| Transfer { is_deposit: false, ..it }));
-            trace.sort_by_key(|transfer| transfer.at_ms);
+            for transfer in &mut transfers {
+                transfer.is_deposit = false;
+                transfer.sender_index += first_own_sender.unwrap_or(0);
+            }
+            trace = merge_traces(&trace, transfers);
         }
         Ok(trace)
     }

@@ -122,7 +122,18 @@ impl Scenario {
             self.duration
         );
         if let Some(background) = &traffic.background {
-            require_range("background.transfers_per_s", background.transfers_per_s, 1e6)?;
+            require_range("background.transfers_per_s", background.transfers_per_s, 1e7)?;
+            let max_sender_count = self.chain.account_count.saturating_sub(2);
+            ensure!(
+                !background.has_own_senders
+                    || background.sender_count.is_some_and(|count| count <= max_sender_count),
+                "background.has_own_senders needs a sender_count of at most {max_sender_count}, \
+                 which leaves 2 accounts for deposits"
+            );
+            ensure!(
+                background.has_own_senders || !background.ignores_refusals,
+                "background.ignores_refusals needs has_own_senders"
+            );
             self.validate_peak(background.peak.as_ref()).context("background")?;
         }
         self.validate_peak(traffic.peak.as_ref())
