@@ -44,7 +44,7 @@ fn main() {
              {refusal_count} of {} samples not current",
             ages_ms.len()
         );
-        for name in ["frames", "frame_bytes", "lease_proof"] {
+        for name in ["frames", "frame_bytes", "lease_proof", "heartbeat"] {
             let count =
                 simulation.get_outcome().messages.get_count(name) - first_counts.get_count(name);
             let node_seconds = (SAMPLE_INTERVAL * SAMPLE_COUNT).as_secs_f64() * node_count as f64;

@@ -41,6 +41,13 @@ impl RequestQueue {
         self.next_batch_at
     }
 
+    /// Delays the next batch until `scheduled_at`, if that is within `BATCH_INTERVAL`.
+    pub fn align_batch(&mut self, now: Duration, scheduled_at: Duration) {
+        if scheduled_at <= now + BATCH_INTERVAL {
+            self.next_batch_at = self.next_batch_at.max(scheduled_at);
+        }
+    }
+
     /// `nonce` becomes the last leaf.
     pub fn take_batch(&mut self, now: Duration, nonce: Option<Hash>) -> Batch {
         self.next_batch_at = now + BATCH_INTERVAL;

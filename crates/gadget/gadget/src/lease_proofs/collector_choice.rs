@@ -3,7 +3,10 @@
 //! Each collector costs every member a signature per batch, so all members prefer the same ones: those
 //! of the least rank in a shuffle of the term's seats.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use borsh::BorshSerialize;
 use pawl_certificate::{Committee, PublicKey, hash_value};
@@ -16,8 +19,10 @@ use crate::{Context, signing::Signing};
 const HEDGE_COUNT: usize = 4;
 /// A collector whose answer is overdue is not preferred for this long. All may be, as in a partition.
 const OVERDUE_PENALTY: Duration = Duration::from_secs(5);
-/// The same once another collector has completed its batch.
-const FAILURE_PENALTY: Duration = Duration::from_secs(600);
+/// The same once another collector has completed its batch. It grows fourfold with each consecutive
+/// failure: one may be this node's own delay, and must not divide the members among collectors for long.
+const MIN_FAILURE_PENALTY: Duration = Duration::from_secs(8);
+const MAX_FAILURE_PENALTY: Duration = Duration::from_secs(600);
 /// A penalty for more collectors than this ends the oldest, so that the members never spread over
 /// the whole committee.
 const MAX_PENALIZED_COLLECTORS: usize = 12;
@@ -29,6 +34,8 @@ pub(super) struct CollectorChoice {
     ranking: Vec<PublicKey>,
     /// When each penalty ends, oldest first.
     penalties: Vec<(PublicKey, Duration)>,
+    /// The newest penalty of each collector that has not answered in time since, and its end.
+    failures: BTreeMap<PublicKey, (Duration, Duration)>,
 }
 
 impl CollectorChoice {
@@ -75,9 +82,20 @@ impl CollectorChoice {
 
     /// Records that another node has answered a batch before `collector`.
     pub fn confirm_failure(&mut self, now: Duration, collector: PublicKey) {
-        if self.penalties.iter().any(|(key, _)| *key == collector) {
-            self.add_penalty(collector, now + FAILURE_PENALTY);
+        let previous = self.failures.get(&collector);
+        if self.penalties.iter().any(|(key, _)| *key == collector)
+            && previous.is_none_or(|(_, end)| now >= *end)
+        {
+            let penalty =
+                previous.map_or(MIN_FAILURE_PENALTY, |it| MAX_FAILURE_PENALTY.min(4 * it.0));
+            self.failures.insert(collector, (penalty, now + penalty));
+            self.add_penalty(collector, now + penalty);
         }
+    }
+
+    /// Records that `collector` has answered a batch before it was overdue.
+    pub fn confirm_success(&mut self, collector: &PublicKey) {
+        self.failures.remove(collector);
     }
 
     fn add_penalty(&mut self, collector: PublicKey, end: Duration) {

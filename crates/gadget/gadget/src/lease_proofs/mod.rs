@@ -10,6 +10,7 @@ mod collector;
 mod collector_choice;
 mod message;
 mod requester;
+mod schedule;
 
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
@@ -20,6 +21,7 @@ pub use message::{LeaseAnswer, LeaseProofMessage, PathStep};
 use pawl_certificate::{Hash, Signature, SignatureScheme};
 use pawl_peers::ConnectionId;
 use requester::Requester;
+use schedule::Stage;
 
 use crate::{Context, Message, signing::Signing, status::find_attested_height};
 
@@ -133,7 +135,11 @@ impl LeaseProofs {
                 if route == Route::Local
                     || self.requester.collectors.is_eligible(context, signing) =>
             {
-                self.collector.queue.push_request(route, hash);
+                let queue = &mut self.collector.queue;
+                if queue.is_empty() {
+                    queue.align_batch(context.now, Stage::Collector.get_next_time(context));
+                }
+                queue.push_request(route, hash);
             }
             (LeaseProofMessage::Share { root, height, signature }, _, Some((member, _))) => {
                 self.collector.add_share(&root, member, height, signature);

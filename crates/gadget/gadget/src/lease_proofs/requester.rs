@@ -18,16 +18,21 @@ use super::{
     batch::{Batch, RequestQueue},
     collector_choice::CollectorChoice,
     message::MAX_PATH_STEPS,
+    schedule::Stage,
 };
 use crate::{
     Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
 };
 
-/// A node renews its lease at this age. With a tick a second, it does so every 2 s.
+/// A node that can poll does so at this age. With a tick a second, it does so every 2 s.
 const RENEWAL_AGE: Duration = Duration::from_millis(1700);
 /// From this age on, the cheapest source of leases has failed, and the node uses all.
 const URGENT_AGE: Duration = Duration::from_millis(2700);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(900);
+/// A node with a valid lease waits this long for a proof before it requests another.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(1250);
+/// A node skips a scheduled request if attestations have given it a lease below this age.
+const MAX_ATTESTED_AGE: Duration = Duration::from_millis(1300);
 /// A node polls its members in place of requesting a proof, if it has at most this many links to them.
 const MAX_POLLED_LINKS: usize = 16;
 /// A request that has been passed on this often waits for another, so that a cycle of peers becomes idle.
@@ -70,12 +75,21 @@ struct Demand {
     sole_source: Option<ConnectionId>,
 }
 
+impl Demand {
+    const OWN: Self = Self { hop_count: 0, sole_source: None };
+}
+
 pub(super) struct Requester {
     pub queue: RequestQueue,
     /// Makes the nonces unpredictable.
     secret: [u8; 32],
     demand: Option<Demand>,
     renew_at: Duration,
+    stage: Stage,
+    /// The time of the next scheduled request, unless this node can poll.
+    scheduled_at: Option<Duration>,
+    /// When the newest batch was sent, on the clock of leases.
+    batch_sent_at: Duration,
     /// Until this time each proof is verified on arrival, so that no forged one ends the search for peers.
     eager_until: Duration,
     batches: BTreeMap<Hash, SentBatch>,
@@ -92,6 +106,9 @@ impl Requester {
             secret,
             demand: None,
             renew_at: Duration::ZERO,
+            stage: Stage::default(),
+            scheduled_at: None,
+            batch_sent_at: Duration::ZERO,
             eager_until: Duration::ZERO,
             batches: BTreeMap::new(),
             has_new_answer: false,
@@ -108,7 +125,12 @@ impl Requester {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let batch_time = self.demand.as_ref().map(|_| self.queue.get_next_batch_time());
-        self.batches.values().filter_map(|sent| sent.hedge_at).chain(batch_time).min()
+        self.batches
+            .values()
+            .filter_map(|sent| sent.hedge_at)
+            .chain(batch_time)
+            .chain(self.scheduled_at)
+            .min()
     }
 
     /// Returns the least height that this node must execute to use a proof that it has received.
@@ -121,7 +143,7 @@ impl Requester {
         heights.filter(|height| *height > executed_height).min()
     }
 
-    /// Expires batches, and starts a renewal that is due.
+    /// Expires batches, schedules the next request, and starts a renewal that cannot wait for it.
     pub fn handle_tick<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
@@ -135,27 +157,42 @@ impl Requester {
             self.eager_until = *now + EAGER_VERIFICATION_DURATION;
         }
         self.batches.retain(|_, sent| *lease_time <= sent.created_at + LEASE_DURATION);
-        let age = peers.get_leases().get_claimed_age(*lease_time).unwrap_or(Duration::MAX);
-        if age < RENEWAL_AGE || *now < self.renew_at || peers.iter().next().is_none() {
+        if peers.iter().next().is_none() {
             return;
         }
-        self.renew_at = *now + MIN_RENEWAL_INTERVAL;
         let committee = checkpoints.get_committee();
-        let member_links = Vec::from_iter(peers.iter().filter_map(|(connection, peer)| {
+        let member_links = peers.iter().filter_map(|(connection, peer)| {
             Some((connection, peer.signer.filter(|key| get_seats(committee, key) > 0)?))
-        }));
+        });
+        let member_links = Vec::from_iter(member_links.take(MAX_POLLED_LINKS + 1));
         let own_key = signing.map(|it| it.voter.get_public_key());
-        let keys = member_links.iter().map(|(_, key)| *key);
-        let keys =
-            BTreeSet::from_iter(keys.chain(own_key.filter(|_| peers.get_leases().is_attesting())));
+        let own_key = own_key.filter(|_| peers.get_leases().is_attesting());
+        let keys = BTreeSet::from_iter(member_links.iter().map(|(_, key)| *key).chain(own_key));
         let seats = keys.iter().map(|key| get_seats(committee, key)).sum();
         let can_poll = member_links.len() <= MAX_POLLED_LINKS && is_lease_weight(committee, seats);
-        if can_poll {
+        self.stage = match own_key {
+            Some(key) if get_seats(committee, &key) > 0 => Stage::Member,
+            _ if member_links.is_empty() => Stage::Indirect,
+            _ => Stage::Subscriber,
+        };
+        let age = peers.get_leases().get_claimed_age(*lease_time).unwrap_or(Duration::MAX);
+        let is_renewal_due = age >= RENEWAL_AGE && *now >= self.renew_at;
+        if is_renewal_due && can_poll {
             member_links.iter().for_each(|(link, _)| peers.get_leases_mut().schedule_poll(*link));
         }
-        if !can_poll || age >= URGENT_AGE {
-            self.demand = Some(Demand { hop_count: 0, sole_source: None });
+        let awaits_proof =
+            age <= LEASE_DURATION && *lease_time < self.batch_sent_at + PROOF_TIMEOUT;
+        let is_urgent = is_renewal_due && age >= URGENT_AGE && !awaits_proof;
+        if is_urgent || (is_renewal_due && can_poll) {
+            self.renew_at = *now + MIN_RENEWAL_INTERVAL;
         }
+        if is_urgent {
+            self.add_demand(context, Demand::OWN);
+        }
+        // A tick that is late for the scheduled time must not skip that request.
+        let due_time = self.scheduled_at.filter(|time| *time <= context.now);
+        self.scheduled_at =
+            (!can_poll).then(|| due_time.unwrap_or(self.stage.get_next_time(context)));
     }
 
     pub fn receive_request<M: BorshSerialize + Clone>(
@@ -169,11 +206,21 @@ impl Requester {
         // A node without a lease sends its own request once a second, and causes no further ones.
         let age = context.peers.get_leases().get_claimed_age(context.lease_time);
         if hop_count < MAX_HOP_COUNT && age.is_some_and(|age| age <= LEASE_DURATION) {
-            let (hop_count, sole_source) = (hop_count + 1, Some(connection));
-            let demand = self.demand.get_or_insert(Demand { hop_count, sole_source });
-            demand.hop_count = demand.hop_count.min(hop_count);
-            demand.sole_source = demand.sole_source.filter(|source| *source == connection);
+            self.add_demand(
+                context,
+                Demand { hop_count: hop_count + 1, sole_source: Some(connection) },
+            );
         }
+    }
+
+    fn add_demand<M>(&mut self, context: &Context<M>, added: Demand) {
+        let Some(demand) = &mut self.demand else {
+            self.queue.align_batch(context.now, self.stage.get_next_time(context));
+            self.demand = Some(added);
+            return;
+        };
+        demand.hop_count = demand.hop_count.min(added.hop_count);
+        demand.sole_source = demand.sole_source.filter(|source| Some(*source) == added.sole_source);
     }
 
     pub fn receive_answer(&mut self, route: Route, answer: Box<LeaseAnswer>) {
@@ -195,6 +242,14 @@ impl Requester {
             self.accept_answers(context, scheme);
         }
         let now = context.now;
+        if self.scheduled_at.take_if(|time| now >= *time).is_some() {
+            let age = context.peers.get_leases().get_claimed_age(context.lease_time);
+            // No proof is younger than the newest batch.
+            let batch_age = context.lease_time - self.batch_sent_at;
+            if age.is_none_or(|age| age >= batch_age.min(MAX_ATTESTED_AGE)) {
+                self.add_demand(context, Demand::OWN);
+            }
+        }
         if let Some(demand) = self.demand.take_if(|_| now >= self.queue.get_next_batch_time()) {
             self.send_batch(context, signing, demand, outbox);
         }
@@ -224,6 +279,7 @@ impl Requester {
         // The clock's reading makes the nonce differ after the restore of a virtual machine, too.
         let nonce = hash_value("pawl/lease-nonce", &(self.secret, lease_time.as_nanos()));
         let batch = self.queue.take_batch(*now, Some(nonce));
+        self.batch_sent_at = *lease_time;
         let (hash, mut answers) = (batch.get_root(), BTreeMap::new());
         let collector = self.collectors.select_collector(context, signing);
         if let Some((_, route)) = collector {
@@ -316,9 +372,13 @@ impl Requester {
         if lease.verify_proof() {
             outbox.push_answers(sent.batch.iter_answers(&path, &lease.proof));
             if path.len() <= MAX_COMPLETING_PATH_STEPS {
-                (sent.is_complete, sent.hedge_at) = (true, None);
-                if let Some((key, _)) = sent.collector.filter(|(_, first)| *first != route) {
-                    self.collectors.confirm_failure(context.now, key);
+                sent.is_complete = true;
+                match (sent.collector, sent.hedge_at.take()) {
+                    (Some((key, first)), _) if first != route => {
+                        self.collectors.confirm_failure(context.now, key);
+                    }
+                    (Some((key, _)), Some(_)) => self.collectors.confirm_success(&key),
+                    _ => {}
                 }
             }
         }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use pawl_engine::{LeaseProofMessage, Message};
-use pawl_sim::{Action, Config, NodeConfig, Partition, Simulation};
+use pawl_sim::{Action, BuiltinChain, Config, NodeConfig, Partition, SimulatedChain, Simulation};
 
 const SIGNER_COUNT: usize = 30;
 const NODE_COUNT: usize = 40;
@@ -113,4 +113,52 @@ fn pause_of_two_seconds_of_every_signer_ends_no_lease_of_an_observer() {
         simulation.apply_action(Action::Pause { node, duration: Duration::from_secs(2) });
     }
     expect_current_for(&mut simulation, &Vec::from_iter(SIGNER_COUNT..NODE_COUNT), 10);
+}
+
+/// Returns the distinct hashes that collectors and that members ask to be signed in 20 s, in which every
+/// node must stay current. Messages take 100 ms, and `wrong_clock_count` nodes have a wrong wall clock.
+fn count_batches(seed: u64, wrong_clock_count: usize) -> [usize; 2] {
+    const WIDE_NODE_COUNT: usize = 90;
+    let mut config = Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(2));
+    config.nodes.resize(WIDE_NODE_COUNT, NodeConfig::create_observer());
+    config.nodes.iter_mut().for_each(|node| node.block_rate = 2.0 / WIDE_NODE_COUNT as f64);
+    (config.traffic.deposits_per_second, config.parameters.term_length) = (0.0, 3600);
+    (config.seed, config.site_delays) = (seed, vec![vec![Duration::from_millis(100)]]);
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(1));
+    for node in 0..wrong_clock_count {
+        let origin = BuiltinChain::START_TIME + Duration::from_millis(137 * node as u64 % 2000);
+        simulation.apply_action(Action::SetWallClock { node, origin });
+    }
+    simulation.run_for(Duration::from_secs(20));
+    let hashes = Arc::new(Mutex::new([BTreeSet::new(), BTreeSet::new()]));
+    let sent_hashes = hashes.clone();
+    simulation.set_frame_filter(Some(Box::new(move |_, _, _, message| {
+        let [roots, collected] = &mut *sent_hashes.lock().unwrap();
+        match message {
+            Message::LeaseProof(LeaseProofMessage::Sign { root, .. }) => roots.insert(*root),
+            Message::LeaseProof(LeaseProofMessage::Collect { hash }) => collected.insert(*hash),
+            _ => false,
+        };
+        Some(Duration::ZERO)
+    })));
+    expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 20);
+    hashes.lock().unwrap().each_ref().map(BTreeSet::len)
+}
+
+#[test]
+fn one_round_of_signatures_per_period_serves_all_nodes() {
+    for seed in 0..8 {
+        let [round_count, batch_count] = count_batches(seed, 0);
+        assert!(round_count <= 14, "seed {seed}: {round_count} rounds in 20 s");
+        assert!(batch_count <= 11 * SIGNER_COUNT, "seed {seed}: {batch_count} batches in 20 s");
+    }
+}
+
+#[test]
+fn wrong_wall_clocks_end_no_lease() {
+    for seed in 0..4 {
+        let [round_count, _] = count_batches(seed, 90);
+        assert!(round_count <= 51, "seed {seed}: {round_count} rounds in 20 s");
+    }
 }

@@ -1,0 +1,34 @@
+//! Aligns the renewals of all nodes, so that one round of signatures serves them.
+//!
+//! The phases are on the wall clock. A node with a wrong one causes further batches, and nothing else:
+//! a lease is dated on the node's own monotonic clock, and no batch waits longer than without a schedule.
+
+use std::time::Duration;
+
+use crate::Context;
+
+const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+/// The time between two stages. It covers the one-way delay between continents.
+const STAGE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The hops of a request, in order.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Stage {
+    /// A node without a link to a member.
+    Indirect,
+    #[default]
+    Subscriber,
+    Member,
+    Collector,
+}
+
+impl Stage {
+    /// Returns when the next scheduled batch of this stage is due, on the monotonic clock.
+    pub fn get_next_time<M>(self, context: &Context<M>) -> Duration {
+        let period_ns = RENEWAL_PERIOD.as_nanos();
+        let phase = RENEWAL_PERIOD + STAGE_INTERVAL * self as u32;
+        let wait_ns =
+            (phase.as_nanos() - context.checkpoints.wall_time.as_nanos() % period_ns) % period_ns;
+        context.now + Duration::from_nanos(wait_ns as u64)
+    }
+}
