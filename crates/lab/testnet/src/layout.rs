@@ -13,7 +13,7 @@ use pawl_dag_sync::create_gadget_genesis;
 use pawl_gadget::GadgetGenesis;
 use pawl_node::{
     NodeConfig,
-    config::{MinerConfig, RpcConfig, SignerConfig},
+    config::{HistoryConfig, MinerConfig, RpcConfig, SignerConfig},
     keystore::KdfCost,
     signer_files::{create_signer_files, write_private_file},
 };
@@ -51,6 +51,7 @@ pub struct NodeLayout {
     /// Nodes to dial in addition to the random ones.
     pub extra_bootstrap_indexes: Vec<usize>,
     pub outbound_peer_count: Option<usize>,
+    pub retention: Option<Duration>,
 }
 
 /// Everything that determines a network. Equal values give equal networks on every machine.
@@ -206,6 +207,8 @@ impl Layout {
         if let Some(count) = node.outbound_peer_count {
             config.network.outbound_peer_count = count;
         }
+        config.history =
+            node.retention.map(|retention| HistoryConfig { retention, require_archive: false });
         let hash_rate = node.blocks_per_s * self.parameters.difficulty as f64;
         config.work_chain =
             self.work_chain.as_ref().map(|_| self.create_work_chain_config(node_index));

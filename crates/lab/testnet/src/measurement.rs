@@ -126,6 +126,9 @@ pub struct Sample {
     pub written_bytes: Option<u64>,
     /// The deepest reorg since the previous sample.
     pub reorg_depth: u64,
+    /// The newest checkpoint that the node reports final.
+    #[serde(default)]
+    pub checkpoint_height: u64,
 }
 
 /// What a signer sees at a time that all signers share.

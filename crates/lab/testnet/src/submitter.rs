@@ -182,6 +182,8 @@ impl Submitter {
                 Some(response) = self.requests.join_next() => self.handle_response(response?),
                 () = sleep_until(wake_time.unwrap_or(now + RELAY_TIME)) => {}
             }
+            // A submitter that is behind its schedule would otherwise never let its requests run.
+            tokio::task::yield_now().await;
             while let Some(response) = self.requests.try_join_next() {
                 self.handle_response(response?);
             }

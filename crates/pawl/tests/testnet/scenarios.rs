@@ -11,8 +11,8 @@ use tempfile::TempDir;
 use crate::support::*;
 
 /// Runs `NAME-small.toml` into `output` in a new directory, and asserts the exit code.
-fn run_scenario(name: &str, overrides: &[&str], expected_code: i32) -> (TempDir, String) {
-    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+fn run_scenario(name: &str, overrides: &[&str], expected_code: i32) -> (RunDirectory, String) {
+    let (_slot, directory) = (acquire_network_slot(), RunDirectory::new());
     let mut command = create_command(directory.path(), "testnet run --output-directory output");
     command.arg(get_scenario_directory().join(format!("{}-small.toml", name.replace('_', "-"))));
     command.args(overrides.iter().flat_map(|assignment| ["--set", assignment]));
@@ -20,7 +20,7 @@ fn run_scenario(name: &str, overrides: &[&str], expected_code: i32) -> (TempDir,
     (directory, text)
 }
 
-fn assert_scenario_passes(name: &str) -> TempDir {
+fn assert_scenario_passes(name: &str) -> RunDirectory {
     let (directory, _) = run_scenario(name, &[], 0);
     let report = read_json(&directory.path().join("output/report.json"));
     assert!(report["deposit_count"].as_u64() > Some(100), "{report}");
@@ -170,6 +170,23 @@ fn transfers_that_no_node_answers_fail_the_run() {
 }
 
 #[test]
+fn flood_that_gives_up_fails_no_run_and_the_report_has_its_figures() {
+    let flood = "traffic.background = { transfers_per_s = 300, sender_count = 2, has_own_senders = true, \
+        ignores_refusals = true, retry_until = '2s' }";
+    let window = "windows.flood = { start = '1s', end = '6s', capacity_per_s = 100 }";
+    let pause = "faults.pause = { start = '4s', duration = '1s', action = { kind = 'pause' }, \
+        target = { groups = ['relays'], node_count = 1 } }";
+    let (directory, _) = run_scenario("calm", &[flood, window, pause], 0);
+    let report = read_json(&directory.path().join("output/report.json"));
+    let (window, deposit_count) =
+        (&report["windows"]["flood"], report["deposit_count"].as_u64().unwrap());
+    assert!(report["transfer_count"].as_u64().unwrap() - deposit_count < 2000, "{report}");
+    assert!(window["overload"]["offered_load_factor"].as_f64() > Some(3.0), "{window}");
+    assert!(window["signers"]["disk_growth_mib"]["max"].is_number(), "{window}");
+    assert!(report["faults"]["pause"]["current_after_s"].is_number(), "{report}");
+}
+
+#[test]
 fn invalid_scenario_is_refused_with_its_field() {
     for (assignment, expected) in [
         ("groups.relays.hash_share = 0.6", "hash_share sums to 1.1"),
@@ -223,6 +240,7 @@ fn full_scenarios_resolve_at_full_size() {
             "standard" | "hour" | "machines" => (2000, 300),
             "ten-thousand" => (10_000, 300),
             "outscore" => (100, 30),
+            name if name.starts_with("capacity-") => (5, 4),
             "throughput" => (16, 10),
             "overload-rate" | "overload-recovery" => (12, 4),
             "transfer-cost" | "engine-cost" => (3, 1),

@@ -14,6 +14,28 @@ const CORES_PER_NETWORK: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// A temporary directory that a failing test keeps, with the logs of its nodes.
+pub struct RunDirectory(tempfile::TempDir);
+
+impl RunDirectory {
+    pub fn new() -> Self {
+        Self(tempfile::TempDir::new().unwrap())
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for RunDirectory {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the files of this run are kept in {}", self.path().display());
+        }
+    }
+}
+
 /// Waits for a turn to run a network, which lasts until the file is dropped. A file lock also
 /// holds between the processes of a test runner.
 pub fn acquire_network_slot() -> File {

@@ -152,6 +152,7 @@ impl Observer {
             written_bytes: fs::read_to_string("/proc/self/io")
                 .and_then(|text| parse_field(&text, "write_bytes:"))
                 .ok(),
+            checkpoint_height: status.checkpoint_height,
             ..self.sample
         };
         self.recorder.record_measurement(time, Measurement::Sample(sample));

@@ -18,6 +18,9 @@ use crate::{
     scenario::{Action, Branch, PlannedFault},
 };
 
+/// The bound on the staleness of a current node.
+const MAX_CURRENT_LAG_US: u64 = 5_000_000;
+
 /// The occurrences of one fault, with their indexes in the plan. Never empty.
 pub(super) type Occurrences<'a> = [(usize, &'a PlannedFault)];
 
@@ -37,6 +40,8 @@ pub struct FaultReport {
     pub first_certificate_after_s: f64,
     /// From an occurrence's end until all earlier deposits are credited; the worst one.
     pub backlog_credited_after_s: f64,
+    /// From an occurrence's end until a node of the target is current; the worst one.
+    pub current_after_s: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forks: Option<ForkReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -91,6 +96,20 @@ fn list_counters(action: &Action, has_end: bool) -> Vec<(String, bool)> {
         Action::LockStake(_) | Action::UnlockStake(_) => &[],
     };
     counters.iter().map(|&(name, is_proof)| (name.into(), is_proof)).collect()
+}
+
+/// Returns the first time from `start_us` at which a node has every checkpoint that has been final for
+/// [`MAX_CURRENT_LAG_US`]. `heights` has its height by time, and `finality_times_us` a time by height.
+fn find_current_time(
+    mut heights: impl Iterator<Item = (u64, u64)>,
+    finality_times_us: &BTreeMap<u64, u64>,
+    start_us: u64,
+) -> Option<u64> {
+    let is_current = |&(time_us, height): &(u64, u64)| {
+        let successor = finality_times_us.range(height + 1..).next();
+        time_us >= start_us && successor.is_none_or(|(_, it)| it + MAX_CURRENT_LAG_US >= time_us)
+    };
+    heights.find(is_current).map(|(time_us, _)| time_us)
 }
 
 impl Analysis<'_> {
@@ -169,6 +188,11 @@ impl Analysis<'_> {
             during: self.measure_interval(span),
             first_certificate_after_s: find_worst(Self::measure_first_certificate),
             backlog_credited_after_s: find_worst(Self::measure_backlog),
+            current_after_s: (occurrences.iter())
+                .flat_map(|(_, fault)| {
+                    fault.nodes.iter().map(|&node| self.measure_catch_up(fault, node))
+                })
+                .fold(f64::NAN, f64::max),
             forks: matches!(action, Action::Mine { .. } | Action::StockFork(_))
                 .then(|| self.measure_forks(occurrences)),
             stake: action.get_stake_change().map(|_| self.measure_stake(occurrences, &keys)),
@@ -186,6 +210,14 @@ impl Analysis<'_> {
             .filter_map(|time_us| time_us.checked_sub(end_us))
             .min()
             .map_or(f64::INFINITY, to_seconds)
+    }
+
+    fn measure_catch_up(&self, fault: &PlannedFault, node: usize) -> f64 {
+        let Some(samples) = self.observations.samples.get(&(node as u32)) else { return f64::NAN };
+        let heights = samples.iter().map(|(time_us, sample)| (*time_us, sample.checkpoint_height));
+        let end_us = self.get_fault_range(fault).end;
+        find_current_time(heights, &self.observations.finality_times_us, end_us)
+            .map_or(f64::INFINITY, |time_us| to_seconds(time_us - end_us))
     }
 
     fn measure_backlog(&self, end_us: u64) -> f64 {
@@ -214,5 +246,26 @@ impl Analysis<'_> {
             failed_count: count_status(TransactionStatus::Failed),
             seated_count: keys.iter().filter(is_seated).count(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_that_only_keeps_its_distance_is_never_current() {
+        const SECOND: u64 = 1_000_000;
+        let finality_times_us = (1..=100).map(|height| (height, height * SECOND)).collect();
+        let find_time = |get_height: fn(u64) -> u64| {
+            let heights = (0..100).map(|time_s| (time_s * SECOND, get_height(time_s)));
+            find_current_time(heights, &finality_times_us, 40 * SECOND)
+        };
+        assert_eq!(find_time(|time_s| time_s.saturating_sub(20)), None);
+        assert_eq!(
+            find_time(|time_s| (2 * time_s).saturating_sub(60).min(time_s)),
+            Some(54 * SECOND)
+        );
+        assert_eq!(find_time(|time_s| time_s), Some(40 * SECOND));
     }
 }

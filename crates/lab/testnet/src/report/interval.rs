@@ -8,6 +8,9 @@ use serde::Serialize;
 use super::{Analysis, to_seconds, transfers::OverloadReport};
 use crate::{measurement::Sample, scenario::Role};
 
+/// The runner measures the disks at the bounds of each window, and at most this much later.
+const MAX_DISK_SAMPLE_DELAY_US: u64 = 2_000_000;
+
 #[derive(Debug, Serialize)]
 pub struct IntervalReport {
     pub start_s: f64,
@@ -55,6 +58,8 @@ pub struct Resources {
     pub written_bytes_per_transfer: Percentiles,
     /// The data directory at the end of the run.
     pub disk_mib: Percentiles,
+    /// In a window, its size at the end minus that at the start.
+    pub disk_growth_mib: Percentiles,
 }
 
 /// One node's totals in an interval.
@@ -68,6 +73,7 @@ struct Usage {
     first_rss_kib: Option<u64>,
     peak_rss_kib: u64,
     disk_bytes: Option<u64>,
+    disk_growth_mib: Option<f64>,
     reorg_depth: u64,
 }
 
@@ -121,6 +127,9 @@ fn summarize_usage<'a>(
         cpu_us_per_transfer: summarize_per_transfer(|it| Some(it.cpu_us)),
         written_bytes_per_transfer: summarize_per_transfer(|it| it.written_bytes),
         disk_mib: Percentiles::from_samples(disk_mib),
+        disk_growth_mib: Percentiles::from_samples(
+            nodes.clone().filter_map(|it| it.disk_growth_mib),
+        ),
     }
 }
 
@@ -172,11 +181,25 @@ impl Analysis<'_> {
 
     fn measure_node(&self, node: u32, range: &Range<u64>) -> Option<Usage> {
         let usage = sum_usage(self.observations.samples.get(&node)?, range);
-        let disk_bytes = self.observations.disk_bytes.get(&node).copied();
+        let sizes = self.observations.disk_bytes.get(&node);
+        let disk_bytes = sizes.and_then(|sizes| sizes.values().last().copied());
+        let find_size_mib = |time_us: u64| {
+            let (_, size) =
+                sizes?.range(time_us..time_us.saturating_add(MAX_DISK_SAMPLE_DELAY_US)).next()?;
+            Some(*size as f64 / f64::from(1 << 20))
+        };
+        let disk_growth_mib = find_size_mib(range.end)
+            .zip(find_size_mib(range.start))
+            .map(|(end, start)| end - start);
         // A node with an old disk rightly follows and drops forks that the others refuse.
         let has_old_disk = self.observations.tip_changes.contains_key(&node);
         let reorg_depth = if has_old_disk { 0 } else { usage.reorg_depth };
-        (usage.duration_s > 0.0).then_some(Usage { disk_bytes, reorg_depth, ..usage })
+        (usage.duration_s > 0.0).then_some(Usage {
+            disk_bytes,
+            disk_growth_mib,
+            reorg_depth,
+            ..usage
+        })
     }
 
     /// Measures the part of `range` that is before the end of the run.

@@ -66,7 +66,8 @@ pub struct Observations {
     pub samples: BTreeMap<NodeIndex, Vec<(u64, Sample)>>,
     pub proof_latencies_ms: Vec<f64>,
     pub page_latencies_ms: Vec<f64>,
-    pub disk_bytes: BTreeMap<NodeIndex, u64>,
+    /// For each node, the size of its data directory by time.
+    pub disk_bytes: BTreeMap<NodeIndex, BTreeMap<u64, u64>>,
     /// By tick.
     pub views: BTreeMap<u64, Vec<View>>,
     /// By fault index and counter.
@@ -212,7 +213,7 @@ impl Reader {
                 observations.proof_latencies_ms.push(latency_us as f64 / 1e3)
             }
             Measurement::DiskUsage { node, byte_count } => {
-                observations.disk_bytes.insert(node, byte_count);
+                observations.disk_bytes.entry(node).or_default().insert(time_us, byte_count);
             }
             Measurement::HostStarted { is_resumed, .. } => {
                 observations.resume_count += usize::from(is_resumed);

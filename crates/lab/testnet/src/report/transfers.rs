@@ -1,6 +1,6 @@
 //! The rates of all transfers, and how the network bore an overload.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use serde::Serialize;
 
@@ -35,6 +35,8 @@ impl EventCounts {
 
 #[derive(Debug, Serialize)]
 pub struct OverloadReport {
+    /// The generated rate over the capacity, whether or not nodes accepted it.
+    pub offered_load_factor: f64,
     /// The submitted rate over the capacity.
     pub load_factor: f64,
     /// The rate that became final one delay after the window, over the capacity.
@@ -95,7 +97,11 @@ impl Analysis<'_> {
         let ideal_recovery_s =
             if spare_capacity > 0.0 { backlog_count as f64 / spare_capacity } else { f64::NAN };
         let recovery_s = measure_recovery(&observations.promises.excess_waits, range.end);
+        let [start, end] =
+            [range.start, range.end].map(|it| Duration::from_micros(it - self.start_us));
+        let offered_count = self.plan.get_scenario().estimate_transfer_count(start..end);
         OverloadReport {
+            offered_load_factor: offered_count / (end - start).as_secs_f64() / capacity_per_s,
             load_factor: submitted.compute_rate(range) / capacity_per_s,
             final_share_of_capacity: finalized.compute_rate(final_range) / capacity_per_s,
             backlog_count,

@@ -66,16 +66,20 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
     // Separate senders have separate connections, so that no deposit queues behind a flood here.
     let has_own_senders = background.is_some_and(|it| it.has_own_senders);
     for sends_flood in [false].into_iter().chain(has_own_senders.then_some(true)) {
-        let ignores_refusals = sends_flood && background.is_some_and(|it| it.ignores_refusals);
+        let flood = background.filter(|_| sends_flood);
+        let ignores_refusals = flood.is_some_and(|it| it.ignores_refusals);
+        let end_time = flood.and_then(|it| it.retry_until).map(|it| shared.plan.to_unix_time(it));
         let is_selected = move |shared: &Shared, index| {
             !has_own_senders || is_background(shared, index) == sends_flood
         };
-        tasks.spawn(submit_selection(
-            shared.clone(),
-            wallet.clone(),
-            is_selected,
-            ignores_refusals,
-        ));
+        let submission =
+            submit_selection(shared.clone(), wallet.clone(), is_selected, ignores_refusals);
+        tasks.spawn(async move {
+            tokio::select! {
+                result = submission => result,
+                () = sleep_until(end_time.unwrap_or(Duration::MAX)) => Ok(()),
+            }
+        });
     }
     while let Some(result) = tasks.join_next().await {
         result??;

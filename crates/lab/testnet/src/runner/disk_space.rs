@@ -46,6 +46,10 @@ pub(super) fn check_disk_space(
 ) -> Result<()> {
     let transfer_count =
         transfer_count.min(MAX_EXPECTED_TRANSFERS_PER_S * scenario.duration.as_secs_f64());
+    let retentions = scenario.groups.values().map(|it| it.retention.unwrap_or(scenario.duration));
+    let kept_duration = retentions.max().unwrap_or_default() + scenario.chain.confirmation_delay;
+    let transfer_count =
+        transfer_count * kept_duration.div_duration_f64(scenario.duration).min(1.0);
     let node_bytes = BYTES_PER_ACCOUNT * scenario.chain.account_count as f64
         + BYTES_PER_TRANSFER * transfer_count
         + BYTES_PER_SECOND * scenario.duration.as_secs_f64();

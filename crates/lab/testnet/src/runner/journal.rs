@@ -26,6 +26,8 @@ pub struct Progress {
     pub submitted_count: u64,
     /// The part of `submitted_count` that is from the trace, and not from a fault.
     pub traffic_count: u64,
+    /// The part of `traffic_count` that are deposits.
+    pub deposit_count: u64,
     /// The transfers that an overloaded node refused before one accepted them.
     pub deferred_count: u64,
     pub credited_count: u64,
@@ -99,6 +101,8 @@ impl State {
             Event::Submitted(submission) if submission.is_accepted => {
                 self.progress.submitted_count += 1;
                 self.progress.traffic_count += u64::from(!submission.is_double_spent);
+                self.progress.deposit_count +=
+                    u64::from(submission.is_deposit && !submission.is_double_spent);
                 self.add_balance(submission.transaction, i32::from(!submission.is_double_spent));
             }
             &Event::Credited { transaction, checkpoint_height, .. } => {

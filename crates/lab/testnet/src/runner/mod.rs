@@ -12,6 +12,7 @@ mod work_chain;
 mod workspace;
 
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -146,6 +147,9 @@ impl Run {
         }
         self.injector.start_nodes().await?;
         let deadline = shared.plan.to_unix_time(shared.plan.get_scenario().duration);
+        let windows = shared.plan.get_scenario().windows.values();
+        let bounds = windows.flat_map(|it| [it.start, it.end]);
+        let mut disk_times = BTreeSet::from_iter(bounds.map(|it| shared.plan.to_unix_time(it)));
         while get_unix_time() < deadline && !self.is_complete() {
             let wake_time = self.injector.get_deadline().min(get_unix_time() + POLL_INTERVAL);
             tokio::select! {
@@ -154,6 +158,9 @@ impl Run {
             }
             self.injector.run_due_steps()?;
             disk_space::require_free_space(&self.options.network_directory)?;
+            if disk_times.extract_if(..=get_unix_time(), |_| true).count() > 0 {
+                self.injector.record_disk_usage()?;
+            }
             while let Some(message) = self.injector.find_unexpected_exit()? {
                 if get_unix_time() < shared.plan.to_unix_time(Duration::ZERO) {
                     bail!("{message}");
@@ -165,12 +172,15 @@ impl Run {
         self.end_run().await?;
         clients.shutdown().await;
         self.injector.check_work_nodes().await?;
-        let Progress { traffic_count: accepted_count, deferred_count, .. } =
+        let Progress { traffic_count, deposit_count, deferred_count, .. } =
             shared.journal.get_progress(&shared.plan);
         shared.journal.record_measurement(Measurement::TransfersDeferred { deferred_count })?;
         shared.journal.record_background_counts()?;
-        let transfer_count =
-            shared.trace.iter().filter(|it| shared.roles.sends_transfer(it)).count();
+        let background = shared.plan.get_scenario().traffic.background.as_ref();
+        let needs_background = background.is_none_or(|it| it.retry_until.is_none());
+        let accepted_count = if needs_background { traffic_count } else { deposit_count };
+        let needed = shared.trace.iter().filter(|it| it.is_deposit || needs_background);
+        let transfer_count = needed.filter(|it| shared.roles.sends_transfer(it)).count();
         if accepted_count < transfer_count as u64 {
             match has_work_chain {
                 true => work_chain::record_unanswered_deposits(&shared)?,

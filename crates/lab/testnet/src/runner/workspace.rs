@@ -142,8 +142,8 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
     if !is_resumed {
         let local_count =
             (0..node_count).filter(|&it| hosts.get_host_index(it) == host_index).count();
-        let transfer_count =
-            file_trace.as_ref().map_or(scenario.estimate_transfer_count(), |it| it.len() as f64);
+        let estimated_count = scenario.estimate_transfer_count(Duration::ZERO..Duration::MAX);
+        let transfer_count = file_trace.as_ref().map_or(estimated_count, |it| it.len() as f64);
         check_disk_space(directory, &scenario, local_count, transfer_count)?;
     }
     // Every host mines a work chain's history, which has a coin for each transfer.

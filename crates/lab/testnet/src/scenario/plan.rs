@@ -93,6 +93,7 @@ impl Scenario {
                 .take(MAX_EXTRA_BOOTSTRAP_COUNT)
                 .collect(),
             outbound_peer_count: group.outbound_peer_count,
+            retention: group.retention,
         })
     }
 

@@ -164,6 +164,9 @@ pub struct Group {
     pub bootstrap_group: Option<String>,
     /// Relay links that each node dials; by default as many as `pawl node` does.
     pub outbound_peer_count: Option<usize>,
+    /// The nodes delete older history, without waiting for an archive.
+    #[serde(default, with = "humantime_serde")]
+    pub retention: Option<Duration>,
 }
 
 fn get_default_stake() -> u64 {
@@ -201,6 +204,12 @@ pub struct Background {
     /// Whether its own senders send each new transfer on time, also after a refusal.
     #[serde(default)]
     pub ignores_refusals: bool,
+    /// When its own senders give up. What no node has accepted by then is no failure of the run.
+    #[serde(default, with = "humantime_serde")]
+    pub retry_until: Option<Duration>,
+    /// Whether each sender has one entry node. By default each transfer has a random one.
+    #[serde(default)]
+    pub has_fixed_entry_nodes: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -211,6 +220,9 @@ pub struct Peak {
     #[serde(with = "humantime_serde")]
     pub end: Duration,
     pub factor: f64,
+    /// The peak repeats at this interval, until the traffic ends.
+    #[serde(default, with = "humantime_serde")]
+    pub period: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The traffic of a scenario, and the transactions that its faults send.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, iter, ops::Range, time::Duration};
 
 use anyhow::{Context, Result};
 use pawl_certificate::{Address, Amount, Hash, hash_value};
@@ -77,35 +77,44 @@ impl Scenario {
             for transfer in &mut transfers {
                 transfer.is_deposit = false;
                 transfer.sender_index += first_own_sender.unwrap_or(0);
+                if background.has_fixed_entry_nodes {
+                    transfer.entry_node_index = transfer.sender_index as usize;
+                }
             }
             trace = merge_traces(&trace, transfers);
         }
         Ok(trace)
     }
 
-    /// Returns the mean length of the result of [`Self::generate_traffic`].
-    pub fn estimate_transfer_count(&self) -> f64 {
+    /// Returns the mean number of the transfers of [`Self::generate_traffic`] that are due in `interval`.
+    pub fn estimate_transfer_count(&self, interval: Range<Duration>) -> f64 {
         let traffic = &self.traffic;
         let deposits = self.list_phases(traffic.deposits_per_hour / 3600.0, traffic.peak.as_ref());
         let background = traffic.background.iter();
         let phases =
             background.flat_map(|it| self.list_phases(it.transfers_per_s, it.peak.as_ref()));
-        phases
-            .chain(deposits)
-            .map(|it| (it.end - it.start).as_secs_f64() * it.transfers_per_s)
-            .sum()
+        let count_transfers = |phase: Phase| {
+            let overlap =
+                phase.end.min(interval.end).saturating_sub(phase.start.max(interval.start));
+            overlap.as_secs_f64() * phase.transfers_per_s
+        };
+        phases.chain(deposits).map(count_transfers).sum()
     }
 
-    fn list_phases(&self, base_rate: f64, peak: Option<&Peak>) -> [Phase; 3] {
-        let end = self.traffic.duration;
-        let (peak_start, peak_end, factor) =
-            peak.map_or((end, end, 1.0), |peak| (peak.start, peak.end, peak.factor));
-        let phases = [
-            (Duration::ZERO, peak_start, base_rate),
-            (peak_start, peak_end, base_rate * factor),
-            (peak_end, end, base_rate),
-        ];
-        phases.map(|(start, end, transfers_per_s)| Phase { start, end, transfers_per_s })
+    fn list_phases(&self, base_rate: f64, peak: Option<&Peak>) -> Vec<Phase> {
+        let (end, mut phases, mut start) = (self.traffic.duration, Vec::new(), Duration::ZERO);
+        if let Some(peak) = peak {
+            let starts = iter::successors(Some(peak.start), |it| it.checked_add(peak.period?));
+            for peak_start in starts.take_while(|it| *it < end) {
+                let peak_end = end.min(peak_start + (peak.end - peak.start));
+                phases.push(Phase { start, end: peak_start, transfers_per_s: base_rate });
+                let transfers_per_s = base_rate * peak.factor;
+                phases.push(Phase { start: peak_start, end: peak_end, transfers_per_s });
+                start = peak_end;
+            }
+        }
+        phases.push(Phase { start, end, transfers_per_s: base_rate });
+        phases
     }
 }
 
@@ -164,5 +173,41 @@ impl Plan {
             }
         }
         transactions
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn own_senders_send_no_deposit_and_their_peak_repeats() {
+        let text = r#"
+            version = 1
+            description = ""
+            duration = "1h"
+            chain.account_count = 20
+            groups.all = { role = "signer", count = 1, hash_share = 1.0 }
+            consumer.group = "all"
+            [traffic]
+            entry_groups = ["all"]
+            duration = "23s"
+            deposits_per_hour = 360_000
+            [traffic.background]
+            transfers_per_s = 10
+            peak = { start = "2s", end = "4s", factor = 50, period = "10s" }
+            sender_count = 3
+            has_own_senders = true
+            has_fixed_entry_nodes = true
+        "#;
+        let scenario = Scenario::parse_toml(text, &[]).unwrap();
+        let trace = scenario.generate_traffic(1).unwrap();
+        assert!(trace.iter().all(|it| it.is_deposit == (it.sender_index < 17)));
+        let background = Vec::from_iter(trace.iter().filter(|it| !it.is_deposit));
+        assert!(background.iter().all(|it| it.entry_node_index as u64 == it.sender_index));
+        let is_in_peak = |transfer: &&&Transfer| (2000..4000).contains(&(transfer.at_ms % 10_000));
+        assert_eq!((background.iter().filter(is_in_peak).count(), background.len()), (2500, 2680));
+        let interval = Duration::from_secs(11)..Duration::from_secs(13);
+        assert_eq!(scenario.estimate_transfer_count(interval), 710.0);
     }
 }

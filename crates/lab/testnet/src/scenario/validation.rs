@@ -10,6 +10,7 @@ use crate::layout::MAX_NODE_COUNT;
 
 const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_PEAK_PERIOD: Duration = Duration::from_secs(1);
 const MAX_SITE_COUNT: usize = 256;
 const MAX_REPEAT_COUNT: u32 = 1000;
 const MAX_DOUBLE_SPEND_COUNT: u32 = 10_000;
@@ -106,6 +107,10 @@ impl Scenario {
         );
         require_range("hash_share", group.hash_share, 1.0)?;
         require_range("stake_skew", group.stake_skew, 4.0)?;
+        ensure!(
+            self.work_chain.is_none() || group.retention.is_none(),
+            "retention exists only on the built-in chain"
+        );
         self.require_sites(&group.sites)?;
         self.require_groups(&group.bootstrap_group)
     }
@@ -131,8 +136,9 @@ impl Scenario {
                  which leaves 2 accounts for deposits"
             );
             ensure!(
-                background.has_own_senders || !background.ignores_refusals,
-                "background.ignores_refusals needs has_own_senders"
+                background.has_own_senders
+                    || !background.ignores_refusals && background.retry_until.is_none(),
+                "background.ignores_refusals and background.retry_until need has_own_senders"
             );
             self.validate_peak(background.peak.as_ref()).context("background")?;
         }
@@ -144,6 +150,11 @@ impl Scenario {
         ensure!(
             peak.start < peak.end && peak.end <= self.traffic.duration,
             "peak needs start < end <= duration"
+        );
+        let min_period = (peak.end - peak.start).max(MIN_PEAK_PERIOD);
+        ensure!(
+            peak.period.is_none_or(|period| period >= min_period),
+            "peak.period is below {min_period:?}"
         );
         require_range("peak.factor", peak.factor, 1e6)
     }
