@@ -24,8 +24,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
     SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
-    initial_sync::InitialSync, load_monitor::LoadSample, miner::Miner, peer_error::PeerError,
-    serve::answer_request, transaction_pipeline::TransactionPipeline, work_proof,
+    initial_sync::InitialSync, links::Links, load_monitor::LoadSample, miner::Miner,
+    peer_error::PeerError, serve::answer_request, transaction_pipeline::TransactionPipeline,
+    work_proof,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -38,7 +39,7 @@ const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
 pub struct DagBackend {
     pub mirror: Mirror,
     inbox: Inbox,
-    block_sync: BlockSync,
+    links: Links,
     transactions: TransactionPipeline,
     miner: Miner,
     initial_sync: InitialSync,
@@ -70,7 +71,7 @@ impl DagBackend {
             mirror,
             prunable_height: 0,
             inbox: Inbox::default(),
-            block_sync: BlockSync::default(),
+            links: Links::new(config),
             transactions: TransactionPipeline::new(config, ChaCha8Rng::from_rng(rng)),
             miner,
             initial_sync: InitialSync::default(),
@@ -98,7 +99,7 @@ impl DagBackend {
 
     /// Returns the most recently refused forks, oldest first.
     pub fn get_refused_forks(&self) -> &[RefusedFork] {
-        self.block_sync.get_refused_forks()
+        self.links.block_sync.get_refused_forks()
     }
 
     /// Admits and relays clients' transactions. A transaction that the node already has is accepted again.
@@ -138,7 +139,9 @@ impl DagBackend {
     fn continue_recovery(&mut self, context: &mut Context) -> StoreResult<()> {
         self.transactions.update_latest_slice(context, &mut self.mirror)?;
         if !self.mirror.mempool.is_recovering() && mem::take(&mut self.is_discard_due) {
-            self.mirror.dag.discard_dead_blocks(&self.block_sync.list_pinned_blocks())?;
+            self.mirror
+                .dag
+                .discard_dead_blocks(&self.links.block_sync.list_pinned_blocks(context.now))?;
         }
         Ok(())
     }
@@ -148,7 +151,7 @@ impl DagBackend {
         let times = [
             self.inbox.find_oldest_time(),
             self.transactions.admission.find_oldest_time(),
-            self.block_sync.find_oldest_verification_time(),
+            self.links.block_sync.bodies.find_oldest_verification_time(),
         ];
         let Mirror { parameters, dag, mempool, load, flow_control, checkpoint_capacity, .. } =
             &mut self.mirror;
@@ -177,15 +180,11 @@ impl DagBackend {
         let mut charge_quota =
             |quota, cost| context.peers.charge_quota(now, connection, quota, cost);
         let is_accepted = match &message {
-            DagMessage::Transactions(list) | DagMessage::RequestedTransactions(list)
+            DagMessage::Transactions(list)
+            | DagMessage::Response { response: Response::Transactions(list), .. }
                 if list.len() > MAX_MESSAGE_TRANSACTIONS =>
             {
                 return PeerError::TransactionCount(list.len()).close_link(context, connection);
-            }
-            DagMessage::RequestedTransactions(_) => {
-                // The debt delays the next request.
-                charge_quota(Quota::Transactions, cost);
-                self.transactions.fetcher.accept_response(connection)
             }
             DagMessage::Transactions(_) | DagMessage::TransactionIds(_) => {
                 charge_quota(Quota::Transactions, cost)
@@ -199,15 +198,17 @@ impl DagBackend {
                 false
             }
             DagMessage::Announce(_) => charge_quota(Quota::Announcements, cost),
-            DagMessage::Request { .. } | DagMessage::GetTransactions(_) => {
-                charge_quota(Quota::Requests, Duration::ZERO)
-            }
+            DagMessage::Request { .. } => charge_quota(Quota::Requests, Duration::ZERO),
             DagMessage::Response { id, response } => {
-                // Requested headers are always handled. The debt delays the offer that asks for more.
-                if matches!(response, Response::Headers(_) | Response::ShortIds(_)) {
-                    charge_quota(Quota::Announcements, cost);
-                }
-                self.block_sync.accept_response(now, connection, *id)
+                // A response is always handled. The debt delays the message that leads to the next request.
+                match response {
+                    Response::Headers(_) | Response::Layouts(_) => {
+                        charge_quota(Quota::Announcements, cost)
+                    }
+                    Response::Transactions(_) => charge_quota(Quota::Transactions, cost),
+                    _ => true,
+                };
+                self.links.accept_response(now, (connection, *id), response)
             }
         };
         if is_accepted {
@@ -226,10 +227,19 @@ impl DagBackend {
         match message {
             _ if context.peers.get(connection).is_none() => {}
             DagMessage::Announce(announcement) => {
-                self.block_sync.handle_announcement(context, mirror, connection, announcement)?;
+                self.links.block_sync.handle_announcement(
+                    context,
+                    mirror,
+                    connection,
+                    announcement,
+                )?;
             }
             DagMessage::Response { id, response } => {
-                self.block_sync.handle_response(context, mirror, (connection, id), response)?;
+                let gossip =
+                    self.links.handle_response(context, mirror, (connection, id), response)?;
+                if !gossip.is_empty() {
+                    self.transactions.handle_transactions(context, mirror, connection, gossip)?;
+                }
             }
             DagMessage::Request { id, request } => {
                 if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
@@ -239,9 +249,14 @@ impl DagBackend {
                     context.peers.send(connection, DagMessage::Response { id, response });
                 }
             }
-            gossip => {
-                cost = self.transactions.handle_message(context, mirror, connection, gossip)?
+            DagMessage::Transactions(transactions) => {
+                self.transactions.handle_transactions(context, mirror, connection, transactions)?;
             }
+            DagMessage::TransactionIds(short_ids) => {
+                self.links.add_announced_ids(context, connection, &short_ids);
+                self.transactions.relay.unqueue_transactions(connection, short_ids.into_iter());
+            }
+            DagMessage::Acknowledge(_) => unreachable!("it is handled on arrival"),
         }
         Ok(cost)
     }
@@ -278,16 +293,16 @@ impl DagBackend {
         let mut cost = Duration::ZERO;
         while cost < SLICE_COST && !self.mirror.mempool.is_recovering() {
             // A pass follows each round, so that a burst of announcements overflows no offer queue.
-            if self.block_sync.run_pass(context, &mut self.mirror)? {
+            if self.links.run_block_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
             } else if self.transactions.admission.has_verified_batch() {
                 cost += self.transactions.finish_batch(context, &mut self.mirror)?;
-                self.block_sync.retry_offers();
+                self.links.handle_admission();
             } else if !self.handle_round(context, &mut cost)? {
                 break;
             }
         }
-        self.transactions.request_transactions(context, &mut self.mirror);
+        self.links.send_requests(context, &mut self.mirror, &self.transactions.admission);
         if self.can_mine() && !self.mirror.mempool.is_recovering() {
             self.mine_block(context)?;
         }
@@ -297,7 +312,7 @@ impl DagBackend {
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
         self.mirror.dag.prune_epochs(self.prunable_height)?;
-        self.block_sync.schedule_pass();
+        self.links.handle_tick(context, &mut self.mirror);
         if !context.checkpoints.is_behind() {
             self.is_discard_due = true;
             self.continue_recovery(context)?;
@@ -317,7 +332,7 @@ impl DagBackend {
         let (hash, transaction_count) = (block.header.compute_hash(), block.transactions.len());
         let event = Event::BlockMined { hash, header: block.header.clone(), transaction_count };
         if self.mirror.store_block(context, (hash, &block), event)? == Ok(BlockStatus::Live) {
-            self.block_sync.announce_mined_block(context, &hash, &block);
+            BlockSync::announce_mined_block(context, &block);
         }
         // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
         self.update_latest(context)
@@ -459,7 +474,7 @@ impl ChainBackend for DagBackend {
             ChainInput::PeerTip { connection, tip } => {
                 self.initial_sync.record_status(context, connection, tip);
                 self.mirror.flow_control.handle_acknowledgement(context, connection, &[tip.hash]);
-                self.block_sync.handle_tip(context, &self.mirror, connection, tip)?;
+                self.links.block_sync.handle_tip(context, &self.mirror, connection, tip)?;
             }
             ChainInput::RelayStarted(connection) => {
                 self.transactions.relay.send_pending(context, &mut self.mirror, connection);
@@ -467,8 +482,8 @@ impl ChainBackend for DagBackend {
             ChainInput::LinkClosed(connection) => {
                 self.inbox.remove_peer(connection);
                 self.mirror.flow_control.remove_peer(connection);
-                self.block_sync.remove_peer(connection);
-                self.transactions.remove_peer(&mut self.mirror, connection);
+                self.links.remove_peer(connection);
+                self.transactions.relay.remove_peer(connection);
             }
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
@@ -476,10 +491,10 @@ impl ChainBackend for DagBackend {
                 self.is_mining_suspended = context.is_restoring
                     || checkpoints.is_at_snapshot()
                     || checkpoints.is_behind() && !checkpoints.is_halted();
-                self.block_sync.schedule_pass();
+                self.links.block_sync.schedule_pass();
             }
             ChainInput::FetchBlock { hash, connection } => {
-                self.block_sync.fetch_block(context.now, hash, connection);
+                self.links.block_sync.fetch_block(context.now, hash, connection);
             }
             ChainInput::SubmitStakeAction(action) => {
                 self.transactions.submit_stake_action(context, &mut self.mirror, action)?
@@ -487,7 +502,7 @@ impl ChainBackend for DagBackend {
             ChainInput::Verified(verdict) => match verdict.downcast() {
                 Ok(verdict) => self.transactions.admission.handle_verdict(verdict),
                 Err(verdict) => match verdict.downcast() {
-                    Ok(verdict) => self.block_sync.queue_verdict(verdict),
+                    Ok(verdict) => self.links.block_sync.queue_verdict(verdict),
                     Err(verdict) => {
                         let shard = verdict.downcast().expect("there are three kinds of verdict");
                         self.mirror.ledger.add_loaded_shard(shard)?;
@@ -521,7 +536,7 @@ impl ChainBackend for DagBackend {
                 .is_some();
         let deadlines = [
             is_due.then_some(Duration::ZERO),
-            self.block_sync.get_deadline(),
+            self.links.get_deadline(),
             self.transactions.get_deadline(),
             self.miner.get_deadline().filter(|_| self.can_mine()),
         ];

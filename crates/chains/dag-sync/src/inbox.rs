@@ -12,7 +12,7 @@ use tracing::debug;
 use crate::DagMessage;
 
 /// Upper bound on the encoded size of all queued messages, with `ENTRY_BYTES` added to each. Responses
-/// are neither counted nor dropped: each fetch has at most one, and would wait for its timeout.
+/// are neither counted nor dropped: the windows of the links bound them, and their requests would wait for a timeout.
 const MAX_INBOX_BYTES: usize = 8 << 20;
 const ENTRY_BYTES: usize = 256;
 
@@ -122,14 +122,11 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use pawl_certificate::Hash;
-
     use super::*;
     use crate::Request;
 
-    fn create_request(id: u32, index_count: usize) -> DagMessage {
-        let request =
-            Request::BlockTransactions { hashes: vec![Hash::ZERO], indexes: vec![0; index_count] };
+    fn create_request(id: u32, id_count: usize) -> DagMessage {
+        let request = Request::Transactions { short_ids: vec![0; id_count] };
         DagMessage::Request { id, request }
     }
 
@@ -137,9 +134,9 @@ mod tests {
     fn flood_from_one_peer_displaces_and_delays_no_other() {
         let mut inbox = Inbox::default();
         for id in 0..100 {
-            inbox.push_message(Duration::ZERO, ConnectionId(1), create_request(id, 1 << 16));
+            inbox.push_message(Duration::ZERO, ConnectionId(1), create_request(id, 1 << 15));
         }
-        inbox.push_message(Duration::ZERO, ConnectionId(2), create_request(0, 1 << 17));
+        inbox.push_message(Duration::ZERO, ConnectionId(2), create_request(0, 1 << 16));
         assert!(inbox.byte_count <= MAX_INBOX_BYTES);
         let senders =
             std::iter::from_fn(|| Some(inbox.pop_message(Duration::ZERO, |_, _| true)?.0.0));

@@ -8,29 +8,33 @@ mod block_sync;
 mod checkpoint_capacity;
 mod client_limit;
 mod config;
+mod fetch;
 mod flow_control;
 mod inbox;
 mod initial_sync;
+mod layout;
+mod links;
 mod load_monitor;
 mod message;
 mod miner;
 mod mirror;
 mod peer_error;
-mod request_tracker;
+mod received_transactions;
 mod serve;
-mod transaction_fetcher;
 mod transaction_pipeline;
 mod transaction_rate;
 mod transaction_relay;
+mod wakeups;
 mod work_chain;
 mod work_proof;
 
 pub use admission::{SubmissionId, SubmissionResults};
 pub use backend::DagBackend;
 pub use config::{DagConfig, convert_genesis, create_gadget_genesis};
+pub use layout::BodyLayout;
 pub use message::{
-    Announcement, DagMessage, MAX_ACKNOWLEDGED_BLOCKS, MAX_BODIES, MAX_LOCATOR_BLOCKS,
-    MAX_MESSAGE_TRANSACTIONS, Request, Response,
+    Announcement, BlockOutline, DagMessage, MAX_ACKNOWLEDGED_BLOCKS, MAX_BODIES,
+    MAX_LOCATOR_BLOCKS, MAX_MESSAGE_TRANSACTIONS, Request, Response,
 };
 pub use mirror::Mirror;
 pub use serve::create_body_response;

@@ -4,9 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Hash, Header};
-use pawl_chain::{Transaction, mempool::MAX_PENDING_TRANSACTION_BYTES};
+use pawl_chain::{Block, Transaction, mempool::MAX_PENDING_TRANSACTION_BYTES};
 use pawl_gadget::{Message, RequestId};
 use pawl_peers::{MAX_FRAME_BYTES, decode_list};
+
+use crate::BodyLayout;
 
 /// Upper bound on the entries of a locator.
 pub const MAX_LOCATOR_BLOCKS: usize = 80;
@@ -43,12 +45,6 @@ pub enum DagMessage {
     TransactionIds(
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")] Vec<u64>,
     ),
-    /// Asks for announced transactions, by short id.
-    GetTransactions(
-        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")] Vec<u64>,
-    ),
-    /// Answers `GetTransactions` with those that the sender still holds.
-    RequestedTransactions(Vec<Transaction>),
     /// The sender is a member, and has stored these blocks (rule S17).
     Acknowledge(
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_ACKNOWLEDGED_BLOCKS>")] Vec<Hash>,
@@ -59,13 +55,16 @@ impl DagMessage {
     /// Returns the estimated time to look up the items of this message, without verification (rule S9).
     pub(crate) fn estimate_cost(&self) -> Duration {
         let (item_cost, item_count) = match self {
-            Self::Announce(announcement) => (SHORT_ID_COST, announcement.short_ids.len()),
-            Self::TransactionIds(ids) | Self::GetTransactions(ids) => (SHORT_ID_COST, ids.len()),
+            Self::Announce(announcement) => (SHORT_ID_COST, announcement.layout.short_ids.len()),
+            Self::TransactionIds(ids)
+            | Self::Request { request: Request::Transactions { short_ids: ids }, .. } => {
+                (SHORT_ID_COST, ids.len())
+            }
             Self::Response { response: Response::Headers(headers), .. } => {
                 (HEADER_COST, headers.len())
             }
-            Self::Response { response: Response::ShortIds(bodies), .. } => {
-                (SHORT_ID_COST, bodies.iter().map(Vec::len).sum())
+            Self::Response { response: Response::Layouts(layouts), .. } => {
+                (SHORT_ID_COST, layouts.iter().map(|it| it.short_ids.len()).sum())
             }
             _ => (TRANSACTION_COST, self.get_transaction_lists().iter().map(Vec::len).sum()),
         };
@@ -76,8 +75,7 @@ impl DagMessage {
     pub fn get_transaction_lists(&self) -> &[Vec<Transaction>] {
         match self {
             Self::Transactions(list)
-            | Self::RequestedTransactions(list)
-            | Self::Response { response: Response::BlockTransactions(list), .. } => {
+            | Self::Response { response: Response::Transactions(list), .. } => {
                 std::slice::from_ref(list)
             }
             Self::Response { response: Response::Bodies(bodies), .. } => bodies,
@@ -92,12 +90,24 @@ impl From<DagMessage> for Message<DagMessage> {
     }
 }
 
-/// A header, with the first 8 bytes, big-endian, of each transaction's hash. A receiver that holds
-/// all the transactions needs no round trip.
+/// A receiver that holds all the transactions of the layout needs no round trip.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
     pub header: Header,
-    pub short_ids: Vec<u64>,
+    pub layout: Arc<BodyLayout>,
+}
+
+/// A header, and the length of its body as the sender claims it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct BlockOutline {
+    pub header: Header,
+    pub transaction_count: u32,
+}
+
+impl From<&Block> for BlockOutline {
+    fn from(block: &Block) -> Self {
+        Self { header: block.header.clone(), transaction_count: block.transactions.len() as u32 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -115,14 +125,13 @@ pub enum Request {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
         hashes: Vec<Hash>,
     },
-    /// The transactions at these ascending indexes of the concatenated bodies of these blocks.
-    BlockTransactions {
-        #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
-        hashes: Vec<Hash>,
-        indexes: Vec<u32>,
+    /// Those of these transactions that are pending or in a recent block.
+    Transactions {
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")]
+        short_ids: Vec<u64>,
     },
-    /// As `Bodies`, with short ids instead of transactions.
-    ShortIds {
+    /// As `Bodies`, with layouts instead of transactions.
+    Layouts {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
         hashes: Vec<Hash>,
     },
@@ -131,18 +140,18 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     /// Whole epochs in ledger order: at most `max_epoch_blocks` or 256 headers, all in the past of the last.
-    Headers(Vec<Header>),
+    Headers(Vec<BlockOutline>),
     /// No block of the locator is on the parent chain of the target: it forks below the checkpoint.
     NoCommonAncestor,
     Bodies(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<Vec<Transaction>>),
-    BlockTransactions(Vec<Transaction>),
+    Transactions(Vec<Transaction>),
     /// The responder does not hold what was asked for.
     Unavailable,
-    ShortIds(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<Vec<u64>>),
+    Layouts(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<Arc<BodyLayout>>),
 }
 
 impl Announcement {
     pub fn new(header: Header, transactions: &[Transaction]) -> Self {
-        Self { header, short_ids: transactions.iter().map(Transaction::get_short_id).collect() }
+        Self { header, layout: BodyLayout::new(transactions).into() }
     }
 }

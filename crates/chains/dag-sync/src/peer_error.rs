@@ -1,10 +1,13 @@
 //! What no honest peer sends.
 
 use pawl_certificate::Hash;
-use pawl_chain::{TransactionError, dag::BlockError};
+use pawl_chain::{MAX_BLOCK_TRANSACTION_BYTES, TransactionError, dag::BlockError};
 use pawl_peers::ConnectionId;
 
-use crate::{Context, MAX_MESSAGE_TRANSACTIONS};
+use crate::{BodyLayout, Context, MAX_MESSAGE_TRANSACTIONS};
+
+/// No transaction is shorter than 100 bytes.
+const MAX_BODY_LENGTH: u32 = MAX_BLOCK_TRANSACTION_BYTES as u32 / 100;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum PeerError {
@@ -24,14 +27,31 @@ pub(crate) enum PeerError {
     UnrelatedHeader(Hash),
     #[error("a response does not match its request")]
     UnexpectedResponse,
-    #[error("a message lists too many transactions: {0}")]
-    ShortIdCount(usize),
+    #[error("a block has {0} transactions; the limit is {MAX_BODY_LENGTH}")]
+    BodyLength(u32),
+    #[error("a layout has {0} short ids for {1} transactions")]
+    LayoutLength(usize, u32),
     #[error("a message has {0} transactions; the limit is {MAX_MESSAGE_TRANSACTIONS}")]
     TransactionCount(usize),
 }
 
 impl PeerError {
-    pub fn close_link(self, context: &mut Context, connection: ConnectionId) {
+    pub fn check_body_length(transaction_count: u32) -> Result<(), Self> {
+        if transaction_count > MAX_BODY_LENGTH {
+            Err(Self::BodyLength(transaction_count))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn check_layout(layout: &BodyLayout) -> Result<(), Self> {
+        if layout.has_entries() && layout.short_ids.len() != layout.transaction_count as usize {
+            return Err(Self::LayoutLength(layout.short_ids.len(), layout.transaction_count));
+        }
+        Self::check_body_length(layout.transaction_count)
+    }
+
+    pub fn close_link(&self, context: &mut Context, connection: ConnectionId) {
         if context.peers.get(connection).is_some() {
             context.peers.disconnect(connection, self.to_string());
         }

@@ -1,4 +1,4 @@
-//! Answers peers' requests for blocks from the store.
+//! Answers peers' requests from the store and the mempool.
 
 use std::time::Duration;
 
@@ -7,7 +7,10 @@ use pawl_chain::{Transaction, dag::Dag};
 use pawl_gadget::{RESPONSE_TARGET_BYTES, count_bytes, estimate_response_cost};
 use pawl_store::StoreResult;
 
-use crate::{Mirror, Request, Response};
+use crate::{
+    BlockOutline, BodyLayout, Mirror, Request, Response, message::SHORT_ID_COST,
+    transaction_relay::collect_relayable_transactions,
+};
 
 /// The estimated time to look up an empty body (rule S9).
 const EMPTY_BODY_COST: Duration = Duration::from_micros(10);
@@ -23,9 +26,13 @@ pub(crate) fn answer_request(
         Request::Epochs { target, locator } => {
             serve_epochs(target, locator, dag, max_blocks)?.unwrap_or(Response::Unavailable)
         }
-        Request::Bodies { hashes }
-        | Request::ShortIds { hashes }
-        | Request::BlockTransactions { hashes, .. } => {
+        Request::Transactions { short_ids } => {
+            let response =
+                Response::Transactions(collect_relayable_transactions(mirror, short_ids));
+            let cost = estimate_response_cost(count_bytes(&response));
+            return Ok((response, cost + SHORT_ID_COST * short_ids.len() as u32));
+        }
+        Request::Bodies { hashes } | Request::Layouts { hashes } => {
             let bodies;
             (bodies, read_bytes) = load_bodies(hashes, dag)?;
             empty_count = bodies.iter().filter(|body| body.is_empty()).count() as u32;
@@ -41,19 +48,10 @@ pub fn create_body_response(request: &Request, bodies: Vec<Vec<Transaction>>) ->
     match request {
         _ if bodies.is_empty() => Response::Unavailable,
         Request::Bodies { .. } => Response::Bodies(bodies),
-        Request::ShortIds { .. } => {
-            let list_ids = |body: &Vec<_>| body.iter().map(Transaction::get_short_id).collect();
-            Response::ShortIds(bodies.iter().map(list_ids).collect())
+        Request::Layouts { .. } => {
+            Response::Layouts(bodies.iter().map(|it| BodyLayout::new(it).into()).collect())
         }
-        Request::BlockTransactions { indexes, .. } if indexes.is_sorted_by(|a, b| a < b) => {
-            let transactions = Vec::from_iter(bodies.iter().flatten());
-            let selected =
-                indexes.iter().map(|it| transactions.get(*it as usize).copied().cloned());
-            selected
-                .collect::<Option<_>>()
-                .map_or(Response::Unavailable, Response::BlockTransactions)
-        }
-        Request::BlockTransactions { .. } | Request::Epochs { .. } => Response::Unavailable,
+        Request::Transactions { .. } | Request::Epochs { .. } => Response::Unavailable,
     }
 }
 
@@ -91,7 +89,11 @@ fn serve_epochs(
 }
 
 fn load_headers(hashes: &[Hash], dag: &Dag) -> StoreResult<Option<Response>> {
-    let load = |hash| Ok(dag.get_summary(hash)?.map(|summary| summary.header));
+    let load = |hash| {
+        Ok(dag
+            .get_summary(hash)?
+            .map(|it| BlockOutline { header: it.header, transaction_count: it.transaction_count }))
+    };
     let headers: Option<Vec<_>> = hashes.iter().map(load).collect::<StoreResult<_>>()?;
     Ok(headers.filter(|headers| !headers.is_empty()).map(Response::Headers))
 }

@@ -4,17 +4,16 @@ use std::time::Duration;
 
 use pawl_certificate::hash_value;
 use pawl_chain::{AccountKey, Action, Transaction};
-use pawl_gadget::{MESSAGE_COST, StakeAction, count_bytes, estimate_response_cost};
-use pawl_peers::{ConnectionId, Quota};
+use pawl_gadget::{MESSAGE_COST, StakeAction};
+use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, DagMessage, Mirror, SubmissionId,
+    Context, DagConfig, Mirror, SubmissionId,
     admission::{AdmissionQueue, Source},
     message::TRANSACTION_COST,
-    transaction_fetcher::TransactionFetcher,
-    transaction_relay::{TransactionRelay, collect_relayable_transactions},
+    transaction_relay::TransactionRelay,
 };
 
 /// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
@@ -23,7 +22,6 @@ const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 pub(crate) struct TransactionPipeline {
     pub admission: AdmissionQueue,
     pub relay: TransactionRelay,
-    pub fetcher: TransactionFetcher,
     latest_updated_at: Option<Duration>,
 }
 
@@ -32,14 +30,13 @@ impl TransactionPipeline {
         Self {
             admission: AdmissionQueue::default(),
             relay: TransactionRelay::new(config, rng),
-            fetcher: TransactionFetcher::new(config.transaction_batch_delay / 2),
             latest_updated_at: None,
         }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
         let batch_deadline = self.admission.has_verified_batch().then_some(Duration::ZERO);
-        let deadlines = [batch_deadline, self.relay.get_deadline(), self.fetcher.get_deadline()];
+        let deadlines = [batch_deadline, self.relay.get_deadline()];
         deadlines.into_iter().flatten().min()
     }
 
@@ -115,68 +112,25 @@ impl TransactionPipeline {
             return Ok(Duration::ZERO);
         }
         let transaction_count = self.admission.finish_batch(context, mirror, &mut self.relay)?;
-        self.fetcher.schedule_pass();
         Ok(MESSAGE_COST + TRANSACTION_COST * transaction_count as u32)
     }
 
-    /// Handles a message of rule S3, and returns its estimated cost.
-    pub fn handle_message(
+    /// Takes the `transactions` that `connection` has pushed, or delivered as gossip.
+    pub fn handle_transactions(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
         connection: ConnectionId,
-        message: DagMessage,
-    ) -> StoreResult<Duration> {
-        let (now, mut cost) = (context.now, message.estimate_cost());
-        match message {
-            DagMessage::Transactions(transactions) => {
-                self.relay.unqueue_transactions(
-                    connection,
-                    transactions.iter().map(Transaction::get_short_id),
-                );
-                self.start_admission(context, mirror, Source::Peer(connection), transactions)?;
-            }
-            DagMessage::TransactionIds(short_ids) => {
-                self.fetcher.add_announced_ids(now, connection, &short_ids);
-                self.relay.unqueue_transactions(connection, short_ids.into_iter());
-            }
-            DagMessage::GetTransactions(short_ids) => {
-                if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
-                    let found = collect_relayable_transactions(mirror, &short_ids);
-                    let response = DagMessage::RequestedTransactions(found);
-                    cost += estimate_response_cost(count_bytes(&response));
-                    context.peers.charge_quota(now, connection, Quota::Requests, cost);
-                    context.peers.send(connection, response);
-                }
-            }
-            DagMessage::RequestedTransactions(transactions) => {
-                self.fetcher.finish_request(now, mirror, connection, &transactions);
-                self.start_admission(context, mirror, Source::Peer(connection), transactions)?;
-            }
-            DagMessage::Announce(_)
-            | DagMessage::Acknowledge(_)
-            | DagMessage::Request { .. }
-            | DagMessage::Response { .. } => {
-                unreachable!("the backend handles the messages about blocks")
-            }
-        }
-        Ok(cost)
-    }
-
-    pub fn request_transactions(&mut self, context: &mut Context, mirror: &mut Mirror) {
-        self.fetcher.run_pass(context, mirror, &self.admission);
+        transactions: Vec<Transaction>,
+    ) -> StoreResult<()> {
+        self.relay
+            .unqueue_transactions(connection, transactions.iter().map(Transaction::get_short_id));
+        self.start_admission(context, mirror, Source::Peer(connection), transactions).map(drop)
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, mirror: &mut Mirror) {
-        self.fetcher.schedule_pass();
-        mirror.requests.remove_expired(context.now);
         mirror.transaction_rate.record_sample(context.now, mirror.mempool.count_insertions());
         self.relay.rebroadcast_stale(context, mirror);
-    }
-
-    pub fn remove_peer(&mut self, mirror: &mut Mirror, connection: ConnectionId) {
-        self.relay.remove_peer(connection);
-        self.fetcher.remove_peer(mirror, connection);
     }
 
     /// The sender is derived from the action, so that repeating it yields the same transaction.

@@ -7,6 +7,9 @@ const HIGH_RATE_RETENTION: Duration = Duration::from_secs(3);
 /// How long the transactions of a stored block can be found by short id.
 const SHORT_ID_RETENTION: Duration = Duration::from_secs(30);
 
+/// A link may be sent this many whole transactions a second, or `max_push_rate` if that is more.
+const MIN_LINK_PUSH_RATE: usize = 256;
+
 /// The rate at which transactions from all sources enter the mempool.
 pub(crate) struct TransactionRate {
     max_push_rate: usize,
@@ -36,6 +39,14 @@ impl TransactionRate {
     /// Returns whether `transaction_count` transactions for one link are sent whole.
     pub fn allows_push(&self, transaction_count: usize) -> bool {
         !self.is_high() && transaction_count <= self.max_push_rate
+    }
+
+    /// Returns the part of a link's time that a push of `transaction_count` transactions takes. No window limits
+    /// pushes, and a burst precedes the sample that shows a high rate.
+    pub fn compute_push_time(&self, transaction_count: usize) -> Duration {
+        Duration::from_secs_f64(
+            transaction_count as f64 / self.max_push_rate.max(MIN_LINK_PUSH_RATE) as f64,
+        )
     }
 
     /// Returns whether this node probably holds many transactions of the blocks that it lacks.

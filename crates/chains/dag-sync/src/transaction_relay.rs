@@ -12,14 +12,15 @@ use pawl_peers::{ConnectionId, Peer};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, message::TRANSACTION_COST,
-    transaction_fetcher::MAX_ANNOUNCED_IDS,
+    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror,
+    fetch::MAX_LINK_GOSSIP_ENTRIES, message::TRANSACTION_COST,
 };
 
 /// Transactions that stay pending are announced to one peer this often.
 const REBROADCAST_INTERVAL: Duration = Duration::from_secs(3);
-/// Up to this many transactions of this node's clients are sent whole at any rate, since no peer has them.
-const MAX_FIRST_HOP_TRANSACTIONS: usize = 256;
+/// Up to this many transactions of this node's clients are sent whole at any rate, since no peer has them. More
+/// would take a large part of a slow link, outside its window.
+const MAX_FIRST_HOP_TRANSACTIONS: usize = 8;
 /// That excludes a peer that has missed its `Status`.
 const MAX_SILENCE: Duration = Duration::from_millis(2500);
 
@@ -28,7 +29,7 @@ const MAX_SILENCE: Duration = Duration::from_millis(2500);
 struct LinkQueue {
     client_ids: Vec<u64>,
     relayed_ids: Vec<u64>,
-    /// Those that the peer has sent or announced since `relayed_ids` was last filtered.
+    /// Those that the peer has sent or announced since the lists were last filtered.
     known_ids: HashSet<u64>,
     /// Whether the batch timer may send the queue. Otherwise it only repairs what the members omit.
     is_pushed: bool,
@@ -42,20 +43,34 @@ impl LinkQueue {
     fn remove_known_ids(&mut self) {
         if !self.known_ids.is_empty() {
             self.relayed_ids.retain(|short_id| !self.known_ids.contains(short_id));
+            self.client_ids.retain(|short_id| !self.known_ids.contains(short_id));
             self.known_ids.clear();
         }
     }
 
-    fn into_messages(mut self, mirror: &Mirror) -> Vec<DagMessage> {
+    /// `pushed_until` is the time up to which earlier pushes have used the link's rate.
+    fn into_messages(
+        mut self,
+        now: Duration,
+        mirror: &Mirror,
+        pushed_until: &mut Duration,
+    ) -> Vec<DagMessage> {
         self.remove_known_ids();
-        let is_pushed = mirror.transaction_rate.allows_push(self.count_ids());
         let Self { client_ids: mut short_ids, relayed_ids, .. } = self;
-        let is_first_hop_pushed = short_ids.len() <= MAX_FIRST_HOP_TRANSACTIONS
-            && !mirror.load.is_saturated()
-            && !mirror.flow_control.is_congested();
-        let client_count = if is_first_hop_pushed { short_ids.len() } else { 0 };
+        let client_count =
+            if short_ids.len() <= MAX_FIRST_HOP_TRANSACTIONS { short_ids.len() } else { 0 };
         short_ids.extend(relayed_ids);
-        create_messages(mirror, &short_ids, if is_pushed { short_ids.len() } else { client_count })
+        let mut reserve_push = |count: usize| {
+            let end = now.max(*pushed_until) + mirror.transaction_rate.compute_push_time(count);
+            (end <= now + Duration::from_secs(1)).then(|| *pushed_until = end).map(|()| count)
+        };
+        let pushed_count =
+            (!mirror.transaction_rate.is_high()).then(|| reserve_push(short_ids.len())).flatten();
+        create_messages(
+            mirror,
+            &short_ids,
+            pushed_count.or_else(|| reserve_push(client_count)).unwrap_or(0),
+        )
     }
 }
 
@@ -65,6 +80,10 @@ pub(crate) struct TransactionRelay {
     rng: ChaCha8Rng,
     /// A link's `Status` empties its queue at least every 2 s.
     queues: BTreeMap<ConnectionId, LinkQueue>,
+    /// See [`LinkQueue::into_messages`].
+    push_times: BTreeMap<ConnectionId, Duration>,
+    /// The newest clock reading at which a transaction was queued.
+    queued_at: Duration,
     /// When the longest queues are sent.
     batch_deadline: Option<Duration>,
     /// From this time on, a client's transaction is sent at once.
@@ -81,6 +100,8 @@ impl TransactionRelay {
             push_count: config.transaction_push_count,
             rng,
             queues: BTreeMap::new(),
+            push_times: BTreeMap::new(),
+            queued_at: Duration::ZERO,
             batch_deadline: None,
             first_hop_at: Duration::ZERO,
             rebroadcast_at: Duration::ZERO,
@@ -119,6 +140,7 @@ impl TransactionRelay {
         if short_ids.is_empty() {
             return;
         }
+        self.queued_at = context.now;
         // At a high rate every link shares the load, and frames are full anyway.
         let is_flooded = mirror.transaction_rate.is_high()
             || source.is_none_or(|source| !context.peers.is_trusted(source));
@@ -156,7 +178,7 @@ impl TransactionRelay {
     ) {
         if let Some(queue) = self.queues.get_mut(&connection) {
             queue.known_ids.extend(short_ids);
-            if queue.known_ids.len() >= queue.relayed_ids.len() {
+            if queue.known_ids.len() >= queue.count_ids() {
                 queue.remove_known_ids();
             }
         }
@@ -164,11 +186,13 @@ impl TransactionRelay {
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.queues.remove(&connection);
+        self.push_times.remove(&connection);
     }
 
     /// Empties the queue of `connection`.
     pub fn take_messages(&mut self, mirror: &Mirror, connection: ConnectionId) -> Vec<DagMessage> {
-        self.queues.remove(&connection).map_or_else(Vec::new, |queue| queue.into_messages(mirror))
+        let Some(queue) = self.queues.remove(&connection) else { return Vec::new() };
+        queue.into_messages(self.queued_at, mirror, self.push_times.entry(connection).or_default())
     }
 
     pub fn handle_timer(&mut self, context: &mut Context, mirror: &Mirror) {
@@ -208,7 +232,7 @@ impl TransactionRelay {
             self.unserved_links.insert(connection);
             return;
         }
-        let pending = mirror.mempool.collect_pending_transactions(MAX_ANNOUNCED_IDS);
+        let pending = mirror.mempool.collect_pending_transactions(MAX_LINK_GOSSIP_ENTRIES);
         context.peers.charge_peer(context.now, connection, TRANSACTION_COST * pending.len() as u32);
         send_transactions(context, mirror, connection, &pending, is_own);
     }
@@ -222,7 +246,7 @@ impl TransactionRelay {
             return;
         }
         self.rebroadcast_at = context.now + REBROADCAST_INTERVAL;
-        let stale = mirror.mempool.collect_stale_transactions(MAX_ANNOUNCED_IDS);
+        let stale = mirror.mempool.collect_stale_transactions(MAX_LINK_GOSSIP_ENTRIES);
         if !stale.is_empty()
             && let Some(connection) = context.peers.choose_peer(&mut self.rng, Peer::carries_blocks)
         {

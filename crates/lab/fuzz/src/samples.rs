@@ -48,8 +48,6 @@ fn create_session() -> (Session, Vec<Message>) {
     messages.extend(link_messages.map(Message::Link));
     let chain_messages = [
         DagMessage::TransactionIds(vec![1]),
-        DagMessage::GetTransactions(vec![1]),
-        DagMessage::RequestedTransactions(Vec::new()),
         DagMessage::Acknowledge(vec![pawl_certificate::Hash::ZERO]),
     ];
     messages.extend(chain_messages.map(Message::Chain));

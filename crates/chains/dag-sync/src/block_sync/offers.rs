@@ -1,4 +1,4 @@
-//! The blocks that peers announce: refuses forks below the checkpoint and rebuilds bodies from the mempool.
+//! The blocks that peers have announced and whose past is unknown. Refuses forks below the checkpoint.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,16 +8,17 @@ use std::{
 };
 
 use pawl_certificate::{BlockId, Hash, Header};
-use pawl_chain::{
-    Block, MAX_BLOCK_TRANSACTION_BYTES, compute_transactions_root, dag::check_header,
-};
+use pawl_chain::dag::check_header;
 use pawl_gadget::Event;
 use pawl_peers::ConnectionId;
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
 
-use super::shared_table::SharedTable;
-use crate::{Announcement, Context, DagMessage, Mirror, peer_error::PeerError};
+use super::{
+    compute_layout_limit, headers::find_liveness, missing_blocks::MissingBlocks,
+    shared_table::SharedTable,
+};
+use crate::{Announcement, BodyLayout, Context, Mirror, peer_error::PeerError};
 
 /// Per peer. An offer that is dropped is found again in the past of a later one. Those that arrive
 /// during a download must fit, or a node with a long round trip would never reach the tip.
@@ -26,13 +27,6 @@ const MAX_OFFERS: usize = 256;
 const MAX_LISTED_OFFERS: usize = 8;
 const MAX_REFUSED_BLOCKS: usize = 8;
 const MAX_REPORTED_FORKS: usize = 16;
-/// No transaction is shorter than 100 bytes.
-pub(super) const MAX_SHORT_IDS: usize = MAX_BLOCK_TRANSACTION_BYTES / 100;
-/// Upper bound on the short ids of one peer's offers: 1.3 MiB.
-const MAX_QUEUED_SHORT_IDS: usize = 8 * MAX_SHORT_IDS;
-/// 32 MiB of short ids, divided equally among the peers with offers. An offer without its short ids is
-/// fetched like a tip.
-const MAX_TOTAL_SHORT_IDS: usize = 4 << 20;
 /// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
 const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
 /// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
@@ -42,81 +36,18 @@ pub(super) struct Offer {
     pub block: BlockId,
     /// `None` if the block was only named in a `Status`.
     pub header: Option<Arc<Header>>,
-    /// `None` if they are unknown or dropped, or have resolved to another body than the header's.
-    pub short_ids: Option<Vec<u64>>,
+    /// Only that of a tip is `None`.
+    pub layout: Option<Arc<BodyLayout>>,
     fetchable_at: Duration,
-    /// How many leading short ids the mempool has resolved, so that no pass repeats that search.
-    resolved_count: usize,
-    /// Whether the rebuilt body needs a verification. No pass rebuilds it while its peer is busy.
-    pub is_unverified: bool,
 }
 
 /// What an offer needs next.
 pub(super) enum OfferState {
     /// Stored or refused.
     Settled,
-    /// The past is stored, and the mempool has supplied the body.
-    Rebuilt(Block),
-    Missing(MissingPart),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum MissingPart {
-    /// The past is stored, and a transaction is not in the mempool.
-    Transactions,
-    Past,
-}
-
-impl Offer {
-    /// Returns the offer of a tip.
-    fn new(block: BlockId, fetchable_at: Duration) -> Self {
-        Self {
-            block,
-            header: None,
-            short_ids: None,
-            fetchable_at,
-            resolved_count: 0,
-            is_unverified: false,
-        }
-    }
-
-    /// Rule S4.
-    fn rebuild_block(&mut self, mirror: &Mirror) -> StoreResult<Result<Block, MissingPart>> {
-        let Some(header) = &self.header else { return Ok(Err(MissingPart::Past)) };
-        for dependency in header.iter_dependencies() {
-            if !mirror.has_block(dependency)? {
-                return Ok(Err(MissingPart::Past));
-            }
-        }
-        if let Some(transactions) = mirror.prefetched.find_body(&self.block.hash) {
-            return Ok(Ok(Block { header: Header::clone(header), transactions }));
-        }
-        let Some(short_ids) = &self.short_ids else { return Ok(Err(MissingPart::Past)) };
-        let find_prefix = |short_ids| {
-            Vec::from_iter(
-                mirror.mempool.iter_by_short_ids(&mirror.dag, short_ids).map_while(|it| it),
-            )
-        };
-        let (resolved_ids, other_ids) = short_ids.split_at(self.resolved_count);
-        let last_transactions = find_prefix(other_ids);
-        self.resolved_count += last_transactions.len();
-        if last_transactions.len() < other_ids.len() {
-            return Ok(Err(MissingPart::Transactions));
-        }
-        let mut transactions = find_prefix(resolved_ids);
-        if transactions.len() < resolved_ids.len() {
-            // The mempool has dropped a transaction since an earlier pass.
-            self.resolved_count = transactions.len();
-            return Ok(Err(MissingPart::Transactions));
-        }
-        transactions.extend(last_transactions);
-        // If a short id matched another transaction, the body is fetched whole.
-        if compute_transactions_root(&transactions) != header.transactions_root {
-            self.short_ids = None;
-            return Ok(Err(MissingPart::Past));
-        }
-        Ok(Ok(Block { header: Header::clone(header), transactions }))
-    }
+    /// It is live, and each block in its past is stored or among the missing ones.
+    Connected,
+    LacksPast,
 }
 
 /// What a peer's earlier offers have led to.
@@ -136,6 +67,7 @@ pub(super) struct OfferTable {
     queues: BTreeMap<ConnectionId, VecDeque<Offer>>,
     histories: BTreeMap<ConnectionId, OfferHistory>,
     refused_forks: Vec<RefusedFork>,
+    shared_headers: SharedTable<Header>,
 }
 
 impl OfferTable {
@@ -166,19 +98,16 @@ impl OfferTable {
         Some(self.queues.get(&connection)?.front()?.fetchable_at)
     }
 
-    /// Drops the short ids of the oldest offers of `connection` that exceed its share.
-    pub fn limit_short_ids(&mut self, connection: ConnectionId) {
-        let limit = MAX_QUEUED_SHORT_IDS.min(MAX_TOTAL_SHORT_IDS / self.queues.len().max(1));
-        let mut count = 0;
-        for offer in self.queues.get_mut(&connection).into_iter().flatten().rev() {
-            count += offer.short_ids.as_ref().map_or(0, Vec::len);
-            offer.short_ids.take_if(|ids| count > limit && !ids.is_empty());
+    /// Drops the layouts of the oldest offers of `connection` that exceed its share.
+    pub fn limit_layouts(&mut self, connection: ConnectionId) {
+        let (limit, mut byte_count) = (compute_layout_limit(self.queues.len()), 0);
+        let offers = self.queues.get_mut(&connection).into_iter().flatten().rev();
+        for layout in offers.filter_map(|offer| offer.layout.as_mut()) {
+            byte_count += layout.count_memory_bytes();
+            if byte_count > limit && layout.has_entries() {
+                *layout = Arc::new(BodyLayout::without_entries(layout.transaction_count));
+            }
         }
-    }
-
-    /// Yields all offers of `connection`, oldest first.
-    pub fn iter_offers(&self, connection: ConnectionId) -> impl Iterator<Item = &Offer> {
-        self.queues.get(&connection).into_iter().flatten()
     }
 
     pub fn get_offer(&self, connection: ConnectionId, hash: &Hash) -> Option<&Offer> {
@@ -196,11 +125,6 @@ impl OfferTable {
         if queue.is_empty() {
             self.queues.remove(&connection);
         }
-    }
-
-    pub fn mark_unverified(&mut self, connection: ConnectionId, hash: &Hash) {
-        let offers = self.queues.get_mut(&connection).into_iter().flatten();
-        offers.filter(|it| it.block.hash == *hash).for_each(|it| it.is_unverified = true);
     }
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
@@ -235,7 +159,11 @@ impl OfferTable {
                 previous
                     .map(|it| it.block.hash)
                     .inspect(|hash| self.remove_offer(connection, hash));
-                self.add_offer(connection, Offer::new(tip, context.now + STATUS_OFFER_DELAY));
+                let fetchable_at = context.now + STATUS_OFFER_DELAY;
+                self.add_offer(
+                    connection,
+                    Offer { block: tip, header: None, layout: None, fetchable_at },
+                );
             }
         }
         Ok(true)
@@ -246,28 +174,27 @@ impl OfferTable {
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
-        shared_headers: &mut SharedTable<Header>,
         connection: ConnectionId,
         announcement: Arc<Announcement>,
     ) -> StoreResult<bool> {
-        let (header, short_id_count) = (&announcement.header, announcement.short_ids.len());
+        let (header, layout) = (&announcement.header, &announcement.layout);
         let block = BlockId { height: header.height, hash: header.compute_hash() };
-        let error = match check_header(header, &block.hash, mirror.parameters.difficulty) {
-            Err(error) => error.into(),
-            Ok(()) if short_id_count > MAX_SHORT_IDS => PeerError::ShortIdCount(short_id_count),
-            Ok(()) if !self.is_new(mirror, connection, &block.hash)? => return Ok(false),
-            Ok(()) => {
-                let Announcement { header, short_ids } = Arc::unwrap_or_clone(announcement);
-                mirror.record_header(context.now, block.hash, &header);
-                let header = Some(shared_headers.share_value(block.hash, header));
-                let offer =
-                    Offer { header, short_ids: Some(short_ids), ..Offer::new(block, context.now) };
-                self.add_offer(connection, offer);
-                return Ok(true);
-            }
-        };
-        error.close_link(context, connection);
-        Ok(false)
+        let result = check_header(header, &block.hash, mirror.parameters.difficulty);
+        if let Err(error) = result.map_err(PeerError::from).and(PeerError::check_layout(layout)) {
+            error.close_link(context, connection);
+            return Ok(false);
+        }
+        if !self.is_new(mirror, connection, &block.hash)? {
+            return Ok(false);
+        }
+        let Announcement { header, layout } = Arc::unwrap_or_clone(announcement);
+        mirror.record_header(context.now, block.hash, &header);
+        let header = Some(self.shared_headers.share_value(block.hash, header));
+        self.add_offer(
+            connection,
+            Offer { block, header, layout: Some(layout), fetchable_at: context.now },
+        );
+        Ok(true)
     }
 
     fn is_new(&self, mirror: &Mirror, connection: ConnectionId, hash: &Hash) -> StoreResult<bool> {
@@ -285,7 +212,7 @@ impl OfferTable {
         if queue.len() > MAX_OFFERS {
             queue.pop_front();
         }
-        self.limit_short_ids(connection);
+        self.limit_layouts(connection);
     }
 
     fn is_refused(&self, connection: ConnectionId, hash: &Hash) -> bool {
@@ -296,7 +223,7 @@ impl OfferTable {
     pub fn settle_offer(
         &mut self,
         context: &mut Context,
-        mirror: &Mirror,
+        (mirror, blocks): (&Mirror, &MissingBlocks),
         connection: ConnectionId,
         hash: &Hash,
     ) -> StoreResult<OfferState> {
@@ -305,9 +232,11 @@ impl OfferTable {
             self.remove_offer(connection, hash);
             return Ok(OfferState::Settled);
         }
-        let has_dead_parent = match offer.header.as_ref().map(|it| &it.parent_hash) {
+        let header = offer.header.as_ref().or(blocks.get(hash).map(|block| &block.header));
+        let has_dead_parent = match header.map(|it| &it.parent_hash) {
             Some(parent) => {
-                self.is_refused(connection, parent) || mirror.is_extendable(parent)? == Some(false)
+                self.is_refused(connection, parent)
+                    || find_liveness(mirror, blocks, parent)? == Some(false)
             }
             None => false,
         };
@@ -315,34 +244,13 @@ impl OfferTable {
             self.refuse_fork(context, mirror, connection, offer.block);
             return Ok(OfferState::Settled);
         }
-        let mut offers = self.queues.get_mut(&connection).into_iter().flatten();
-        let offer = offers.find(|offer| offer.block.hash == *hash).expect("it was just found");
-        Ok(offer.rebuild_block(mirror)?.map_or_else(OfferState::Missing, OfferState::Rebuilt))
-    }
-
-    /// Announces a live block to the relay peers but `source` that have not offered it (rule S4).
-    pub fn announce_block(
-        &self,
-        context: &mut Context,
-        source: Option<ConnectionId>,
-        hash: &Hash,
-        block: &Block,
-    ) {
-        let announcement = Arc::new(Announcement::new(block.header.clone(), &block.transactions));
-        let message = DagMessage::Announce(announcement).into();
-        match source {
-            None => context.peers.broadcast(&message, |_, peer| peer.carries_blocks()),
-            Some(source) => {
-                // The members pass a block among themselves. Other nodes still relay it to each other,
-                // so that a miner does not lag with its own members.
-                let is_flooded = !context.peers.is_trusted(source);
-                context.peers.relay(&message, |connection, peer| {
-                    (is_flooded || !peer.is_trusted || peer.remote_subscription.finality)
-                        && connection != source
-                        && self.get_offer(connection, hash).is_none()
-                })
+        let Some(header) = header else { return Ok(OfferState::LacksPast) };
+        for dependency in header.iter_dependencies() {
+            if !blocks.contains(dependency) && !mirror.has_block(dependency)? {
+                return Ok(OfferState::LacksPast);
             }
         }
+        Ok(OfferState::Connected)
     }
 
     pub fn charge_dead_block(&mut self, now: Duration, connection: ConnectionId) {

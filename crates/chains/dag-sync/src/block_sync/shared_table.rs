@@ -1,22 +1,14 @@
-//! Stores each header and block once, however many links deliver it (rule S7).
+//! Stores each header once, however many links offer it (rule S7).
 
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
 };
 
-use pawl_certificate::{Hash, Header};
-use pawl_chain::Block;
+use pawl_certificate::Hash;
 
 /// A smaller table keeps the entries of dropped values.
 const MIN_CLEANUP_LENGTH: usize = 64;
-
-/// The headers with valid work, and the blocks that match such a header, that are not stored yet.
-#[derive(Default)]
-pub(super) struct SharedTables {
-    pub headers: SharedTable<Header>,
-    pub blocks: SharedTable<Block>,
-}
 
 /// Values by hash, for as long as a reference to them exists. No behavior depends on their order.
 pub(super) struct SharedTable<T> {
@@ -44,10 +36,6 @@ impl<T> SharedTable<T> {
         shared
     }
 
-    pub fn contains(&self, hash: &Hash) -> bool {
-        self.entries.get(hash).is_some_and(|entry| entry.strong_count() > 0)
-    }
-
     fn remove_dropped(&mut self) {
         self.entries.retain(|_, entry| entry.strong_count() > 0);
         self.cleanup_length = MIN_CLEANUP_LENGTH.max(2 * self.entries.len());
@@ -70,6 +58,5 @@ mod tests {
         }
         assert!(Arc::ptr_eq(&first, &table.share_value(Hash::ZERO, 0)));
         assert!(table.entries.len() <= MIN_CLEANUP_LENGTH);
-        assert!(!table.contains(&hash_value("test", &9999)));
     }
 }

@@ -5,19 +5,17 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
     time::Duration,
 };
 
 use pawl_certificate::Hash;
 use pawl_chain::{
-    Block, TransactionError,
+    TransactionError,
     verifier::{UnverifiedBody, VerifiedBody},
 };
 use pawl_gadget::{Priority, Verification};
 use pawl_peers::ConnectionId;
 
-use super::download::Target;
 use crate::{Context, Mirror};
 
 /// 1.7 MiB. A replay of more blocks takes over two hours of all hash power at 2 blocks a second.
@@ -25,45 +23,29 @@ const MAX_REMEMBERED_VERDICTS: usize = 1 << 14;
 
 pub(crate) struct BodyVerdict {
     pub(super) hash: Hash,
+    /// The link that has delivered the body.
+    pub(super) source: ConnectionId,
     pub(super) result: Result<VerifiedBody, TransactionError>,
-}
-
-pub(super) struct PendingBlock {
-    pub block: Arc<Block>,
-    /// The download that has delivered it first.
-    pub source: (ConnectionId, Target),
-    started_at: Duration,
-    /// The transactions that the mempool regards as being verified.
-    tracked_hashes: Vec<Hash>,
 }
 
 #[derive(Default)]
 pub(super) struct Verifications {
-    pending: BTreeMap<Hash, PendingBlock>,
-    /// Whether each verified block that did not become live is valid. A peer can deliver it again.
+    /// When each verification started, and the transactions that the mempool regards as being verified.
+    pending: BTreeMap<Hash, (Duration, Vec<Hash>)>,
+    /// Whether each verified block is valid. A peer can deliver it again unless it is stored.
     verdicts: BTreeMap<Hash, bool>,
     /// The keys of `verdicts`, oldest first.
     verdict_order: VecDeque<Hash>,
 }
 
 impl Verifications {
-    /// Returns whether a verdict on the block `hash` will follow. It is then stored if it is valid.
+    /// Returns whether a verdict on the block `hash` will follow.
     pub fn is_pending(&self, hash: &Hash) -> bool {
         self.pending.contains_key(hash)
     }
 
-    /// Returns whether a pending block came from `connection`.
-    pub fn has_source(&self, connection: ConnectionId) -> bool {
-        self.pending.values().any(|pending| pending.source.0 == connection)
-    }
-
     pub fn find_oldest_time(&self) -> Option<Duration> {
-        self.pending.values().map(|pending| pending.started_at).min()
-    }
-
-    /// Returns the stored blocks that the pending ones depend on.
-    pub fn iter_dependencies(&self) -> impl Iterator<Item = &Hash> {
-        self.pending.values().flat_map(|pending| pending.block.header.iter_dependencies())
+        self.pending.values().map(|it| it.0).min()
     }
 
     /// Returns whether the block `hash` is valid, if that is remembered.
@@ -85,24 +67,29 @@ impl Verifications {
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
-        source: (ConnectionId, Target),
-        (hash, block): (Hash, Arc<Block>),
+        (source, hash): (ConnectionId, Hash),
         body: UnverifiedBody,
     ) {
-        let tracked_hashes = mirror.mempool.track_verification(&body);
-        let pending = PendingBlock { block, source, started_at: context.now, tracked_hashes };
-        self.pending.insert(hash, pending);
+        self.pending.insert(hash, (context.now, mirror.mempool.track_verification(&body)));
         for part in body.split_into_parts() {
             let (cost, verifier) = (part.estimate_cost(), mirror.verifier.clone());
             let verify_part =
-                move || Some(BodyVerdict { hash, result: verifier.verify_part(part)? });
+                move || Some(BodyVerdict { hash, source, result: verifier.verify_part(part)? });
             context.start_verification(Verification::new(Priority::Chain, cost, verify_part));
         }
     }
 
-    pub fn finish_verification(&mut self, mirror: &mut Mirror, hash: &Hash) -> PendingBlock {
-        let pending = self.pending.remove(hash).expect("a verdict answers a pending block");
-        mirror.mempool.untrack_verification(&pending.tracked_hashes);
-        pending
+    /// Frees the verdict on a block that is stored as live.
+    pub fn forget_verdict(&mut self, hash: &Hash) {
+        if self.verdicts.remove(hash).is_some() {
+            let index = self.verdict_order.iter().rposition(|it| it == hash);
+            index.map(|index| self.verdict_order.remove(index));
+        }
+    }
+
+    /// Returns the hashes that the mempool has tracked for it.
+    pub fn finish_verification(&mut self, verdict: &BodyVerdict) -> Vec<Hash> {
+        self.record_verdict(verdict.hash, verdict.result.is_ok());
+        self.pending.remove(&verdict.hash).expect("a verdict answers a pending block").1
     }
 }

@@ -111,15 +111,14 @@ impl FlowControl {
         self.window.compute_free_space(dependencies).max(compute_small_length(parameters))
     }
 
-    /// Returns whether the committee has recently lacked an overdue block.
-    pub fn is_congested(&self) -> bool {
-        self.window.is_congested()
-    }
-
     /// Returns how many of `blocked_count` transactions are backlog for a further blocked one. Otherwise
     /// clients that continue after a refusal would keep the links full.
     pub fn count_excess_blocked(&self, blocked_count: usize) -> usize {
-        if self.is_congested() { blocked_count.saturating_sub(FREE_BLOCKED_COUNT) } else { 0 }
+        if self.window.is_congested() {
+            blocked_count.saturating_sub(FREE_BLOCKED_COUNT)
+        } else {
+            0
+        }
     }
 
     /// Returns the backlog from which clients are refused.

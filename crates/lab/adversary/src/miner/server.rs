@@ -1,9 +1,9 @@
 //! Answers requests for released blocks that the wrapped engine does not hold.
 
-use pawl_certificate::{BlockId, Hash, Header};
+use pawl_certificate::{BlockId, Hash};
 use pawl_chain::{Block, MAX_BLOCK_TRANSACTION_BYTES, Transaction};
 use pawl_engine::{
-    DagMessage, Input, LinkMessage, Message, Output, Protocol, Request, Response,
+    BlockOutline, DagMessage, Input, LinkMessage, Message, Output, Protocol, Request, Response,
     create_body_response,
 };
 
@@ -62,9 +62,8 @@ impl Context {
     fn answer_request(&mut self, request: &Request) -> MinerResult<Option<Response>> {
         let subject = match request {
             Request::Epochs { target, .. } => Some(target),
-            Request::Bodies { hashes }
-            | Request::ShortIds { hashes }
-            | Request::BlockTransactions { hashes, .. } => hashes.first(),
+            Request::Bodies { hashes } | Request::Layouts { hashes } => hashes.first(),
+            Request::Transactions { .. } => None,
         };
         let Some(hash) = subject.filter(|hash| self.get_released_block(hash).is_some()) else {
             return Ok(None);
@@ -74,9 +73,8 @@ impl Context {
         }
         Ok(match request {
             Request::Epochs { target, locator } => Some(self.answer_epochs(*target, locator)),
-            Request::Bodies { hashes }
-            | Request::ShortIds { hashes }
-            | Request::BlockTransactions { hashes, .. } => {
+            Request::Transactions { .. } => None,
+            Request::Bodies { hashes } | Request::Layouts { hashes } => {
                 Some(create_body_response(request, self.list_bodies(hashes)))
             }
         })
@@ -84,15 +82,15 @@ impl Context {
 
     /// Returns the released blocks from `hash` back to, excluding, one of `locator` or of another
     /// miner, and the hash of that block.
-    fn list_ancestors(&self, mut hash: Hash, locator: &[BlockId]) -> (Vec<&Header>, Hash) {
-        let mut headers = Vec::new();
+    fn list_ancestors(&self, mut hash: Hash, locator: &[BlockId]) -> (Vec<&Block>, Hash) {
+        let mut blocks = Vec::new();
         while let Some(block) = self.get_released_block(&hash)
             && locator.iter().all(|known| known.hash != hash)
         {
-            headers.push(&block.header);
+            blocks.push(block);
             hash = block.header.parent_hash;
         }
-        (headers, hash)
+        (blocks, hash)
     }
 
     /// Returns, without a walk of the fork, whether it starts below the checkpoint of `locator` and
@@ -108,28 +106,28 @@ impl Context {
         if !self.sends_dead_headers && self.is_dead_for_peer(&target, locator) {
             return Response::NoCommonAncestor;
         }
-        let (headers, base_hash) = self.list_ancestors(target, locator);
+        let (blocks, base_hash) = self.list_ancestors(target, locator);
         let is_base_known = locator.iter().any(|known| known.hash == base_hash);
         // A flood's carrier references a dead fork of the miner's own, and peers hold its parent.
-        if let [carrier, ..] = headers[..]
-            && let [reference] = carrier.references[..]
+        if let [carrier, ..] = blocks[..]
+            && let [reference] = carrier.header.references[..]
             && let (segment, root_hash) = self.list_ancestors(reference, &[])
             && root_hash == self.chain_id
         {
             return Response::Headers(
-                segment.into_iter().rev().chain([carrier]).cloned().collect(),
+                segment.into_iter().rev().chain([carrier]).map(BlockOutline::from).collect(),
             );
         }
         // The locator is sparse, so it can omit a fork point above the requester's checkpoint.
-        let is_above_checkpoint = headers
+        let is_above_checkpoint = blocks
             .last()
             .zip(locator.last())
-            .is_some_and(|(first_header, checkpoint)| first_header.height > checkpoint.height + 1);
+            .is_some_and(|(first, checkpoint)| first.header.height > checkpoint.height + 1);
         if !(is_base_known || is_above_checkpoint || self.sends_dead_headers) {
             return Response::NoCommonAncestor;
         }
         let limit = self.parameters.max_epoch_blocks as usize;
-        Response::Headers(headers.into_iter().rev().take(limit).cloned().collect())
+        Response::Headers(blocks.into_iter().rev().take(limit).map(BlockOutline::from).collect())
     }
 
     fn list_bodies(&mut self, hashes: &[Hash]) -> Vec<Vec<Transaction>> {

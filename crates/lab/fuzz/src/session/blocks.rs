@@ -9,7 +9,7 @@ use pawl_chain::{
     AccountKey, Action, Block, Transaction, compute_transactions_root, ledger::StateView,
     solve_work,
 };
-use pawl_engine::{Announcement, DagMessage, Message};
+use pawl_engine::{Announcement, BlockOutline, DagMessage, Message};
 use pawl_signer::{SecretKey, create_registration};
 
 use super::{Choices, DIFFICULTY, KEY_COUNT, Session, get_key, remember_value};
@@ -76,8 +76,9 @@ impl Session {
             remember_value(&mut self.recent_blocks, parent.hash);
             if remaining_count < announced_count {
                 if choices.is_rare() {
-                    let wrong_id = announcement.short_ids.pop().map_or(0, |id| !id);
-                    announcement.short_ids.push(wrong_id);
+                    let short_ids = &mut Arc::make_mut(&mut announcement.layout).short_ids;
+                    let wrong_id = short_ids.pop().map_or(0, |id| !id);
+                    short_ids.push(wrong_id);
                 }
                 self.send_message(
                     peer,
@@ -88,18 +89,18 @@ impl Session {
     }
 
     /// Returns the headers of the past of `target` that the engine lacks, in topological order.
-    pub(super) fn list_missing_headers(&self, target: Hash) -> Vec<Header> {
+    pub(super) fn list_missing_headers(&self, target: Hash) -> Vec<BlockOutline> {
         let (mut pending, mut visited, mut headers) = (vec![target], BTreeSet::new(), Vec::new());
         while let Some(hash) = pending.pop() {
-            if let Some(Block { header, .. }) = self.blocks.get(&hash)
+            if let Some(block) = self.blocks.get(&hash)
                 && self.engine.get_dag().get_status(&hash).unwrap().is_none()
                 && visited.insert(hash)
             {
-                pending.extend(header.iter_dependencies());
-                headers.push(header.clone());
+                pending.extend(block.header.iter_dependencies());
+                headers.push(BlockOutline::from(block));
             }
         }
-        headers.sort_by_key(|header| header.miner_tag);
+        headers.sort_by_key(|outline| outline.header.miner_tag);
         headers
     }
 

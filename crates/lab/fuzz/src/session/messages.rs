@@ -94,15 +94,14 @@ impl Session {
             2 => {
                 let hashes = choices.choose_list(3, |choices| self.choose_block(choices).hash);
                 if choices.is_rare() {
-                    Request::ShortIds { hashes }
+                    Request::Layouts { hashes }
                 } else {
                     Request::Bodies { hashes }
                 }
             }
-            _ => {
-                let indexes = choices.choose_list(3, |choices| choices.vary_u32(0));
-                Request::BlockTransactions { hashes: vec![target], indexes }
-            }
+            _ => Request::Transactions {
+                short_ids: self.get_body(&target).iter().map(Transaction::get_short_id).collect(),
+            },
         };
         Message::Chain(DagMessage::Request { id, request })
     }
@@ -138,9 +137,17 @@ impl Session {
             _ if choices.is_rare() => Response::Unavailable,
             _ if choices.is_rare() => Response::NoCommonAncestor,
             Request::Epochs { target, .. } => Response::Headers(self.list_missing_headers(target)),
-            Request::Bodies { ref hashes }
-            | Request::ShortIds { ref hashes }
-            | Request::BlockTransactions { ref hashes, .. } => {
+            Request::Transactions { short_ids } => {
+                let known = self
+                    .blocks
+                    .values()
+                    .flat_map(|block| &block.transactions)
+                    .chain(&self.recent_transactions);
+                let find_transaction =
+                    |id: &u64| known.clone().find(|it| it.get_short_id() == *id).cloned();
+                Response::Transactions(short_ids.iter().filter_map(find_transaction).collect())
+            }
+            Request::Bodies { ref hashes } | Request::Layouts { ref hashes } => {
                 let bodies = hashes.iter().map(|hash| self.get_body(hash)).collect();
                 pawl_engine::create_body_response(&request, bodies)
             }
@@ -148,8 +155,8 @@ impl Session {
         match &mut response {
             Response::Headers(headers) => damage_list(headers, choices),
             Response::Bodies(bodies) => damage_list(bodies, choices),
-            Response::BlockTransactions(transactions) => damage_list(transactions, choices),
-            Response::ShortIds(bodies) => bodies.iter_mut().for_each(|it| damage_list(it, choices)),
+            Response::Transactions(transactions) => damage_list(transactions, choices),
+            Response::Layouts(layouts) => damage_list(layouts, choices),
             Response::NoCommonAncestor | Response::Unavailable => {}
         }
         self.send_message(peer, Message::Chain(DagMessage::Response { id, response }));

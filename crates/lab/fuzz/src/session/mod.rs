@@ -232,12 +232,10 @@ impl Session {
                 let transactions =
                     choices.choose_list(4, |choices| self.create_transaction(choices));
                 let short_ids = Vec::from_iter(transactions.iter().map(|it| it.get_short_id()));
-                let mut message = DagMessage::Transactions(transactions.clone());
-                if choices.is_rare() {
-                    self.send_message(peer, DagMessage::TransactionIds(short_ids.clone()).into());
-                    self.send_message(peer, DagMessage::GetTransactions(short_ids).into());
-                    message = DagMessage::RequestedTransactions(transactions);
-                }
+                let message = match choices.is_rare() {
+                    true => DagMessage::TransactionIds(short_ids),
+                    false => DagMessage::Transactions(transactions),
+                };
                 self.send_message(peer, message.into());
             }
             29 | 30 => self.send_from_all_members(choices),

@@ -54,7 +54,8 @@ fn longest_lists_of_the_smallest_items() {
     };
     let transaction = sender.sign_transaction(&hash, 0, transfer);
     let announce = |header, short_ids| {
-        Message::Chain(DagMessage::Announce(Announcement { header, short_ids }.into()))
+        let layout = BodyLayout { transaction_count: 0, short_ids }.into();
+        Message::Chain(DagMessage::Announce(Announcement { header, layout }.into()))
     };
     let request = |request| Message::Chain(DagMessage::Request { id: 0, request });
     let respond = |response| Message::Chain(DagMessage::Response { id: 0, response });
@@ -80,22 +81,21 @@ fn longest_lists_of_the_smallest_items() {
                 (0, 0),
             )))),
         ),
-        (
-            "indexes",
-            request(Request::BlockTransactions {
-                hashes: vec![hash],
-                indexes: create_long_list(0),
-            }),
-        ),
         ("hashes", request(Request::Bodies { hashes: vec![hash; MAX_BODIES] })),
-        ("headers", respond(Response::Headers(create_long_list(header)))),
+        (
+            "headers",
+            respond(Response::Headers(create_long_list(BlockOutline {
+                header,
+                transaction_count: 0,
+            }))),
+        ),
         ("members", respond_with_record(CommitteeRecord { members, ..record.clone() })),
         (
             "seats",
             respond_with_record(CommitteeRecord { seat_holders: create_long_list(0), ..record }),
         ),
         ("bodies", respond(Response::Bodies(vec![vec![transaction.clone()]; MAX_BODIES]))),
-        ("block transactions", respond(Response::BlockTransactions(create_long_list(transaction)))),
+        ("requested transactions", respond(Response::Transactions(create_long_list(transaction)))),
     ]);
     for (name, message) in messages {
         let frame = encode_frame(&[message]);
@@ -135,5 +135,5 @@ fn full_frames_and_false_lengths_of_every_message_type() {
             }
         }
     }
-    assert_eq!(types.len(), 26, "{types:?}");
+    assert_eq!(types.len(), 24, "{types:?}");
 }

@@ -15,7 +15,7 @@ fn list_headers(messages: &[Message]) -> Vec<Header> {
     let list_own_headers = |message: &Message| match message {
         Message::Chain(DagMessage::Announce(announcement)) => vec![announcement.header.clone()],
         Message::Chain(DagMessage::Response { response: Response::Headers(headers), .. }) => {
-            headers.clone()
+            headers.iter().map(|outline| outline.header.clone()).collect()
         }
         _ => Vec::new(),
     };

@@ -84,8 +84,6 @@ impl SimulatedChain for BuiltinChain {
             DagMessage::Acknowledge(_) => "acknowledge",
             DagMessage::Transactions(_) => "transactions",
             DagMessage::TransactionIds(_) => "transaction_ids",
-            DagMessage::GetTransactions(_) => "get_transactions",
-            DagMessage::RequestedTransactions(_) => "requested_transactions",
             DagMessage::Request { .. } => "request",
             DagMessage::Response { .. } => "response",
         }

@@ -111,19 +111,37 @@ fn limit_downlinks(bytes_per_second: f64) -> FrameFilter {
 
 /// The links carry about 3,000 transfers a second, and no node's own queues show the overload.
 #[test]
-#[ignore = "gossip competes with blocks and votes on a full link"]
-#[should_panic(expected = "finality has stalled")]
-fn open_defect_miners_with_full_links_stay_on_one_chain() {
+fn miners_with_full_links_stay_on_one_chain() {
+    expect_progress_with_full_links(0);
+}
+
+#[test]
+#[ignore = "a campaign: runs 8 seeds from PAWL_FIRST_SEED"]
+fn run_campaign_with_full_links() {
+    let first_seed = std::env::var("PAWL_FIRST_SEED").map_or(1, |seed| seed.parse().unwrap());
+    std::thread::scope(|scope| {
+        for seed in first_seed..first_seed + 8 {
+            scope.spawn(move || expect_progress_with_full_links(seed));
+        }
+    });
+}
+
+fn expect_progress_with_full_links(seed: u64) {
     let mut config = create_config(0.0);
+    config.seed = seed;
     config.nodes.truncate(SIGNER_COUNT);
     config.hardware = Hardware { cpu_share: 1.0, ..Hardware::UNLIMITED };
     let mut simulation = start_traffic(config, &[0, 1, 2, 3], 6000.0);
     simulation.set_frame_filter(Some(limit_downlinks(600_000.0)));
     let progress = measure_progress(&mut simulation, seconds(20));
-    assert!(progress.max_checkpoint_gap < seconds(8), "finality has stalled: {progress:?}");
+    println!("seed {seed}: {progress:?}");
+    assert!(
+        progress.max_checkpoint_gap < seconds(8),
+        "seed {seed}: finality has stalled: {progress:?}"
+    );
     assert!(
         progress.max_lag < seconds(15) && progress.final_per_second > 600.0,
-        "finality has stalled: {progress:?}"
+        "seed {seed}: finality has stalled: {progress:?}"
     );
 }
 

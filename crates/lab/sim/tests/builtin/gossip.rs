@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_engine::{DagMessage, Message};
+use pawl_engine::{DagMessage, Message, Response};
 use pawl_sim::{Action, Config, Hardware, Outcome, Simulation};
 
 const NETWORK_SIZE: usize = 12;
@@ -57,7 +57,10 @@ fn epoch_sync_does_not_fetch_known_transfers() {
 fn peers_that_announce_and_withhold_do_not_stall_deposits() {
     let mut simulation = create_simulation();
     simulation.set_frame_filter(Some(Box::new(|_, sender, _, message| {
-        let is_response = matches!(message, Message::Chain(DagMessage::RequestedTransactions(_)));
+        let is_response = matches!(
+            message,
+            Message::Chain(DagMessage::Response { response: Response::Transactions(_), .. })
+        );
         (sender < 8 || !is_response).then_some(Duration::ZERO)
     })));
     assert_bounds(&finish_simulation(simulation), 1.5, 10.0);

@@ -7,7 +7,7 @@ use pawl_chain::{Transaction, has_valid_work};
 use pawl_engine::*;
 use pawl_signer::SecretKey;
 
-use crate::network::*;
+use crate::{network::*, raw_peers::create_headers};
 
 /// Returns a network whose node 1 has followed node 0 and is now cut off, with a scripted peer.
 fn create_isolated_node() -> Network {
@@ -91,7 +91,7 @@ fn block_with_forged_transaction_is_refused() {
         create_block(network.engines[1].get_dag().get_tip(), &[], vec![forge_transfer(&network)]);
     assert_refused(&mut network, "invalid transaction", |network| {
         network.send_message(1, create_announcement(&block));
-        network.answer_request(1, Response::BlockTransactions(block.transactions.clone()));
+        network.answer_request(1, Response::Transactions(block.transactions.clone()));
     });
 }
 
@@ -106,8 +106,7 @@ fn body_that_differs_from_its_header_is_refused() {
     let other_body = vec![network.create_transfer(0, 6)];
     assert_refused(&mut network, "does not match its header", |network| {
         network.send_message(1, create_announcement(&block));
-        network.answer_request(1, Response::BlockTransactions(other_body.clone()));
-        network.answer_request(1, Response::Headers(vec![block.header.clone()]));
+        network.answer_request(1, Response::Transactions(other_body.clone()));
         network.answer_request(1, Response::Bodies(vec![other_body]));
     });
 }
@@ -121,10 +120,7 @@ fn headers_outside_the_past_of_the_last_are_refused() {
     let child = create_block(get_block_id(&parent), &[], Vec::new());
     assert_refused(&mut network, "not in the past", |network| {
         network.send_message(1, create_announcement(&child));
-        network.answer_request(
-            1,
-            Response::Headers(vec![unrelated.header, parent.header, child.header]),
-        );
+        network.answer_request(1, create_headers(&[unrelated, parent, child]));
     });
 }
 

@@ -1,4 +1,4 @@
-//! A node that trails a busy chain receives more than one response per round trip (rule S7).
+//! A node that trails a busy chain receives more than one response per round trip (rule S20).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,7 +16,7 @@ const TRANSFER_COUNT: usize = 240_000;
 #[derive(Clone, Copy)]
 struct Member {
     round_trip_step_count: usize,
-    /// Whether it ignores each request that arrives while it owes a response.
+    /// Whether it ignores each request that arrives while it owes a body.
     is_serial: bool,
 }
 
@@ -62,7 +62,10 @@ fn measure_download(
             let index = links.iter().position(|it| it.connection == link.connection).unwrap();
             let Member { round_trip_step_count, is_serial } = members[index];
             if let Message::Chain(DagMessage::Request { id, request }) = message
-                && !(is_serial && responses.keys().any(|key| key.1 == index))
+                && !(is_serial
+                    && responses
+                        .iter()
+                        .any(|(key, it)| key.1 == index && matches!(it, Response::Bodies(_))))
             {
                 let is_immediate = has_latency_increase && received_bytes == 0;
                 let key =
@@ -105,10 +108,17 @@ fn member_that_delivers_slowly_does_not_limit_the_rate_of_a_download() {
     assert_pipelined_download(&[slow_member, member], 1000);
 }
 
+/// Each of its responses arrives just before the other member is overdue.
 #[test]
-#[ignore = "the fastest response of a link's lifetime decides about requests ahead (rule S7)"]
-#[should_panic(expected = "MiB per round trip")]
-fn open_defect_backlog_is_requested_ahead_after_the_latency_of_a_link_has_increased() {
+fn member_that_delivers_just_in_time_does_not_limit_the_rate_of_a_download() {
+    let slow_member = Member { round_trip_step_count: 38, is_serial: true };
+    let member = Member { round_trip_step_count: 30, is_serial: false };
+    let (response_rate, _) = measure_download(&[slow_member, member], 1000, false);
+    assert!(response_rate > 2.5, "the node stored {response_rate:.2} MiB per round trip");
+}
+
+#[test]
+fn backlog_is_requested_ahead_after_the_latency_of_a_link_has_increased() {
     let member = Member { round_trip_step_count: 12, is_serial: false };
     let (response_rate, _) = measure_download(&[member], 300, true);
     assert!(response_rate > 2.5, "the node stored {response_rate:.2} MiB per round trip");
@@ -164,8 +174,6 @@ fn backlog_from_a_link_with_low_latency_repeats_no_pending_transaction() {
 }
 
 #[test]
-#[ignore = "requests ahead of a download use no short ids (rule S7)"]
-#[should_panic(expected = "bytes, expected")]
-fn open_defect_backlog_from_a_link_with_200_ms_repeats_no_pending_transaction() {
+fn backlog_from_a_link_with_200_ms_repeats_no_pending_transaction() {
     assert_no_repeated_transactions(4);
 }

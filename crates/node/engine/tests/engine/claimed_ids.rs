@@ -46,7 +46,15 @@ fn measure_deposit_wait(has_claims: bool) -> Option<Duration> {
             link.send_message(&mut network, claim);
         }
         for (source, message) in collect_messages(&mut network, STEP_SECONDS) {
-            if source == link && matches!(message, Message::Chain(DagMessage::GetTransactions(_))) {
+            if source == link
+                && matches!(
+                    message,
+                    Message::Chain(DagMessage::Request {
+                        request: Request::Transactions { .. },
+                        ..
+                    })
+                )
+            {
                 link = peers.open_link(&mut network, 1, None);
             }
         }

@@ -1,4 +1,4 @@
-//! A node must follow the blocks of an honest distant link, whatever other peers send (rule S7).
+//! A node must follow the blocks of an honest distant link, whatever other peers send (rule S20).
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -79,7 +79,7 @@ fn distant_node_follows_beside_four_slow_members() {
 ///
 /// `slow_link_count` peers without stake announce each block to node 0 before the miner does. They refuse
 /// requests for headers after 6 s, and ignore those for bodies. If `is_mining`, they also take turns to deliver a side block.
-fn measure_signer_lag(is_dialed: bool, slow_link_count: usize, is_mining: bool) -> u64 {
+fn measure_signer_lag(seed: u8, is_dialed: bool, slow_link_count: usize, is_mining: bool) -> u64 {
     let mut network = Network::with_fake_signatures();
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.confirmation_delay_ms) = (3600, 180_000);
@@ -89,6 +89,7 @@ fn measure_signer_lag(is_dialed: bool, slow_link_count: usize, is_mining: bool) 
     });
     network.add_node(|config| {
         config.hash_rate = 2.0 * DIFFICULTY as f64;
+        config.random_seed = [1 + seed; 32];
         config.advertised_address = get_address(if is_dialed { 1 } else { 199 });
     });
     network.run_for(5.0);
@@ -140,26 +141,32 @@ fn measure_signer_lag(is_dialed: bool, slow_link_count: usize, is_mining: bool) 
 
 #[test]
 fn signer_follows_a_distant_miner_that_it_has_dialed() {
-    let lag = measure_signer_lag(true, 0, false);
+    let lag = measure_signer_lag(0, true, 0, false);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }
 
 #[test]
 fn signer_follows_a_distant_miner_that_accepts_no_connection() {
-    let lag = measure_signer_lag(false, 0, false);
+    let lag = measure_signer_lag(0, false, 0, false);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }
 
 #[test]
 fn signer_follows_a_distant_inbound_miner_beside_slow_peers_that_withhold_its_bodies() {
-    let lag = measure_signer_lag(false, 8, false);
+    let lag = measure_signer_lag(0, false, 8, false);
     assert!(lag < 130, "the signer lacks {lag} blocks");
 }
 
 #[test]
-#[ignore = "links that deliver their own blocks take the independent requests (rule S7)"]
-#[should_panic(expected = "the signer lacks")]
-fn open_defect_signer_follows_a_distant_inbound_miner_beside_a_hostile_miner_with_slow_links() {
-    let lag = measure_signer_lag(false, 8, true);
+fn signer_follows_a_distant_inbound_miner_beside_a_hostile_miner_with_slow_links() {
+    let lag = measure_signer_lag(0, false, 8, true);
     assert!(lag < 130, "the signer lacks {lag} blocks");
+}
+
+#[test]
+#[ignore = "a campaign: runs 8 seeds"]
+fn run_campaign_of_a_hostile_miner_with_slow_links() {
+    let lags = Vec::from_iter((0..8).map(|seed| measure_signer_lag(seed, false, 8, true)));
+    assert!(lags.iter().all(|lag| *lag < 130), "the signer lacks {lags:?} blocks");
+    println!("the signer lacks {lags:?} blocks");
 }

@@ -72,9 +72,7 @@ fn signer_fetches_missed_blocks_beside_41_links_with_open_offers() {
 }
 
 /// Every 200 ms, two new links announce a child of the signer's tip with a false height: near that
-/// tip, and near the miner's. They send a wrong body, and do not answer the request for headers.
-///
-/// That request is not deferred, and defers every untrusted offer within 32 heights.
+/// tip, and near the miner's. They send a wrong body, and do not answer the next request.
 #[test]
 fn silent_peers_do_not_defer_an_honest_offer_forever() {
     let mut network = create_network();
@@ -87,17 +85,19 @@ fn silent_peers_do_not_defer_an_honest_offer_forever() {
             let parent = BlockId { height: tip.height / 16 * 16 + 20, hash: tips[0].hash };
             let body = vec![network.create_transfer(offset + step_index % 4, 1)];
             let header = create_block(parent, &[], body).header;
-            let announcement = Announcement { header, short_ids: vec![8 * step_index + offset] };
+            let layout =
+                BodyLayout { transaction_count: 1, short_ids: vec![8 * step_index + offset] };
+            let announcement = Announcement { header, layout: layout.into() };
             let link = peers.open_link(network, 0, None);
             link.send_message(network, DagMessage::Announce(Arc::new(announcement)));
             links.push_back(link);
             for (link, message) in collect_messages(network, 0.0) {
                 if let Message::Chain(DagMessage::Request {
                     id,
-                    request: Request::BlockTransactions { .. },
+                    request: Request::Transactions { .. },
                 }) = message
                 {
-                    let response = Response::BlockTransactions(vec![transfer.clone()]);
+                    let response = Response::Transactions(vec![transfer.clone()]);
                     link.send_message(network, DagMessage::Response { id, response });
                     network.run_for(0.0);
                 }

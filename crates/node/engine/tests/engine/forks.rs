@@ -4,7 +4,7 @@ use pawl_certificate::BlockId;
 use pawl_chain::{Block, dag::BlockStatus};
 use pawl_engine::*;
 
-use crate::network::*;
+use crate::{network::*, raw_peers::create_headers};
 
 const SECOND_LINK: ConnectionId = ConnectionId(999);
 
@@ -30,8 +30,10 @@ fn get_genesis_id(network: &Network) -> BlockId {
     BlockId { height: 0, hash: network.genesis.compute_chain_id() }
 }
 
-fn create_headers(blocks: &[Block]) -> Response {
-    Response::Headers(blocks.iter().map(|block| block.header.clone()).collect())
+/// Returns an announcement whose body must be fetched whole.
+fn announce_header(block: &Block) -> Message {
+    let layout = BodyLayout::without_entries(block.transactions.len() as u32).into();
+    DagMessage::Announce(Announcement { header: block.header.clone(), layout }.into()).into()
 }
 
 fn create_bodies(blocks: &[Block]) -> Response {
@@ -69,7 +71,7 @@ fn fork_below_the_checkpoint_is_refused_in_one_round_trip_without_bodies() {
 fn heavier_fork_above_the_checkpoint_wins_and_is_relayed() {
     let mut network = create_network();
     let fork = create_fork(&network, network.engines[1].get_dag().get_checkpoint(), 40);
-    network.send_message(1, create_announcement(&fork[39]));
+    network.send_message(1, announce_header(&fork[39]));
     network.answer_request(1, create_headers(&fork));
     network.answer_request(1, create_bodies(&fork[..25]));
     network.answer_request(1, create_bodies(&fork[25..]));
@@ -122,7 +124,7 @@ fn announce_on_second_link(network: &mut Network, block: &Block) -> Vec<(Request
     network.engines[1].handle_input(network.now, connected).unwrap();
     send_on_second_link(
         network,
-        vec![Message::Link(LinkMessage::Hello(Box::new(hello))), create_announcement(block)],
+        vec![Message::Link(LinkMessage::Hello(Box::new(hello))), announce_header(block)],
     )
 }
 
@@ -162,13 +164,11 @@ fn bodies_are_requested_from_a_second_peer_only_once_the_first_is_late() {
         let mut network = create_network();
         network.partition_index = 1;
         let fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 5);
-        network.send_message(1, create_announcement(&fork[4]));
+        network.send_message(1, announce_header(&fork[4]));
         network.answer_request(1, create_headers(&fork));
         network.run_for(seconds);
-        assert!(matches!(network.take_requests()[..], [(_, Request::Bodies { .. })]));
-        let [(id, _)] = announce_on_second_link(&mut network, &fork[4]).try_into().unwrap();
-        let response = Message::Chain(DagMessage::Response { id, response: create_headers(&fork) });
-        let requests = send_on_second_link(&mut network, vec![response]);
+        assert!(matches!(network.take_requests()[..], [(_, Request::Bodies { .. }), ..]));
+        let requests = announce_on_second_link(&mut network, &fork[4]);
         assert_eq!(requests.len(), request_count, "after {seconds} s: {requests:?}");
     }
 }
@@ -189,11 +189,8 @@ fn certificate_that_arrives_during_the_import_of_a_heavier_fork_wins() {
     let list_bodies = |blocks: &[pawl_chain::Block]| {
         Response::Bodies(blocks.iter().map(|block| block.transactions.clone()).collect())
     };
-    network.send_message(1, create_announcement(&fork[59]));
-    network.answer_request(
-        1,
-        Response::Headers(fork.iter().map(|block| block.header.clone()).collect()),
-    );
+    network.send_message(1, announce_header(&fork[59]));
+    network.answer_request(1, create_headers(&fork));
     network.answer_request(1, list_bodies(&fork[..30]));
     assert_eq!(network.engines[1].get_dag().get_tip(), get_block_id(&fork[29]));
     let [(id, _)] = network.take_requests().try_into().unwrap();
@@ -225,12 +222,14 @@ fn deep_fork_does_not_wait_for_the_transactions_of_another_block_from_its_peer()
     let mut network = create_network();
     let live_fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 1);
     network.send_message(1, create_announcement(&live_fork[0]));
-    assert!(matches!(network.take_requests()[..], [(_, Request::BlockTransactions { .. })]));
+    let [(id, request)] = network.take_requests().try_into().unwrap();
+    assert!(matches!(request, Request::Transactions { .. }));
     let dead_fork = create_fork(&network, get_genesis_id(&network), 200);
     network.send_message(1, create_announcement(&dead_fork[199]));
     network.answer_request(1, Response::NoCommonAncestor);
     assert_eq!(list_refused_heights(&mut network), [200]);
-    network.answer_request(1, Response::BlockTransactions(live_fork[0].transactions.clone()));
+    let response = Response::Transactions(live_fork[0].transactions.clone());
+    network.send_message(1, DagMessage::Response { id, response }.into());
     assert_eq!(network.get_status(1).tip_hash, get_block_id(&live_fork[0]).hash);
 }
 
@@ -239,13 +238,10 @@ fn deep_fork_does_not_wait_for_the_bodies_of_a_shallow_one() {
     let mut network = create_network();
     network.partition_index = 1;
     let live_fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 5);
-    network.send_message(1, create_announcement(&live_fork[4]));
+    network.send_message(1, announce_header(&live_fork[4]));
     network.answer_request(1, create_headers(&live_fork));
     network.run_for(0.5);
-    let [(id, _)] = announce_on_second_link(&mut network, &live_fork[4]).try_into().unwrap();
-    let response =
-        Message::Chain(DagMessage::Response { id, response: create_headers(&live_fork) });
-    assert_eq!(send_on_second_link(&mut network, vec![response]), []);
+    assert_eq!(announce_on_second_link(&mut network, &live_fork[4]), []);
     let dead_fork = create_fork(&network, get_genesis_id(&network), 200);
     let requests = send_on_second_link(&mut network, vec![create_announcement(&dead_fork[199])]);
     assert!(matches!(requests[..], [(_, Request::Epochs { .. })]), "{requests:?}");

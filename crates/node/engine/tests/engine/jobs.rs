@@ -70,7 +70,7 @@ fn block_is_stored_only_after_the_verdict_on_its_body() {
     let parent = network.engines[0].get_dag().get_tip();
     let block = create_block(parent, &[], vec![network.create_transfer(0, 1)]);
     network.send_message(0, create_announcement(&block));
-    network.answer_request(0, Response::BlockTransactions(block.transactions.clone()));
+    network.answer_request(0, Response::Transactions(block.transactions.clone()));
     network.run_for(5.0);
     assert_eq!(network.engines[0].get_dag().get_tip(), parent);
     assert_eq!((network.take_requests(), network.engines[0].count_deferred_jobs()), (vec![], 1));

@@ -54,13 +54,16 @@ fn oversized_evidence_is_valid_in_a_block_and_is_not_relayed_from_it() {
     let evidence = create_evidence(&network, 50);
     let block = create_block(network.engines[1].get_dag().get_tip(), &[], vec![evidence.clone()]);
     network.send_message(1, create_announcement(&block));
-    network.answer_request(1, Response::BlockTransactions(block.transactions.clone()));
+    network.answer_request(1, Response::Transactions(block.transactions.clone()));
     assert_eq!(network.engines[1].get_dag().get_tip(), get_block_id(&block));
 
-    network
-        .send_message(1, DagMessage::GetTransactions(vec![evidence.get_short_id(); 1024]).into());
+    let request = Request::Transactions { short_ids: vec![evidence.get_short_id(); 1024] };
+    network.send_message(1, DagMessage::Request { id: 0, request }.into());
     let response_length = network.scripted_inbox.iter().find_map(|message| match message {
-        Message::Chain(DagMessage::RequestedTransactions(transactions)) => Some(transactions.len()),
+        Message::Chain(DagMessage::Response {
+            response: Response::Transactions(transactions),
+            ..
+        }) => Some(transactions.len()),
         _ => None,
     });
     assert_eq!(response_length, Some(0));

@@ -98,13 +98,11 @@ impl Flood {
     }
 
     fn publish_block(&mut self, parent: BlockId, transactions: Vec<Transaction>) -> BlockId {
-        let block = create_block(parent, &[], transactions.clone());
+        let block = create_block(parent, &[], transactions);
         self.link.send_message(&mut self.network, create_announcement(&block));
         for (_, message) in collect_messages(&mut self.network, 0.0) {
             if let Message::Chain(DagMessage::Request { id, request }) = message {
-                let Request::BlockTransactions { indexes, .. } = request else { continue };
-                let selected = indexes.iter().map(|index| transactions[*index as usize].clone());
-                let response = Response::BlockTransactions(selected.collect());
+                let response = create_response(&request, std::slice::from_ref(&block));
                 self.link.send_message(&mut self.network, DagMessage::Response { id, response });
             }
         }

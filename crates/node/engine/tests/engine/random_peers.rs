@@ -150,11 +150,9 @@ impl Attacker {
                 create_announcement(&Block { header, transactions })
             }
             (Claim::ForwardWrongIds, Some(header)) => {
-                DagMessage::Announce(Arc::new(Announcement {
-                    header,
-                    short_ids: vec![self.rng.random()],
-                }))
-                .into()
+                let layout =
+                    BodyLayout { transaction_count: 1, short_ids: vec![self.rng.random()] }.into();
+                DagMessage::Announce(Arc::new(Announcement { header, layout })).into()
             }
             (Claim::Orphan, _) => create_announcement(&create_block(random_block, &[], Vec::new())),
             (Claim::OwnBlock, _) => {
@@ -186,9 +184,22 @@ impl Attacker {
         let source_index = MINER.min(network.engines.len() - 1);
         let hashes = match request {
             Request::Epochs { target, .. } => std::slice::from_ref(target),
-            Request::Bodies { hashes }
-            | Request::ShortIds { hashes }
-            | Request::BlockTransactions { hashes, .. } => hashes,
+            Request::Bodies { hashes } | Request::Layouts { hashes } => hashes,
+            Request::Transactions { short_ids } => {
+                let Response::Transactions(mut found) =
+                    create_response(request, &self.epochs.concat())
+                else {
+                    unreachable!()
+                };
+                let mirror = &network.engines[source_index].get_backend().mirror;
+                found.extend(
+                    short_ids
+                        .iter()
+                        .filter_map(|id| mirror.mempool.find_by_short_id(&mirror.dag, *id)),
+                );
+                found.truncate(short_ids.len());
+                return Response::Transactions(found);
+            }
         };
         let holds_block = |epoch: &&Vec<Block>| {
             epoch.iter().any(|it| Some(&get_block_id(it).hash) == hashes.first())
@@ -238,6 +249,9 @@ impl Attacker {
             }
             (_, response @ Response::Headers(_)) => response,
             (Answer::HeadersOnly, _) => return None,
+            (Answer::Invalid, Response::Transactions(_)) => {
+                Response::Transactions(vec![create_unfunded_transfer(Hash::ZERO, 0)])
+            }
             (Answer::Invalid, _) => {
                 create_body_response(&request, vec![vec![create_unfunded_transfer(Hash::ZERO, 0)]])
             }

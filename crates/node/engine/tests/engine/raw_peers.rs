@@ -1,6 +1,6 @@
 //! Inbound connections whose messages a test writes and reads itself.
 
-use std::{mem, net::SocketAddr, time::Duration};
+use std::{collections::HashMap, mem, net::SocketAddr, time::Duration};
 
 use pawl_certificate::{BlockId, hash_value};
 use pawl_chain::Block;
@@ -77,15 +77,26 @@ pub fn collect_messages(network: &mut Network, seconds: f64) -> Vec<(RawLink, Me
     received
 }
 
+pub fn create_headers(blocks: &[Block]) -> Response {
+    Response::Headers(blocks.iter().map(BlockOutline::from).collect())
+}
+
 /// Answers `request` from `epoch`, which is in topological order.
 pub fn create_response(request: &Request, epoch: &[Block]) -> Response {
     match request {
-        Request::Epochs { .. } => {
-            Response::Headers(epoch.iter().map(|block| block.header.clone()).collect())
+        Request::Epochs { .. } => create_headers(epoch),
+        Request::Transactions { short_ids } => {
+            let transactions = epoch
+                .iter()
+                .flat_map(|block| &block.transactions)
+                .filter(|_| !short_ids.is_empty());
+            let by_short_id =
+                HashMap::<_, _>::from_iter(transactions.map(|it| (it.get_short_id(), it)));
+            Response::Transactions(
+                short_ids.iter().filter_map(|id| by_short_id.get(id).copied().cloned()).collect(),
+            )
         }
-        Request::Bodies { hashes }
-        | Request::ShortIds { hashes }
-        | Request::BlockTransactions { hashes, .. } => {
+        Request::Bodies { hashes } | Request::Layouts { hashes } => {
             let find_block = |hash: &_| epoch.iter().find(|it| get_block_id(it).hash == *hash);
             let mut byte_count = 0;
             let blocks = hashes.iter().map_while(find_block).take_while(|block| {
@@ -106,7 +117,9 @@ pub fn load_headers(network: &Network, source_index: usize, request: &Request) -
     let first_height = locator.iter().find(is_ancestor)?.height + 1;
     let pivots = (first_height..).map_while(|height| dag.get_ancestor(target, height).unwrap());
     let hashes = pivots.flat_map(|pivot| dag.get_epoch(&pivot).unwrap().unwrap());
-    let headers = hashes.take(2048).map(|hash| dag.get_summary(&hash).unwrap().unwrap().header);
+    let summaries = hashes.take(2048).map(|hash| dag.get_summary(&hash).unwrap().unwrap());
+    let headers = summaries
+        .map(|it| BlockOutline { header: it.header, transaction_count: it.transaction_count });
     Some(Response::Headers(headers.collect()))
 }
 

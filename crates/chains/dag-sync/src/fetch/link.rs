@@ -1,0 +1,166 @@
+//! The missing items that one link has offered, and the requests that it owes.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use pawl_gadget::{MAX_DEFERRAL, RequestId};
+use pawl_peers::ConnectionId;
+
+use super::{
+    Entry, Item, Need,
+    window::{Lane, LinkWindow},
+};
+
+/// The items of a request count as owed for as long as this exists.
+pub(super) struct RequestToken {
+    pub connection: ConnectionId,
+    pub need: Need,
+    pub is_trusted: bool,
+    pub requested_at: Duration,
+}
+
+/// The newest request for each item. No behavior depends on the order.
+pub(super) type OwedItems = HashMap<Item, Weak<RequestToken>>;
+
+pub(super) struct OutstandingRequest {
+    pub token: Arc<RequestToken>,
+    /// All have the same kind. A request without any measures the round trip.
+    pub entries: Vec<Entry>,
+    pub byte_count: usize,
+    /// Whether it uses the shared allowance instead of the link's window.
+    pub is_borrowed: bool,
+    pub was_idle: bool,
+    /// When it is repeated or abandoned.
+    pub deadline: Duration,
+}
+
+/// The entries of one [`Need`].
+#[derive(Default)]
+pub(super) struct EntryQueue {
+    pub unrequested: VecDeque<Entry>,
+    /// Those that another request owed, each with the time at which this link first waited for it.
+    deferred: VecDeque<(Entry, Duration)>,
+    /// When the first of `deferred` is overdue.
+    pub hedge_at: Option<Duration>,
+    /// Whether [`Link::peek_entry`] has returned the first of `deferred`.
+    is_hedging: bool,
+}
+
+impl EntryQueue {
+    pub fn count_entries(&self) -> usize {
+        self.unrequested.len() + self.deferred.len()
+    }
+
+    /// Returns since when the entry that [`Link::peek_entry`] has returned was deferred, if it was.
+    pub fn get_deferral_time(&self) -> Option<Duration> {
+        self.deferred.front().filter(|_| self.is_hedging).map(|it| it.1)
+    }
+
+    /// Removes the entry that [`Link::peek_entry`] has returned.
+    pub fn remove_peeked(&mut self) {
+        if self.is_hedging {
+            self.deferred.pop_front();
+        } else {
+            self.unrequested.pop_front();
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Link {
+    pub window: LinkWindow,
+    /// By [`Need`].
+    pub queues: [EntryQueue; 3],
+    pub requests: BTreeMap<RequestId, OutstandingRequest>,
+    /// By [`Lane`]: since when the next request has not fitted the window.
+    pub blocked_times: [Option<Duration>; 2],
+    pub requested_at: Duration,
+    /// From when the little gossip that it has offered may be requested.
+    pub small_gossip_at: Option<Duration>,
+    /// Before this time the link is not overdue for blocks, because others are delivering them.
+    pub postponed_until: Duration,
+}
+
+impl Link {
+    pub fn get_postponed_time(&self, lane: Lane) -> Duration {
+        if lane == Lane::Blocks { self.postponed_until } else { Duration::ZERO }
+    }
+
+    /// Returns the owed bytes that delay a request of `lane`. Gossip delays no request for blocks.
+    pub fn count_owed_bytes(&self, lane: Lane, is_borrowed: bool) -> usize {
+        let requests = self.requests.values().filter(|it| it.is_borrowed == is_borrowed);
+        requests
+            .filter(|it| lane == Lane::Gossip || it.token.need != Need::Gossip)
+            .map(|it| it.byte_count)
+            .sum()
+    }
+
+    /// Returns whether the link owes no item.
+    pub fn is_idle(&self) -> bool {
+        self.requests.values().all(|request| request.entries.is_empty())
+    }
+
+    pub fn owes_blocks(&self) -> bool {
+        self.requests.values().any(|it| it.token.need != Need::Gossip)
+    }
+
+    /// Returns the next entry for `request`: one that is missing, and that no other request owes or that is
+    /// overdue. Drops or defers the entries before it.
+    pub fn peek_entry(
+        &mut self,
+        request: &RequestToken,
+        owed_items: &OwedItems,
+        is_missing: &impl Fn(&Item, Need) -> bool,
+    ) -> Option<Entry> {
+        let RequestToken { connection, need, is_trusted, requested_at: now } = *request;
+        let hedge_delay = self.window.get_hedge_delay(need.get_lane());
+        let postponed_until = self.get_postponed_time(need.get_lane());
+        // `Err` if the entry is to be dropped, and otherwise the time of the request that defers it.
+        let find_request_time = |item: &Item| match owed_items.get(item).and_then(Weak::upgrade) {
+            _ if !is_missing(item, need) => Err(()),
+            Some(it) if it.connection == connection && it.need.get_lane() == need.get_lane() => {
+                Err(())
+            }
+            Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
+                Ok(Some(it.requested_at))
+            }
+            _ => Ok(None),
+        };
+        let queue = &mut self.queues[need as usize];
+        loop {
+            queue.hedge_at = None;
+            while let Some(&(entry, deferred_at)) = queue.deferred.front() {
+                let Ok(requested_at) = find_request_time(&entry.item) else {
+                    queue.deferred.pop_front();
+                    continue;
+                };
+                // Other links cannot withhold an item in turns.
+                let overdue_at = deferred_at + hedge_delay.max(MAX_DEFERRAL);
+                let hedge_at =
+                    requested_at.map(|it| overdue_at.min(it + hedge_delay).max(postponed_until));
+                queue.hedge_at = hedge_at.filter(|time| now < *time);
+                queue.is_hedging = queue.hedge_at.is_none();
+                if queue.is_hedging {
+                    return Some(entry);
+                }
+                break;
+            }
+            queue.is_hedging = false;
+            loop {
+                let entry = *queue.unrequested.front()?;
+                let request_time = find_request_time(&entry.item);
+                if request_time == Ok(None) {
+                    return Some(entry);
+                }
+                queue.unrequested.pop_front();
+                queue.deferred.extend(request_time.is_ok().then_some((entry, now)));
+                if request_time.is_ok() && queue.deferred.len() == 1 {
+                    break;
+                }
+            }
+        }
+    }
+}

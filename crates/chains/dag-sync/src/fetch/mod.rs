@@ -1,0 +1,568 @@
+//! The one queue of missing data: decides which link is asked for which item, and when (rule S20).
+//!
+//! - Each link is asked for its items in the order of their [`Need`].
+//! - A link owes at most its window. All links together borrow at most one allowance beyond their windows,
+//!   apart from those that are overdue.
+//! - An item is requested from one link, and from a further one when it is overdue. For a block, that is
+//!   after at most `MAX_DEFERRAL`, unless other links deliver the link's blocks at half of its own rate.
+
+mod link;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use link::{Link, OutstandingRequest, OwedItems, RequestToken};
+use pawl_certificate::Hash;
+use pawl_gadget::{
+    MAX_DEFERRAL, REQUEST_TIMEOUT, RESPONSE_TARGET_BYTES, RETRANSMIT_DELAY, RequestId,
+};
+use pawl_peers::ConnectionId;
+use window::{Lane, MIN_WINDOW_BYTES};
+
+use crate::{MAX_MESSAGE_TRANSACTIONS, Request, wakeups::Wakeups};
+
+/// The size that is expected of a transaction: a transfer with a short memo.
+pub(crate) const TRANSFER_BYTES: usize = 160;
+/// By [`Lane`]: what the links may owe beyond their windows. With it an idle link earns a window.
+const ALLOWANCE_BYTES: [usize; 2] = [RESPONSE_TARGET_BYTES, 128 << 10];
+/// A request is for a quarter of the window, within these sizes, or for one item.
+const MIN_REQUEST_BYTES: usize = 64 << 10;
+const MAX_REQUEST_BYTES: usize = RESPONSE_TARGET_BYTES / 2;
+/// While any link owes a block, one with a queue gets no request for gossip for this long after its last request.
+const MAX_GOSSIP_YIELD: Duration = Duration::from_secs(1);
+const DRAIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// Per link.
+const MAX_OUTSTANDING_REQUESTS: usize = 256;
+/// A large response is far more often late than lost.
+const LARGE_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
+/// A request for gossip is not repeated. It is abandoned after this long, plus two response times.
+const GOSSIP_TIMEOUT: Duration = Duration::from_secs(6);
+/// Per interval, this many requests for less than `MIN_WINDOW_BYTES` of gossip are sent. Fewer and larger
+/// responses are cheaper to verify.
+const MAX_SMALL_GOSSIP_REQUESTS: usize = 2;
+/// Per link, and in equal shares for all links: 3 and 48 MiB. Blocks bring what is dropped.
+pub(crate) const MAX_LINK_GOSSIP_ENTRIES: usize = 1 << 16;
+const MAX_TOTAL_GOSSIP_ENTRIES: usize = 1 << 20;
+/// The ids of other requests of the chain count up from zero.
+const FIRST_REQUEST_ID: RequestId = 1 << (RequestId::BITS - 1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    /// For a block in the past of one that a certificate, a proposal or a requirement names.
+    Finality,
+    Block,
+    Gossip,
+}
+
+impl Need {
+    fn get_lane(self) -> Lane {
+        if self == Self::Gossip { Lane::Gossip } else { Lane::Blocks }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Item {
+    /// By its short id.
+    Transaction(u64),
+    Layout(Hash),
+    Body(Hash),
+}
+
+impl Item {
+    pub fn get_short_id(&self) -> Option<u64> {
+        if let Self::Transaction(short_id) = self { Some(*short_id) } else { None }
+    }
+
+    pub fn get_block_hash(&self) -> Option<Hash> {
+        if let Self::Layout(hash) | Self::Body(hash) = self { Some(*hash) } else { None }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Entry {
+    pub item: Item,
+    /// An estimate.
+    pub byte_count: u32,
+}
+
+/// What the queue asks of the node.
+pub(crate) trait FetchHost {
+    fn is_trusted(&self, connection: ConnectionId) -> bool;
+    /// Returns when the last frame arrived on `connection`.
+    fn get_receive_time(&self, connection: ConnectionId) -> Duration;
+    fn is_missing(&self, item: &Item, need: Need) -> bool;
+    /// Returns whether this node can verify more gossip from a link. One that `is_idle` owes nothing.
+    fn accepts_gossip(&mut self, connection: ConnectionId, is_idle: bool) -> bool;
+    fn send_request(&mut self, connection: ConnectionId, id: RequestId, request: Request);
+}
+
+/// A request whose response has arrived.
+pub(crate) struct AnsweredRequest {
+    pub need: Need,
+    /// The leading items that the response covers. The others are queued again.
+    pub items: Vec<Item>,
+    /// The items count as owed until this is dropped.
+    _token: Arc<RequestToken>,
+}
+
+/// A part of the shared allowance.
+struct Loan {
+    id: RequestId,
+    lane: Lane,
+    is_trusted: bool,
+    byte_count: usize,
+    expires_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct FetchQueue {
+    links: BTreeMap<ConnectionId, Link>,
+    owed_items: OwedItems,
+    /// Oldest first. A loan ends with its request, or after `MAX_DEFERRAL`.
+    loans: VecDeque<Loan>,
+    wakeups: Wakeups,
+    /// The links that wait for the allowance, or for [`FetchHost::accepts_gossip`].
+    blocked_links: BTreeSet<ConnectionId>,
+    request_count: RequestId,
+    small_gossip_interval: Duration,
+    /// The end of the current interval, and its small requests for gossip.
+    small_gossip_requests: (Duration, usize),
+}
+
+fn create_request(entries: &[Entry]) -> Request {
+    let short_ids = entries.iter().filter_map(|entry| entry.item.get_short_id()).collect();
+    let hashes = entries.iter().filter_map(|entry| entry.item.get_block_hash()).collect();
+    match entries.first().map(|entry| entry.item) {
+        None | Some(Item::Transaction(_)) => Request::Transactions { short_ids },
+        Some(Item::Layout(_)) => Request::Layouts { hashes },
+        Some(Item::Body(_)) => Request::Bodies { hashes },
+    }
+}
+
+impl FetchQueue {
+    pub fn new(small_gossip_interval: Duration) -> Self {
+        Self { small_gossip_interval, ..Self::default() }
+    }
+
+    /// Returns when [`Self::run_pass`] has something to do.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.wakeups.get_deadline()
+    }
+
+    pub fn is_owed(&self, item: &Item) -> bool {
+        self.owed_items.get(item).is_some_and(|token| token.strong_count() > 0)
+    }
+
+    /// Returns whether something that `connection` has offered for a block waits for its request.
+    pub fn has_block_entries(&self, connection: ConnectionId) -> bool {
+        let queues = self
+            .links
+            .get(&connection)
+            .map_or(&[][..], |link| &link.queues[..Need::Gossip as usize]);
+        queues.iter().any(|queue| queue.count_entries() > 0)
+    }
+
+    /// Returns the time that the last response on `connection` took, or zero before the first.
+    pub fn get_response_time(&self, connection: ConnectionId) -> Duration {
+        self.links.get(&connection).map_or(Duration::ZERO, |link| link.window.get_response_time())
+    }
+
+    /// Records that `connection` offers `entries`.
+    pub fn add_entries(
+        &mut self,
+        now: Duration,
+        (connection, need): (ConnectionId, Need),
+        entries: impl IntoIterator<Item = Entry>,
+    ) {
+        let share = MAX_LINK_GOSSIP_ENTRIES.min(MAX_TOTAL_GOSSIP_ENTRIES / (self.links.len() + 1));
+        // A new link overtakes none.
+        let link = self
+            .links
+            .entry(connection)
+            .or_insert_with(|| Link { requested_at: now, ..Link::default() });
+        let queue = &mut link.queues[need as usize];
+        let old_count = queue.count_entries();
+        let limit = if need == Need::Gossip { share.saturating_sub(old_count) } else { usize::MAX };
+        queue.unrequested.extend(entries.into_iter().take(limit));
+        if queue.count_entries() > old_count {
+            self.wakeups.wake_link(connection, Duration::ZERO);
+        }
+    }
+
+    /// Forgets what `connection` has offered for blocks. Its outstanding requests remain.
+    pub fn remove_block_entries(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.queues[..Need::Gossip as usize].fill_with(Default::default);
+            self.wakeups.wake_link(connection, Duration::ZERO);
+        }
+    }
+
+    /// Records that `byte_count` bytes of a block that `connection` offers have arrived and match their header.
+    pub fn postpone_link(&mut self, now: Duration, connection: ConnectionId, byte_count: usize) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            let response_bytes =
+                RESPONSE_TARGET_BYTES.max(link.window.get_window_bytes(Lane::Blocks));
+            let (delay, share) =
+                (link.window.get_postponement(), byte_count as f64 / response_bytes as f64);
+            link.postponed_until =
+                (link.postponed_until.max(now) + delay.mul_f64(share)).min(now + delay);
+        }
+    }
+
+    /// Makes the links due that wait for the allowance or for [`FetchHost::accepts_gossip`].
+    pub fn wake_blocked_links(&mut self) {
+        self.wakeups.wake_links(mem::take(&mut self.blocked_links));
+    }
+
+    /// Makes the links due that may wait for an item which is no longer owed.
+    pub fn wake_deferred_links(&mut self) {
+        let is_deferred = |link: &Link| link.queues.iter().any(|it| it.hedge_at.is_some());
+        self.wakeups.wake_links(self.links.iter().filter(|it| is_deferred(it.1)).map(|it| *it.0));
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.owed_items.retain(|_, token| token.strong_count() > 0);
+        self.owed_items.shrink_to(2 * self.owed_items.len());
+        for queue in self.links.values_mut().flat_map(|link| &mut link.queues) {
+            if queue.count_entries() == 0 {
+                *queue = Default::default();
+            }
+        }
+        self.wake_blocked_links();
+    }
+
+    pub fn remove_peer(&mut self, connection: ConnectionId) {
+        let requests = self.links.remove(&connection).map(|link| link.requests).unwrap_or_default();
+        requests.keys().for_each(|id| self.return_loan(*id));
+        if !requests.is_empty() {
+            self.wake_deferred_links();
+        }
+        self.wakeups.remove_peer(connection);
+        self.blocked_links.remove(&connection);
+    }
+
+    fn return_loan(&mut self, id: RequestId) {
+        if let Some(index) = self.loans.iter().position(|loan| loan.id == id) {
+            self.loans.remove(index);
+            self.wake_blocked_links();
+        }
+    }
+
+    /// Takes a response of `byte_count` bytes that covers `item_count` items, or all if that is zero. Returns
+    /// `None` unless it is the first to the outstanding request `id`.
+    pub fn accept_response(
+        &mut self,
+        now: Duration,
+        (connection, id): (ConnectionId, RequestId),
+        (item_count, byte_count): (usize, usize),
+    ) -> Option<AnsweredRequest> {
+        let link = self.links.get_mut(&connection)?;
+        let mut request = link.requests.remove(&id)?;
+        let RequestToken { need, requested_at, .. } = *request.token;
+        let byte_count = (!request.entries.is_empty()).then_some(byte_count);
+        link.window.record_response(
+            (requested_at, now),
+            (byte_count, need.get_lane()),
+            request.was_idle,
+        );
+        if (1..request.entries.len()).contains(&item_count) {
+            for entry in request.entries.drain(item_count..).rev() {
+                self.owed_items.remove(&entry.item);
+                link.queues[need as usize].unrequested.push_front(entry);
+            }
+        }
+        let is_late = link.window.is_congested(Lane::Blocks);
+        // Links that have all delivered one body late must not all repeat the next.
+        if let Some(byte_count) = byte_count.filter(|_| need != Need::Gossip && is_late) {
+            self.postpone_link(now, connection, byte_count);
+        }
+        self.return_loan(id);
+        if need != Need::Gossip {
+            self.wake_blocked_links();
+        }
+        self.wakeups.wake_link(connection, Duration::ZERO);
+        let items = request.entries.iter().map(|entry| entry.item).collect();
+        Some(AnsweredRequest { need, items, _token: request.token })
+    }
+
+    /// Sends the requests that are due. Returns the links whose requests for blocks have timed out.
+    pub fn run_pass(&mut self, now: Duration, host: &mut impl FetchHost) -> Vec<ConnectionId> {
+        while self.loans.pop_front_if(|loan| loan.expires_at <= now).is_some() {
+            self.wake_blocked_links();
+        }
+        let mut connections = self.wakeups.take_due_links(now);
+        connections.retain(|connection| self.links.contains_key(connection));
+        connections.sort_by_cached_key(|id| (!host.is_trusted(*id), self.links[id].requested_at));
+        let failed_links =
+            connections.iter().copied().filter(|id| self.apply_timeouts(now, host, *id));
+        let failed_links = Vec::from_iter(failed_links);
+        for &connection in &connections {
+            // Links end their pauses at different times, so a link's next request may find a queue again.
+            let link = &self.links[&connection];
+            let is_busy =
+                link.queues[Need::Gossip as usize].count_entries() > 0 || link.requests.len() > 1;
+            if now < link.window.get_drain_deadline()
+                && is_busy
+                && link.requests.len() < MAX_OUTSTANDING_REQUESTS
+            {
+                let probe_at = link.requested_at + DRAIN_PROBE_INTERVAL;
+                if self.wakeups.has_reached(now, connection, probe_at) {
+                    self.send_probe(now, host, connection);
+                    self.wakeups.wake_link(connection, now + DRAIN_PROBE_INTERVAL);
+                }
+            }
+        }
+        for need in [Need::Finality, Need::Block, Need::Gossip] {
+            // A link that is blocked gets no request for a lesser need.
+            connections.retain(|connection| {
+                let is_blocked = !self.fill_window(now, host, (*connection, need));
+                let link = &self.links[connection];
+                let deadlines = link.requests.values().map(|request| request.deadline);
+                if let Some(time) = deadlines.chain(link.queues[need as usize].hedge_at).min() {
+                    self.wakeups.wake_link(*connection, time);
+                }
+                !is_blocked
+            });
+        }
+        failed_links
+    }
+
+    /// Repeats or abandons the late requests of `connection`. Returns whether it has abandoned one for blocks.
+    fn apply_timeouts(
+        &mut self,
+        now: Duration,
+        host: &mut impl FetchHost,
+        connection: ConnectionId,
+    ) -> bool {
+        let link = self.links.get_mut(&connection).expect("the pass has found the link");
+        link.window.advance_time(now);
+        let abandoned = Vec::from_iter(link.requests.extract_if(.., |id, request| {
+            let RequestToken { need, requested_at, .. } = *request.token;
+            if now < request.deadline
+                || need == Need::Gossip
+                || now >= requested_at + REQUEST_TIMEOUT
+            {
+                return now >= request.deadline;
+            }
+            // A large response holds up its link's later frames, and a second copy would feed the
+            // congestion that delays it.
+            let (age, is_large) = (now - requested_at, request.byte_count > MIN_WINDOW_BYTES);
+            let is_lost =
+                !is_large || host.get_receive_time(connection) + RETRANSMIT_DELAY * 2 >= now;
+            if is_lost {
+                host.send_request(connection, *id, create_request(&request.entries));
+            }
+            let delay = if is_lost { age.min(LARGE_RETRANSMIT_DELAY) } else { RETRANSMIT_DELAY };
+            request.deadline = (now + delay).min(requested_at + REQUEST_TIMEOUT);
+            false
+        }));
+        abandoned.iter().any(|(_, request)| request.token.need != Need::Gossip)
+    }
+
+    /// Requests entries of `need` from `connection`. Returns false if one remains that does not fit.
+    fn fill_window(
+        &mut self,
+        now: Duration,
+        host: &mut impl FetchHost,
+        (connection, need): (ConnectionId, Need),
+    ) -> bool {
+        let (lane, is_trusted) = (need.get_lane(), host.is_trusted(connection));
+        let create_token = || RequestToken { connection, need, is_trusted, requested_at: now };
+        let mut has_borrowed = false;
+        let is_complete = loop {
+            let link = self.links.get_mut(&connection).expect("the pass has found the link");
+            let is_missing = |item: &Item, need| host.is_missing(item, need);
+            let Some(first) = link.peek_entry(&create_token(), &self.owed_items, &is_missing)
+            else {
+                break true;
+            };
+            let Some(space) = self.find_space(now, host, &create_token(), first) else {
+                break false;
+            };
+            has_borrowed |= space.is_borrowed;
+            self.request_entries(host, Arc::new(create_token()), space);
+        };
+        let link = self.links.get_mut(&connection).expect("the pass has found the link");
+        link.small_gossip_at.take_if(|_| is_complete && need == Need::Gossip);
+        let blocked_at = &mut link.blocked_times[lane as usize];
+        if is_complete && need != Need::Finality {
+            *blocked_at = None;
+        } else if has_borrowed {
+            *blocked_at = blocked_at.map(|_| now);
+            self.wakeups.wake_link(connection, now + link.window.get_hedge_delay(lane));
+        }
+        is_complete
+    }
+
+    /// Returns the space for a request that starts with `first`, or else arranges the link's wakeup.
+    fn find_space(
+        &mut self,
+        now: Duration,
+        host: &mut impl FetchHost,
+        &RequestToken { connection, need, is_trusted, .. }: &RequestToken,
+        first: Entry,
+    ) -> Option<Space> {
+        let link = self.links.get(&connection)?;
+        let yields_until = link.requested_at + MAX_GOSSIP_YIELD;
+        if need == Need::Gossip
+            && now < yields_until
+            && link.window.has_queue()
+            && self.links.values().any(Link::owes_blocks)
+        {
+            self.blocked_links.insert(connection);
+            self.wakeups.wake_link(connection, yields_until);
+            return None;
+        }
+        let link = self.links.get_mut(&connection)?;
+        let (lane, is_gossip) = (need.get_lane(), need == Need::Gossip);
+        let is_idle = if is_gossip { link.is_idle() } else { !link.owes_blocks() };
+        let may_drain = is_gossip || !is_idle && need != Need::Finality;
+        if link.requests.len() >= MAX_OUTSTANDING_REQUESTS
+            || may_drain
+                && !self.wakeups.has_reached(now, connection, link.window.get_drain_deadline())
+        {
+            return None;
+        }
+        if is_gossip && !host.accepts_gossip(connection, is_idle) {
+            self.blocked_links.insert(connection);
+            return None;
+        }
+        let later_entries = link.queues[need as usize].unrequested.iter();
+        let mut byte_count = first.byte_count as usize;
+        let is_small_gossip = is_gossip
+            && later_entries.skip(1).all(|entry| {
+                byte_count += entry.byte_count as usize;
+                byte_count < MIN_WINDOW_BYTES
+            })
+            && byte_count < MIN_WINDOW_BYTES;
+        let (interval_end, small_count) = &mut self.small_gossip_requests;
+        if now >= *interval_end {
+            (*interval_end, *small_count) = (now + self.small_gossip_interval, 0);
+        }
+        // The wait also lets a push of the same transactions arrive.
+        if is_small_gossip
+            && (now < *link.small_gossip_at.get_or_insert(*interval_end)
+                || *small_count == MAX_SMALL_GOSSIP_REQUESTS)
+        {
+            self.wakeups.wake_link(connection, *interval_end);
+            return None;
+        }
+
+        let window_bytes = link.window.get_window_bytes(lane);
+        let request_bytes = (window_bytes / 4).clamp(MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+        let free_bytes = window_bytes.saturating_sub(link.count_owed_bytes(lane, false));
+        // Trusted links count only their own class, and gossip counts both lanes.
+        let is_counted =
+            |loan: &&Loan| loan.is_trusted >= is_trusted && (is_gossip || loan.lane == lane);
+        let borrowed_bytes: usize =
+            self.loans.iter().filter(is_counted).map(|loan| loan.byte_count).sum();
+        let (allowance, own_bytes) =
+            (ALLOWANCE_BYTES[lane as usize], link.count_owed_bytes(lane, true));
+        let (byte_count, is_borrowed) = if first.byte_count as usize <= free_bytes {
+            (free_bytes, false)
+        } else if !is_idle && (own_bytes >= allowance || link.window.is_congested(lane)) {
+            return None;
+        } else if borrowed_bytes < allowance {
+            (allowance - borrowed_bytes.max(own_bytes), true)
+        } else {
+            self.blocked_links.insert(connection);
+            let blocked_at = *link.blocked_times[lane as usize].get_or_insert(now);
+            let deferred_at = link.queues[need as usize].get_deferral_time().unwrap_or(now);
+            let overdue_at = (blocked_at.min(deferred_at) + link.window.get_hedge_delay(lane))
+                .max(link.get_postponed_time(lane));
+            if !self.wakeups.has_reached(now, connection, overdue_at) || is_gossip && !is_idle {
+                return None;
+            }
+            (if is_gossip { MIN_WINDOW_BYTES } else { allowance - own_bytes }, true)
+        };
+        *small_count += usize::from(is_small_gossip);
+        link.small_gossip_at.take_if(|_| is_gossip);
+        Some(Space { byte_count: byte_count.min(request_bytes), is_borrowed })
+    }
+
+    /// Sends one request for the link's next entry, and for those of its kind after it that fit `space`.
+    fn request_entries(
+        &mut self,
+        host: &mut impl FetchHost,
+        token: Arc<RequestToken>,
+        space: Space,
+    ) {
+        let RequestToken { connection, need, is_trusted, requested_at: now } = *token;
+        let link = self.links.get_mut(&connection).expect("the pass has found the link");
+        let (mut entries, mut byte_count) = (Vec::<Entry>::new(), 0);
+        let is_missing = |item: &Item, need| host.is_missing(item, need);
+        while entries.len() < MAX_MESSAGE_TRANSACTIONS
+            && let Some(entry) = link.peek_entry(&token, &self.owed_items, &is_missing)
+            && entries.first().is_none_or(|first| {
+                mem::discriminant(&first.item) == mem::discriminant(&entry.item)
+                    && byte_count + entry.byte_count as usize <= space.byte_count
+            })
+        {
+            link.queues[need as usize].remove_peeked();
+            self.owed_items.insert(entry.item, Arc::downgrade(&token));
+            byte_count += entry.byte_count as usize;
+            entries.push(entry);
+        }
+        // A large response cannot tell latency from a low rate, so an empty one precedes it.
+        if need != Need::Gossip && link.is_idle() && byte_count > MIN_WINDOW_BYTES {
+            self.send_probe(now, host, connection);
+        }
+        let id = self.send_request(host, token, entries, space.is_borrowed);
+        let (lane, expires_at) = (need.get_lane(), now + MAX_DEFERRAL);
+        self.loans.extend(space.is_borrowed.then_some(Loan {
+            id,
+            lane,
+            is_trusted,
+            byte_count,
+            expires_at,
+        }));
+    }
+
+    /// Sends an empty request, which measures the round trip.
+    fn send_probe(&mut self, now: Duration, host: &mut impl FetchHost, connection: ConnectionId) {
+        let token =
+            RequestToken { connection, need: Need::Gossip, is_trusted: false, requested_at: now };
+        self.send_request(host, token.into(), Vec::new(), false);
+    }
+
+    fn send_request(
+        &mut self,
+        host: &mut impl FetchHost,
+        token: Arc<RequestToken>,
+        entries: Vec<Entry>,
+        is_borrowed: bool,
+    ) -> RequestId {
+        let RequestToken { connection, need, requested_at: now, .. } = *token;
+        let link = self.links.get_mut(&connection).expect("the pass has found the link");
+        let byte_count = entries.iter().map(|entry| entry.byte_count as usize).sum();
+        let delay = match need {
+            _ if entries.is_empty() => REQUEST_TIMEOUT,
+            Need::Gossip => GOSSIP_TIMEOUT,
+            _ if byte_count > MIN_WINDOW_BYTES => LARGE_RETRANSMIT_DELAY,
+            _ => RETRANSMIT_DELAY,
+        };
+        let deadline = now + REQUEST_TIMEOUT.min(delay + 2 * link.window.get_response_time());
+        let (id, was_idle) = (FIRST_REQUEST_ID | self.request_count, link.is_idle());
+        self.request_count = self.request_count.wrapping_add(1);
+        host.send_request(connection, id, create_request(&entries));
+        link.requests.insert(
+            id,
+            OutstandingRequest { token, entries, byte_count, is_borrowed, was_idle, deadline },
+        );
+        link.requested_at = now;
+        id
+    }
+}
+
+/// What the next request of a link may ask for.
+struct Space {
+    byte_count: usize,
+    is_borrowed: bool,
+}

@@ -1,0 +1,167 @@
+//! The queue against a model of links that share one downlink.
+
+use std::collections::HashSet;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+struct Host {
+    received_items: HashSet<Item>,
+    requests: Vec<(ConnectionId, RequestId, Request)>,
+}
+
+impl FetchHost for Host {
+    fn is_trusted(&self, _: ConnectionId) -> bool {
+        false
+    }
+
+    fn get_receive_time(&self, _: ConnectionId) -> Duration {
+        Duration::ZERO
+    }
+
+    fn is_missing(&self, item: &Item, _: Need) -> bool {
+        !self.received_items.contains(item)
+    }
+
+    fn accepts_gossip(&mut self, _: ConnectionId, _: bool) -> bool {
+        true
+    }
+
+    fn send_request(&mut self, connection: ConnectionId, id: RequestId, request: Request) {
+        self.requests.push((connection, id, request));
+    }
+}
+
+struct Model {
+    queue: FetchQueue,
+    host: Host,
+    now: Duration,
+    bytes_per_second: f64,
+    item_bytes: u32,
+    /// By link. One without a round trip answers nothing.
+    round_trips: Vec<Option<Duration>>,
+    idle_at: Duration,
+    /// The item count of each response, by its time of arrival.
+    responses: BTreeMap<(Duration, ConnectionId, RequestId), usize>,
+    received_count: usize,
+    item_count: u64,
+}
+
+impl Model {
+    fn new(round_trips: Vec<Option<Duration>>, bytes_per_second: f64, item_bytes: u32) -> Self {
+        let (host, now, idle_at, responses, received_count, item_count) = Default::default();
+        let queue = FetchQueue::new(Duration::from_millis(100));
+        Self {
+            queue,
+            host,
+            now,
+            bytes_per_second,
+            item_bytes,
+            round_trips,
+            idle_at,
+            responses,
+            received_count,
+            item_count,
+        }
+    }
+
+    /// Every link offers a new item.
+    fn offer_item(&mut self, need: Need) -> Item {
+        self.item_count += 1;
+        let entry = Entry { item: Item::Transaction(self.item_count), byte_count: self.item_bytes };
+        for index in 0..self.round_trips.len() {
+            self.queue.add_entries(self.now, (ConnectionId(index as u64), need), [entry]);
+        }
+        entry.item
+    }
+
+    fn get_queue_delay(&self) -> Duration {
+        self.idle_at.saturating_sub(self.now)
+    }
+
+    fn run_step(&mut self) {
+        self.now += STEP;
+        for ((_, connection, id), count) in
+            self.responses.extract_if(.., |key, _| key.0 <= self.now)
+        {
+            let size = (count, count * self.item_bytes as usize);
+            let request = self.queue.accept_response(self.now, (connection, id), size);
+            self.host.received_items.extend(request.into_iter().flat_map(|it| it.items));
+            self.received_count += count;
+        }
+        self.queue.run_pass(self.now, &mut self.host);
+        for (connection, id, request) in self.host.requests.drain(..) {
+            let Request::Transactions { short_ids: ids } = request else {
+                unreachable!("only transactions are offered")
+            };
+            let Some(round_trip) = self.round_trips[connection.0 as usize] else { continue };
+            let byte_count = ids.len() as f64 * f64::from(self.item_bytes);
+            self.idle_at = self.idle_at.max(self.now)
+                + Duration::from_secs_f64(byte_count / self.bytes_per_second);
+            self.responses.insert((self.idle_at + round_trip, connection, id), ids.len());
+        }
+    }
+}
+
+#[test]
+fn endless_gossip_fills_a_shared_downlink_with_a_bounded_queue_and_few_duplicates() {
+    for seed in 0..24 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let draw_round_trip = |_| Some(Duration::from_millis(rng.random_range(1..300)));
+        let round_trips = Vec::from_iter((0..[1, 3, 8][seed as usize % 3]).map(draw_round_trip));
+        let (link_count, rate) = (round_trips.len(), [3e5, 2e6, 2e7][rng.random_range(0..3)]);
+        let mut model = Model::new(round_trips, rate, (rate / 200.0) as u32);
+        let (mut max_delay, mut mean_delay) = (Duration::ZERO, Duration::ZERO);
+        // 120 s at twice the capacity.
+        for _ in 0..24_000 {
+            (0..2).for_each(|_| _ = model.offer_item(Need::Gossip));
+            model.run_step();
+            max_delay = max_delay.max(model.get_queue_delay());
+            mean_delay += model.get_queue_delay() / 24_000;
+        }
+        let unique_count = model.host.received_items.len();
+        let fixed_bytes = ALLOWANCE_BYTES[Lane::Gossip as usize] + link_count * MIN_WINDOW_BYTES;
+        let limit = Duration::from_secs_f64(0.25 + fixed_bytes as f64 / rate);
+        assert!(mean_delay < limit, "seed {seed}: the mean delay is {mean_delay:?}");
+        // After a drain the links request their windows at once, which adds the longest round trip.
+        assert!(max_delay < limit + Duration::from_millis(400), "seed {seed}: {max_delay:?}");
+        assert!(unique_count > 20_000, "seed {seed}: {unique_count} of 24,000 items arrived");
+        assert!(model.received_count < unique_count * 101 / 100, "seed {seed}");
+    }
+}
+
+#[test]
+fn block_overtakes_a_backlog_of_gossip() {
+    let mut model = Model::new(vec![Some(Duration::from_millis(100)); 3], 1e6, 10_000);
+    (0..10_000).for_each(|_| _ = model.offer_item(Need::Gossip));
+    for _ in 0..50 {
+        let (item, offered_at) = (model.offer_item(Need::Block), model.now);
+        while model.host.is_missing(&item, Need::Block) {
+            model.run_step();
+        }
+        assert!(
+            model.now - offered_at < Duration::from_millis(700),
+            "{:?}",
+            model.now - offered_at
+        );
+    }
+}
+
+#[test]
+fn no_number_of_silent_links_delays_an_item_by_more_than_two_deferrals() {
+    for (silent_count, need) in [(1, Need::Block), (300, Need::Block), (300, Need::Gossip)] {
+        let mut round_trips = vec![None; silent_count];
+        round_trips.push(Some(Duration::from_millis(100)));
+        let mut model = Model::new(round_trips, 1e8, 100_000);
+        let items = Vec::from_iter((0..100).map(|_| model.offer_item(need)));
+        while items.iter().any(|item| model.host.is_missing(item, need)) {
+            model.run_step();
+            assert!(model.now < Duration::from_secs(8), "{silent_count} links, {need:?}");
+        }
+    }
+}
