@@ -9,7 +9,7 @@ use std::{
 use borsh::BorshSerialize;
 use pawl_certificate::{Committee, Hash, PublicKey, SignatureScheme, hash_value};
 use pawl_peers::{
-    ConnectionId, LEASE_DURATION,
+    ConnectionId, LEASE_DURATION, Peer,
     lease::{SignedLease, get_seats, is_lease_weight},
 };
 
@@ -90,6 +90,9 @@ pub(super) struct Requester {
     scheduled_at: Option<Duration>,
     /// When the newest batch was sent, on the clock of leases.
     batch_sent_at: Duration,
+    /// Whether a member has answered since the last urgent request. Until then, bootstrap peers are asked
+    /// too. Each passes the request on after its scheduled batch, at the cost of another round.
+    has_member_answer: bool,
     /// Until this time each proof is verified on arrival, so that no forged one ends the search for peers.
     eager_until: Duration,
     batches: BTreeMap<Hash, SentBatch>,
@@ -109,6 +112,7 @@ impl Requester {
             stage: Stage::default(),
             scheduled_at: None,
             batch_sent_at: Duration::ZERO,
+            has_member_answer: false,
             eager_until: Duration::ZERO,
             batches: BTreeMap::new(),
             has_new_answer: false,
@@ -187,6 +191,7 @@ impl Requester {
             self.renew_at = *now + MIN_RENEWAL_INTERVAL;
         }
         if is_urgent {
+            self.has_member_answer = false;
             self.add_demand(context, Demand::OWN);
         }
         // A tick that is late for the scheduled time must not skip that request.
@@ -288,11 +293,18 @@ impl Requester {
         }
         let age = peers.get_leases().get_claimed_age(*lease_time);
         if collector.is_none() || age.is_none_or(|age| age > LEASE_DURATION) {
-            for (connection, peer) in peers.iter() {
+            let sources = || {
+                peers.iter().filter(|(connection, peer)| {
+                    peer.is_trusted
+                        && peer.own_subscription.finality
+                        && Some(*connection) != sole_source
+                })
+            };
+            let asks_only_members =
+                self.has_member_answer && sources().any(|(_, peer)| is_member(context, peer));
+            for (connection, peer) in sources() {
                 let route = Route::Link(connection);
-                if peer.is_trusted
-                    && peer.own_subscription.finality
-                    && Some(connection) != sole_source
+                if (!asks_only_members || is_member(context, peer))
                     && answers.insert(route, AnswerState::Awaited).is_none()
                 {
                     outbox.push_message(route, LeaseProofMessage::Request { hash, hop_count });
@@ -322,6 +334,8 @@ impl Requester {
                 else {
                     continue;
                 };
+                let peer = route.get_link().and_then(|link| context.peers.get(link));
+                self.has_member_answer |= peer.is_some_and(|peer| is_member(context, peer));
                 let (proof, root) = (answer.proof.clone(), answer.compute_root());
                 let lease =
                     Arc::new(SignedLease::new(proof, root, committee.clone(), scheme.clone()));
@@ -383,4 +397,8 @@ impl Requester {
             }
         }
     }
+}
+
+fn is_member<M>(context: &Context<M>, peer: &Peer) -> bool {
+    peer.signer.is_some_and(|key| context.checkpoints.is_member(&key))
 }

@@ -121,6 +121,8 @@ fn count_batches(seed: u64, wrong_clock_count: usize) -> [usize; 2] {
     const WIDE_NODE_COUNT: usize = 90;
     let mut config = Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(2));
     config.nodes.resize(WIDE_NODE_COUNT, NodeConfig::create_observer());
+    // The bootstrap nodes are then observers.
+    config.nodes.reverse();
     config.nodes.iter_mut().for_each(|node| node.block_rate = 2.0 / WIDE_NODE_COUNT as f64);
     (config.traffic.deposits_per_second, config.parameters.term_length) = (0.0, 3600);
     (config.seed, config.site_delays) = (seed, vec![vec![Duration::from_millis(100)]]);
