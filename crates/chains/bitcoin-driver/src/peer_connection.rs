@@ -33,6 +33,9 @@ const COMMAND_RANGE: std::ops::Range<usize> = 4..16;
 const LENGTH_RANGE: std::ops::Range<usize> = 16..20;
 /// Holds the largest `inv`, of 50,000 entries.
 const MAX_PAYLOAD_BYTES: usize = 2 << 20;
+/// A node announces this many transactions per pass of its message thread, which then sleeps for 100 ms unless a
+/// message arrives.
+const FULL_ANNOUNCEMENT_COUNT: usize = 35;
 /// A block is written in parts of this size, each of which counts as activity.
 const BLOCK_PART_BYTES: usize = 64 << 10;
 /// The `bitcoin` crate cannot decode every message of every chain, so all others are skipped.
@@ -170,6 +173,9 @@ impl PeerConnection {
                             Inventory::Transaction(id) => announcement.transactions.push(id),
                             _ => {}
                         }
+                    }
+                    if announcement.transactions.len() >= FULL_ANNOUNCEMENT_COUNT {
+                        self.send_message(NetworkMessage::Ping(0)).await?;
                     }
                     return Ok(announcement);
                 }

@@ -21,7 +21,7 @@ use crate::{
 const NOT_FOUND_CODE: i32 = -5;
 /// In coins per 1,000 bytes. Zero means no limit, but Litecoin Core 0.21.2 then allows an MWEB transaction only
 /// the fee for its MWEB weight, and so refuses each peg-in and peg-out.
-const LITECOIN_MAX_FEE_RATE: u32 = 10_000;
+const MWEB_MAX_FEE_RATE: u32 = 10_000;
 /// The start of the message for `MAX_FEE_EXCEEDED`, which shares its code with other errors.
 const MAX_FEE_MESSAGE: &str = "Fee exceeds maximum";
 const TIP_METHOD: &str = "getblockchaininfo";
@@ -160,7 +160,7 @@ pub async fn execute_request(
             NodeResponse::Transactions(get_mempool_transactions(client, hashes).await?)
         }
         NodeRequest::SendTransactions(transactions) => {
-            NodeResponse::Sent(send_transactions(client, network, &transactions).await?)
+            NodeResponse::Sent(send_transactions(client, &transactions).await?)
         }
         NodeRequest::GetTemplate => NodeResponse::Template(get_template(client, network).await?),
         NodeRequest::Flush => {
@@ -186,15 +186,15 @@ async fn confirm_flush(client: &RpcClient) -> Result<(), CallError> {
 
 async fn send_transactions(
     client: &RpcClient,
-    network: Network,
     transactions: &[RawTransaction],
 ) -> Result<Vec<Option<Hash>>, CallError> {
     let send_batch = async |max_fee_rate: u32| {
-        let parameters = transactions.iter().map(|it| (const_hex::encode(&it.0), max_fee_rate));
+        // With a limit, the node validates a transaction twice.
+        let get_rate = |it: &RawTransaction| if it.has_mweb_part() { max_fee_rate } else { 0 };
+        let parameters = transactions.iter().map(|it| (const_hex::encode(&it.0), get_rate(it)));
         client.call_batch::<NodeHash>("sendrawtransaction", Vec::from_iter(parameters)).await
     };
-    let mut results =
-        send_batch(if network.is_litecoin() { LITECOIN_MAX_FEE_RATE } else { 0 }).await?;
+    let mut results = send_batch(MWEB_MAX_FEE_RATE).await?;
     // A transfer inside MWEB has a virtual size of zero, so only a rate of zero can lift its limit.
     if results.iter().any(|it| matches!(it, Err(CallError::Refused { message, .. }) if message.starts_with(MAX_FEE_MESSAGE))) {
         let retry_results = send_batch(0).await?;

@@ -235,7 +235,7 @@ impl RawTransaction {
     }
 
     /// Reads only the flag byte, which follows the version and an empty list of inputs.
-    pub(crate) fn has_mweb_part(&self) -> bool {
+    pub fn has_mweb_part(&self) -> bool {
         matches!(self.0.get(4..6), Some([0, flags]) if flags & MWEB_FLAG != 0)
     }
 
