@@ -6,13 +6,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Checkpoint, Hash, Receipt, compute_receipts_root,
+    Address, Amount, Checkpoint, Hash, Receipt, compute_receipts_root,
     merkle::{MerkleTree, compute_root},
 };
-use pawl_store::{Batch, StoreError, StoreReader, StoreResult, Table};
+use pawl_store::{Batch, StoreError, StoreReader, StoreResult, Table, decode_value};
 
 /// A power of 2. A chunk has about 110 kB.
 pub const CHUNK_LENGTH: usize = 1024;
+/// Starts a chunk that is a list of [`OutputGroup`]. A list of receipts starts with its length, which is less.
+const GROUPED_MARKER: [u8; 4] = [u8::MAX; 4];
 
 /// Where a transaction took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,44 @@ impl ChunkRoots {
     }
 }
 
+/// The consecutive receipts of one transaction's outputs, with their common fields stored once.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct OutputGroup {
+    transaction_hash: Hash,
+    sender: Address,
+    memo: String,
+    /// The index, recipient and amount of each.
+    outputs: Vec<(u32, Address, Amount)>,
+}
+
+impl OutputGroup {
+    fn into_receipts(self) -> impl Iterator<Item = Receipt> {
+        let Self { transaction_hash, sender, memo, outputs } = self;
+        outputs.into_iter().map(move |(index, recipient, amount)| Receipt {
+            transaction_hash,
+            sender,
+            recipient,
+            amount,
+            memo: memo.clone(),
+            output_index: Some(index),
+        })
+    }
+}
+
+/// Returns `None` unless each of `receipts` has an `output_index`.
+fn group_outputs(receipts: &[Receipt]) -> Option<Vec<OutputGroup>> {
+    let groups = receipts.chunk_by(|a, b| {
+        (a.transaction_hash, a.sender, &a.memo) == (b.transaction_hash, b.sender, &b.memo)
+    });
+    let create_group = |group: &[Receipt]| {
+        let outputs = group.iter().map(|it| Some((it.output_index?, it.recipient, it.amount)));
+        let outputs = outputs.collect::<Option<_>>()?;
+        let Receipt { transaction_hash, sender, memo, .. } = group[0].clone();
+        Some(OutputGroup { transaction_hash, sender, memo, outputs })
+    };
+    groups.map(create_group).collect()
+}
+
 fn create_chunk_key(checkpoint_height: u64, chunk_index: usize) -> Vec<u8> {
     [&checkpoint_height.to_be_bytes()[..], &(chunk_index as u32).to_be_bytes()].concat()
 }
@@ -58,7 +98,10 @@ pub fn write_receipts(
     assert_eq!(roots.0.len(), receipts.len().div_ceil(CHUNK_LENGTH));
     for (chunk_index, chunk) in receipts.chunks(CHUNK_LENGTH).enumerate() {
         let (table, key) = locate_chunk(checkpoint_height, chunk_index);
-        batch.put(table, &key, chunk);
+        match group_outputs(chunk) {
+            Some(groups) => batch.put(table, &key, &(GROUPED_MARKER, groups)),
+            None => batch.put(table, &key, chunk),
+        }
     }
     if roots.0.len() > 1 {
         batch.put(Table::ReceiptChunks, &create_chunk_key(checkpoint_height, 0), roots);
@@ -109,10 +152,16 @@ fn load_roots(store: &dyn StoreReader, checkpoint_height: u64) -> StoreResult<Ve
 
 fn load_chunk(store: &dyn StoreReader, height: u64, index: usize) -> StoreResult<Vec<Receipt>> {
     let (table, key) = locate_chunk(height, index);
-    match store.load(table, &key)? {
-        None if index > 0 => Err(StoreError::corrupt_row(table, &key, "it is missing")),
-        receipts => Ok(receipts.unwrap_or_default()),
-    }
+    let bytes = match store.get(table, &key)? {
+        Some(bytes) => bytes,
+        None if index > 0 => return Err(StoreError::corrupt_row(table, &key, "it is missing")),
+        None => return Ok(Vec::new()),
+    };
+    let Some(bytes) = bytes.strip_prefix(&GROUPED_MARKER) else {
+        return decode_value(table, &key, &bytes);
+    };
+    let groups: Vec<OutputGroup> = decode_value(table, &key, bytes)?;
+    Ok(groups.into_iter().flat_map(OutputGroup::into_receipts).collect())
 }
 
 pub fn load_receipts(store: &dyn StoreReader, checkpoint_height: u64) -> StoreResult<Vec<Receipt>> {
@@ -120,7 +169,7 @@ pub fn load_receipts(store: &dyn StoreReader, checkpoint_height: u64) -> StoreRe
     complete_receipts(store, checkpoint_height, first_chunk)
 }
 
-/// Appends the other chunks to `receipts`, which is a row of [`Table::Receipts`].
+/// Appends the other chunks to `receipts`, which is a row of [`Table::Receipts`] without output indexes.
 pub fn complete_receipts(
     store: &dyn StoreReader,
     checkpoint_height: u64,
@@ -193,7 +242,7 @@ pub fn iter_verified_receipts<'a>(
 
 #[cfg(test)]
 mod tests {
-    use pawl_certificate::{Address, Amount, hash_value, merkle::compute_path};
+    use pawl_certificate::{hash_value, merkle::compute_path};
     use pawl_store::{MemoryStore, Store};
 
     use super::*;
@@ -248,6 +297,30 @@ mod tests {
                 assert!(Table::ALL.iter().all(|it| store.scan(*it, &[], 1).unwrap().is_empty()));
             }
         }
+    }
+
+    #[test]
+    fn outputs_share_their_common_fields_and_ungrouped_ones_stay_readable() {
+        let receipts = Vec::from_iter((0..2 * CHUNK_LENGTH as u32).map(|index| Receipt {
+            transaction_hash: hash_value("transaction", &(index / 5)),
+            sender: Address([(index / 7) as u8; 32]),
+            recipient: Address([index as u8; 32]),
+            amount: Amount(index.into()),
+            memo: format!("{:0110}", index / 11),
+            output_index: Some(index % 5),
+        }));
+        let (store, mut batch) = (MemoryStore::default(), Batch::default());
+        write_receipts(HEIGHT, &receipts, &ChunkRoots::new(&receipts), &mut batch);
+        // As release 0.3.0 has written it.
+        let (table, key) = locate_chunk(HEIGHT, 1);
+        batch.put(table, &key, &receipts[CHUNK_LENGTH..]);
+        store.write(batch).unwrap();
+        assert_eq!(load_receipts(&store, HEIGHT).unwrap(), receipts);
+        let [grouped_bytes, ungrouped_bytes] = [0, 1].map(|index| {
+            let (table, key) = locate_chunk(HEIGHT, index);
+            store.get(table, &key).unwrap().unwrap().len()
+        });
+        assert!(grouped_bytes < ungrouped_bytes * 6 / 10, "{grouped_bytes} of {ungrouped_bytes}");
     }
 
     #[test]
