@@ -3,13 +3,13 @@
 use std::{fmt, ops::Range, sync::Arc};
 
 use bitcoin::{
-    Transaction, TxIn, VarInt,
+    BlockHash, Transaction, TxIn, VarInt,
     absolute::LockTime,
     consensus::{Decodable, encode},
     hashes::{Hash as _, sha256d},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_bitcoin_types::convert_hash;
+use pawl_bitcoin_types::{Network, convert_hash};
 use pawl_certificate::Hash;
 
 use crate::mweb::{list_block_inputs, list_kernel_hashes};
@@ -36,6 +36,17 @@ impl RawHeader {
 
     pub fn get_parent_hash(&self) -> Hash {
         convert_hash(sha256d::Hash::from_slice(&self.0[4..36]).expect("a hash has 32 bytes"))
+    }
+
+    /// Returns the hash that the proof of work of `network` compares with the target.
+    pub fn compute_work_hash(&self, network: Network) -> BlockHash {
+        if !network.is_litecoin() {
+            return self.decode().block_hash();
+        }
+        let parameters = scrypt::Params::new(10, 1, 1).expect("Litecoin's parameters are valid");
+        let mut digest = [0; 32];
+        scrypt::scrypt(&self.0, &self.0, &parameters, &mut digest).expect("the length is valid");
+        BlockHash::from_byte_array(digest)
     }
 
     pub fn decode(&self) -> bitcoin::block::Header {
@@ -99,6 +110,15 @@ impl RawBlock {
     /// Returns the ids of the outputs that the extension block spends.
     pub(crate) fn list_mweb_inputs(&self) -> Vec<Hash> {
         self.find_extension_block().and_then(list_block_inputs).unwrap_or_default()
+    }
+
+    /// Returns the byte ranges of the transactions that a mempool can have, or `None` if one is undecodable.
+    pub(crate) fn list_payment_ranges(&self) -> Option<Vec<Range<usize>>> {
+        let mut ranges = Vec::new();
+        let result = self.visit_transactions(|body, marker, range| {
+            ranges.extend((marker == Marker::Absent && !body.is_coinbase()).then_some(range));
+        });
+        result.ok().map(|()| ranges)
     }
 
     fn find_extension_block(&self) -> Option<&[u8]> {

@@ -30,7 +30,7 @@ pub use driver_interface::{
 };
 pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};
 pub use ledger::{COINBASE_MATURITY, StakeOutput, create_receipts};
-pub use links::{BitcoinMessage, Request, Response};
+pub use links::{BitcoinMessage, CompactBlock, Request, Response};
 pub use mirror::{BlockInfo, FinalBlockReader, read_body};
 pub use nodes::{MinedBlockResult, SubmissionId, TemplateGrant, TemplateRefusal};
 pub use pawl_bitcoin_types::{AddressError, Network, convert_hash, map_script, to_node_hash};
@@ -45,6 +45,8 @@ type Context = pawl_gadget::Context<BitcoinMessage>;
 enum Source {
     Node(NodeRole),
     Peer(pawl_peers::ConnectionId),
+    /// A peer's compact block. The peer may not have validated it, so a rejection is not held against it.
+    CompactBlock(pawl_peers::ConnectionId),
 }
 
 impl Source {

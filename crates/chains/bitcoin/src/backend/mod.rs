@@ -134,7 +134,7 @@ impl BitcoinBackend {
                 certified: CertifiedBlocks::new(now),
                 candidates: Candidates::default(),
                 downloader: Downloader::default(),
-                relay: BlockRelay::default(),
+                relay: BlockRelay::new(genesis.work_chain),
                 inbox: VecDeque::new(),
                 is_signer,
                 is_slice_due: false,

@@ -94,6 +94,24 @@ impl BitcoinBackend {
             BitcoinMessage::Announce { block, parent_hash } => {
                 downloader.handle_announcement(step, connection, block, parent_hash)
             }
+            BitcoinMessage::CompactBlock(compact) => {
+                let (tree, known) =
+                    (&step.mirror.tree, self.transactions.iter_known_transactions());
+                if step.certified.admits_uncertified(step.context)
+                    && let Some(block) = step.relay.compact.handle_block(
+                        step.context,
+                        tree,
+                        connection,
+                        compact,
+                        known,
+                    )
+                {
+                    step.candidates.add_block(Source::CompactBlock(connection), block);
+                }
+            }
+            BitcoinMessage::GetBlockParts { hash, part_indexes } => {
+                self.relay.compact.send_parts(context, connection, hash, &part_indexes)
+            }
             BitcoinMessage::Response { id, response } => {
                 downloader.handle_response(step, connection, id, response)?
             }
@@ -129,6 +147,7 @@ impl BitcoinBackend {
                 MINER_SOURCE => self.mined_blocks.record_rejection(reason),
                 Source::Peer(connection) if step.context.peers.get(connection).is_none() => {}
                 Source::Peer(connection) => self.downloader.record_rejection(now, connection),
+                Source::CompactBlock(_) => {}
                 Source::Node(_) => self.border.record_rejection(now),
             }
         }

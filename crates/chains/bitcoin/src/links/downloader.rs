@@ -211,9 +211,11 @@ impl Downloader {
         step.relay.record_peer_block(connection, block.hash);
         self.record_header(step, connection, (block, parent_hash));
         let has_parent = step.mirror.tree.find_parent(&parent_hash).is_some();
+        let is_in_transit = step.relay.compact.is_waiting_for_parts(&block.hash);
+        let ready_at = step.context.now + STATUS_DELAY * u32::from(is_in_transit);
         if !self.is_ignored(step.context, connection)
             && let Some(offer) =
-                self.add_offer(step.context.now, connection, block.hash, Some(block.height))
+                self.add_offer(ready_at, connection, block.hash, Some(block.height))
         {
             offer.path.extend(has_parent.then_some(block.hash));
         }

@@ -7,6 +7,7 @@ use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::{MESSAGE_COST, Message, RequestId, count_bytes};
 use pawl_peers::decode_list;
 
+use super::compact_block::{CompactBlock, MAX_COMPACT_PARTS};
 use crate::{RawBlock, RawHeader, RawTransaction, StakeProof};
 
 /// More than the blocks of one checkpoint.
@@ -69,6 +70,14 @@ pub enum BitcoinMessage {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_REQUESTED_TRANSACTIONS>")]
         Vec<RawTransaction>,
     ),
+    /// A large block, which the sender's node may not have validated yet.
+    CompactBlock(CompactBlock),
+    /// Asks for the compact block `hash` again, with the bytes of the parts at the ascending `part_indexes`.
+    GetBlockParts {
+        hash: Hash,
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_COMPACT_PARTS>")]
+        part_indexes: Vec<u16>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -102,6 +111,7 @@ impl BitcoinMessage {
             self,
             Self::Request { .. }
                 | Self::GetTemplate
+                | Self::GetBlockParts { .. }
                 | Self::GetMempool { .. }
                 | Self::GetTransactions(_)
         )

@@ -7,15 +7,15 @@ use pawl_gadget::Event;
 use pawl_peers::ConnectionId;
 use pawl_status::RefusedFork;
 
-use super::{BitcoinMessage, message::MAX_PUSHED_BLOCK_BYTES};
-use crate::{Context, RawBlock, Source, mirror::BlockTree};
+use super::{BitcoinMessage, CompactRelay, message::MAX_PUSHED_BLOCK_BYTES};
+use crate::{Context, Network, RawBlock, Source, mirror::BlockTree};
 
 const MAX_REFUSED_FORKS: usize = 16;
 /// The number of each peer's newest blocks that are not sent back to it.
 const REMEMBERED_BLOCK_COUNT: usize = 8;
 
-#[derive(Default)]
 pub(crate) struct BlockRelay {
+    pub compact: CompactRelay,
     peer_blocks: BTreeMap<ConnectionId, VecDeque<Hash>>,
     /// Oldest first.
     refused_forks: Vec<RefusedFork>,
@@ -24,6 +24,11 @@ pub(crate) struct BlockRelay {
 }
 
 impl BlockRelay {
+    pub fn new(network: Network) -> Self {
+        let (peer_blocks, refused_forks, refused_root) = Default::default();
+        Self { compact: CompactRelay::new(network), peer_blocks, refused_forks, refused_root }
+    }
+
     pub fn record_peer_block(&mut self, connection: ConnectionId, hash: Hash) {
         let hashes = self.peer_blocks.entry(connection).or_default();
         hashes.truncate(REMEMBERED_BLOCK_COUNT - 1);
@@ -35,8 +40,17 @@ impl BlockRelay {
     }
 
     /// Also records `source` as the first to deliver the new block `id`, for eviction (rule S12).
-    pub fn relay_block(&self, context: &mut Context, id: BlockId, block: RawBlock, source: Source) {
-        if let Source::Peer(connection) = source
+    pub fn relay_block(
+        &mut self,
+        context: &mut Context,
+        tree: &BlockTree,
+        id: BlockId,
+        block: RawBlock,
+        source: Source,
+    ) {
+        self.compact.bits = block.get_header().map(|header| header.decode().bits);
+        self.compact.relay_block(context, tree, &block, source);
+        if let Source::Peer(connection) | Source::CompactBlock(connection) = source
             && let Some(peer) = context.peers.get_mut(connection)
         {
             peer.block_delivered_at = Some(context.now);

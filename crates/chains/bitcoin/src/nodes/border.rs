@@ -130,10 +130,10 @@ impl BorderReader {
             self.read_at = step.context.now + RETRY_DELAY;
             return;
         }
-        blocks
-            .into_iter()
-            .map_while(|block| block)
-            .for_each(|it| step.candidates.add_block(SOURCE, it));
+        for block in blocks.into_iter().map_while(|block| block) {
+            step.relay.compact.relay_block(step.context, &step.mirror.tree, &block, SOURCE);
+            step.candidates.add_block(SOURCE, block);
+        }
     }
 
     /// Asks for what the certificates name. The node has it if its active chain does.

@@ -321,7 +321,7 @@ impl Enforcer {
             let skipped_count =
                 if imported.len() > MAX_RELAYED_BLOCKS { imported.len() - 1 } else { 0 };
             for (id, block, source) in imported.drain(skipped_count..) {
-                step.relay.relay_block(step.context, id, block, source);
+                step.relay.relay_block(step.context, &step.mirror.tree, id, block, source);
             }
         }
         Ok(())

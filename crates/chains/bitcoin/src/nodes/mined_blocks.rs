@@ -110,6 +110,7 @@ impl MinedBlocks {
             return Ok(false);
         };
         first.is_submitted = true;
+        step.relay.compact.relay_block(step.context, &step.mirror.tree, &first.block, MINER_SOURCE);
         step.candidates.add_block(MINER_SOURCE, first.block.clone());
         Ok(true)
     }

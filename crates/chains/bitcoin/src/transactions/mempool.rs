@@ -80,6 +80,11 @@ impl MempoolCache {
         self.copies.get(hash)
     }
 
+    /// Yields the oldest first.
+    pub fn iter_copies(&self) -> impl DoubleEndedIterator<Item = &RawTransaction> {
+        self.copies.values()
+    }
+
     /// Returns whether `hash` is new.
     pub fn add_hash(&mut self, hash: Hash) -> bool {
         self.hashes.len() < MAX_MEMPOOL_HASHES && self.hashes.insert(hash)

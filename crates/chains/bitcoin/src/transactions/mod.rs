@@ -34,7 +34,7 @@ use relay::TransactionRelay;
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
-    Context, NodeRole,
+    Context, NodeRole, RawTransaction,
     mirror::Mirror,
     nodes::{HistoryReader, Sessions},
 };
@@ -100,6 +100,11 @@ impl Transactions {
 
     pub fn get_deadline(&self) -> Option<Duration> {
         self.relay.get_deadline().into_iter().chain(self.submissions.retry_at).min()
+    }
+
+    /// Yields the transactions that a new block may have, the most likely first. Some come twice.
+    pub fn iter_known_transactions(&self) -> impl Iterator<Item = &RawTransaction> {
+        self.template.get_transactions().iter().chain(self.mempool.iter_copies().rev())
     }
 
     /// Returns the state of a transaction that is neither final nor mined.

@@ -88,7 +88,7 @@ impl TransactionRelay {
         self.reads.shift_remove(&ReadPurpose::Repair(source));
         match source {
             Source::Peer(connection) => self.for_peers.remove_queue(connection),
-            Source::Node(_) => self.for_border = TransactionQueue::default(),
+            _ => self.for_border = TransactionQueue::default(),
         }
     }
 

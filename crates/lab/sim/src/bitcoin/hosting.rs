@@ -59,7 +59,8 @@ impl SimulatedChain for BitcoinChain {
     fn get_message_name(message: &BitcoinMessage) -> &'static str {
         match message {
             BitcoinMessage::Block { .. } | BitcoinMessage::Announce { .. } => "announce",
-            BitcoinMessage::Request { .. } => "request",
+            BitcoinMessage::CompactBlock(_) => "compact_block",
+            BitcoinMessage::Request { .. } | BitcoinMessage::GetBlockParts { .. } => "request",
             BitcoinMessage::Response { .. } => "response",
             _ => "transactions",
         }

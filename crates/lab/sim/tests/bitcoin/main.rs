@@ -4,6 +4,7 @@ mod activation;
 mod altered_copies;
 mod certified_bodies;
 mod chain;
+mod compact_blocks;
 mod defense;
 mod exclusion;
 mod faults;

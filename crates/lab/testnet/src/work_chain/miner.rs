@@ -8,10 +8,9 @@ use bitcoin::{
     VarInt, Witness,
     block::{Header, Version},
     consensus::serialize,
-    hashes::Hash as _,
     merkle_tree,
 };
-use pawl_bitcoin::{Network, convert_hash, to_node_hash};
+use pawl_bitcoin::{Network, RawHeader, convert_hash, to_node_hash};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_template_rules};
 use pawl_certificate::{BlockId, Hash};
 use rand::RngExt;
@@ -78,13 +77,8 @@ impl MiningClock {
 }
 
 fn compute_work_hash(network: Network, header: &Header) -> BlockHash {
-    if !network.is_litecoin() {
-        return header.block_hash();
-    }
-    let (bytes, mut digest) = (serialize(header), [0; 32]);
-    let parameters = scrypt::Params::new(10, 1, 1).expect("Litecoin's parameters are valid");
-    scrypt::scrypt(&bytes, &bytes, &parameters, &mut digest).expect("the length is valid");
-    BlockHash::from_byte_array(digest)
+    RawHeader(serialize(header).try_into().expect("a header has 80 bytes"))
+        .compute_work_hash(network)
 }
 
 impl BlockTemplate {
