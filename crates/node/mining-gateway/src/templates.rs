@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use pawl_bitcoin::TemplateRefusal;
 use pawl_bitcoin_driver::{NodeHash, RpcClient};
 use pawl_certificate::Hash;
 use serde::de::DeserializeOwned;
@@ -15,7 +16,7 @@ use tokio::{
 use tracing::warn;
 
 use crate::{
-    backend_handle::BackendHandle,
+    backend_handle::{BackendHandle, Grant},
     json_rpc::{RpcError, RpcResult, code, encode_result},
 };
 
@@ -26,6 +27,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// As at a node, new transactions end a long poll only after this time, and are then checked periodically.
 const TRANSACTION_REFRESH_DELAY: Duration = Duration::from_secs(60);
 const TRANSACTION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The published grant while pawl imports the node's new tip, for which a template waits up to the timeout.
+const IMPORTING: Grant = Err(TemplateRefusal::NodeNotSynchronized);
+const IMPORT_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_NODE_CALLS: usize = 2;
 /// A readiness check waits this long for a grant, so that the switch to a new tip does not fail it.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -117,9 +121,15 @@ impl TemplateSource {
     async fn wait_for_template(&self, request: &Value) -> Result<Template, RpcError> {
         let mut error = RpcError::unavailable("pawl or the enforcing node does not answer");
         let retry_reads = async {
+            // The first attempt has the node build its template while pawl imports the new tip.
+            let mut is_first_attempt = true;
             loop {
                 let last_grant = self.backend.get_last_grant();
-                match self.read_template(request).await {
+                let result = match (last_grant, std::mem::take(&mut is_first_attempt)) {
+                    (Ok(_), _) | (IMPORTING, true) => self.read_template(request).await,
+                    (Err(refusal), _) => Err(RpcError::unavailable(refusal)),
+                };
+                match result {
                     Err(refusal) if refusal.is_temporary() => error = refusal,
                     result => return result,
                 }
@@ -134,12 +144,11 @@ impl TemplateSource {
     }
 
     async fn read_template(&self, request: &Value) -> Result<Template, RpcError> {
-        // This only spares the node a template that would be discarded.
-        self.backend.get_last_grant().map_err(RpcError::unavailable)?;
         let fields = {
             let _permit = self.node_permits.acquire().await;
             self.node_client.call("getblocktemplate", [request]).await?
         };
+        _ = timeout(IMPORT_TIMEOUT, self.backend.wait_for_grant(|it| *it != IMPORTING)).await;
         let grant = self.backend.decide_grant().await?;
         let mut template = Template { parent_hash: grant.parent.hash, fields };
         if template.parse_field("previousblockhash") != Some(NodeHash(grant.parent.hash)) {

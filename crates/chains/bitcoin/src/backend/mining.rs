@@ -14,9 +14,12 @@ impl BitcoinBackend {
     }
 
     /// Returns the newest result of [`Self::decide_template_grant`], which each slice renews. It tells
-    /// when to ask, and may be as old as a pause of the process.
+    /// when to ask, and may be as old as a pause of the process. A grant ends as soon as the node announces a block.
     pub fn get_last_template_grant(&self) -> Result<TemplateGrant, TemplateRefusal> {
-        self.miner_admission.get_grant()
+        match self.miner_admission.get_grant() {
+            Ok(_) if self.enforcer.is_tip_stale() => Err(TemplateRefusal::NodeNotSynchronized),
+            grant => grant,
+        }
     }
 
     /// Rule B21. The host calls it after the node has returned a template, and passes that on only if

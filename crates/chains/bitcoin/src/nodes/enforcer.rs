@@ -115,6 +115,11 @@ impl Enforcer {
         self.state.locator.get_tip()
     }
 
+    /// Returns whether the node has announced a tip that has yet to be read.
+    pub fn is_tip_stale(&self) -> bool {
+        self.state.locator.is_tip_stale()
+    }
+
     pub fn request_probe(&mut self, request: ProbeRequest) {
         if self.may_probe {
             self.prober.add_request(request);
