@@ -240,14 +240,17 @@ async fn get_mempool_transactions(
     client: &RpcClient,
     hashes: Vec<Hash>,
 ) -> Result<Vec<Option<RawTransaction>>, CallError> {
-    let parameters = Vec::from_iter(hashes.iter().map(|hash| [NodeHash(*hash)]));
-    let transactions = get_raw_items(client, "getrawtransaction", hashes, RawTransaction).await?;
-    let entries = client.call_batch::<IgnoredAny>("getmempoolentry", parameters).await?;
-    Ok(transactions
-        .into_iter()
-        .zip(entries)
-        .map(|(it, entry)| it.filter(|_| entry.is_ok()))
-        .collect())
+    // Of the calls that fail for a hash outside the mempool, this one has the shortest result.
+    let create_calls =
+        |hash| ["getrawtransaction", "getmempoolancestors"].map(|it| (it, [NodeHash(hash)]));
+    let calls = hashes.iter().copied().flat_map(create_calls).collect();
+    let mut replies = client.call_methods(calls).await?;
+    let take_transaction = |_| {
+        let (bytes, ancestors) =
+            (replies.take_result::<HexBytes>()?, replies.take_result::<IgnoredAny>()?);
+        Ok(ancestors.and(bytes).ok().map(|it| RawTransaction(it.into())))
+    };
+    hashes.iter().map(take_transaction).collect()
 }
 
 pub(crate) async fn get_raw_items<T>(
