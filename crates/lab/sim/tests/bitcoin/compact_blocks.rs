@@ -63,15 +63,21 @@ fn assert_other_tips(simulation: &mut BitcoinSimulation, expected: BlockId) {
 fn mined_block_reaches_the_other_sites_while_its_own_node_hangs() {
     for known_count in [0, PAYMENT_COUNT - 3, PAYMENT_COUNT] {
         run_seeds(known_count, |simulation, id, block| {
-            let response_count = count_messages(simulation, "response");
             pause_node(simulation, 0);
             simulation.submit_to_gateway(0, block);
             assert_other_tips(simulation, id);
-            if known_count == PAYMENT_COUNT {
-                assert_eq!(count_messages(simulation, "response"), response_count);
-            }
         });
     }
+}
+
+#[test]
+fn no_site_downloads_a_block_whose_transactions_it_has() {
+    run_seeds(PAYMENT_COUNT, |simulation, id, block| {
+        let response_count = count_messages(simulation, "response");
+        simulation.call_node(0, ENFORCING, |node| node.submit_block(&block));
+        assert_other_tips(simulation, id);
+        assert_eq!(count_messages(simulation, "response"), response_count);
+    });
 }
 
 #[test]
@@ -86,9 +92,10 @@ fn peer_forwards_a_block_while_its_own_node_hangs() {
 /// The copy has the proof of work, so every site forwards it, and every node refuses it.
 #[test]
 fn altered_copy_makes_no_site_ignore_its_honest_links() {
+    const COINBASE_OFFSET: usize = 83;
     run_seeds(PAYMENT_COUNT, |simulation, id, block| {
         let mut bytes = block.0.to_vec();
-        *bytes.last_mut().unwrap() ^= 1;
+        bytes[COINBASE_OFFSET] ^= 1;
         send_compact_block(simulation, 1, &RawBlock(bytes.into()));
         simulation.run_for(WAIT_TIME);
         assert!(count_messages(simulation, "compact_block") >= MACHINE_COUNT as u64 - 2);
