@@ -148,7 +148,7 @@ impl Transactions {
             self.mempool.add_copy(*hash, transaction.clone());
         }
         let relayed = transactions.into_iter().filter(|_| is_relayed).map(|(_, it)| it);
-        self.relay.relay_transactions(context, relayed);
+        self.relay.relay_transactions(context, relayed, false);
         Ok(())
     }
 
@@ -307,7 +307,8 @@ impl Transactions {
             }
             (_, NodeResponse::Template(template), _) => {
                 let is_defending = context.checkpoints.get_election().get_context().is_defending();
-                self.template.set_template(mirror, template, is_defending)?;
+                let stale = self.template.set_template(mirror, template, is_defending)?;
+                self.relay.relay_transactions(context, stale, true);
                 // A member without a relay slot for this node sends it no transaction.
                 let member =
                     self.exchanges.members.select_link(context, |it| it.is_trusted && !it.is_relay);

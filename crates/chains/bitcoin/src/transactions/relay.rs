@@ -145,14 +145,16 @@ impl TransactionRelay {
     }
 
     /// Passes on `transactions`, which are in the enforcing node's mempool, to all but their holders.
+    /// Only with `is_repeat` does that include those that have been relayed lately.
     pub(super) fn relay_transactions(
         &mut self,
         context: &mut Context,
         transactions: impl IntoIterator<Item = RawTransaction>,
+        is_repeat: bool,
     ) {
         let mut entries = Vec::new();
         for transaction in transactions.into_iter().map(Queued::new) {
-            if !self.relayed.contains(&transaction.digest) {
+            if is_repeat || !self.relayed.contains(&transaction.digest) {
                 self.relayed.insert(context.now, &transaction.digest);
                 let holders = self.holders.remove(&transaction.digest).unwrap_or_default();
                 if !holders.contains(&BORDER) {

@@ -14,11 +14,19 @@ use crate::{
 /// The template is read this many times per `inclusion_grace`, at most once per second.
 const POLLS_PER_GRACE: u32 = 10;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_REBROADCASTS_PER_POLL: usize = 1024;
 /// A lower bound on the virtual size of a full block.
 const BLOCK_BYTES: usize = 900_000;
 /// The support that a transaction needs outside defense. A conflict in the miners' mempools can keep it out of
 /// honest blocks, so a few stale blocks of an attacker must not be evidence.
 const EVIDENCE_BLOCK_COUNT: u64 = 3;
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    /// The number of earlier parents whose templates had the transaction.
+    miss_count: u32,
+    support: Support,
+}
 
 /// The candidates for rule B15's excluded transactions.
 #[derive(Default)]
@@ -31,10 +39,11 @@ pub(crate) struct Displaced {
 #[derive(Default)]
 pub(crate) struct TemplateTracker {
     poll_at: Duration,
+    parent_hash: Hash,
     transactions: Vec<RawTransaction>,
-    entries: BTreeMap<Hash, Support>,
+    entries: BTreeMap<Hash, Entry>,
     /// The transactions that have support, and have left the template. A reorg or a fall in fees can return them.
-    absent_entries: BTreeMap<Hash, Support>,
+    absent_entries: BTreeMap<Hash, Entry>,
     displaced: Displaced,
     /// The number of reorgs so far, at the newest request, and at the request of the newest template.
     reorg_count: u64,
@@ -60,48 +69,57 @@ impl TemplateTracker {
         is_due
     }
 
+    /// Returns the transactions that other nodes may lack, at doubling intervals of blocks.
     pub(super) fn set_template(
         &mut self,
         mirror: &Mirror,
         template: Option<Template>,
         is_defending: bool,
-    ) -> StoreResult<()> {
-        let Some(Template { parent_hash, transactions }) = template else { return Ok(()) };
+    ) -> StoreResult<Vec<RawTransaction>> {
+        let Some(Template { parent_hash, transactions }) = template else { return Ok(Vec::new()) };
         // The node has moved to a branch that the mirror has yet to follow, or is being probed.
         if mirror.tree.find_block(&parent_hash).is_some_and(|block| !mirror.tree.is_pivot(block)) {
             self.poll_at = Duration::ZERO;
-            return Ok(());
+            return Ok(Vec::new());
         }
         self.read_reorg_count = Some(self.requested_reorg_count);
-        let (mut old_entries, mut byte_count) = (mem::take(&mut self.entries), 0);
+        let has_new_parent = mem::replace(&mut self.parent_hash, parent_hash) != parent_hash;
+        let (mut old_entries, mut stale, mut byte_count) =
+            (mem::take(&mut self.entries), Vec::new(), 0);
         let mut branch_sizes = BranchSizes::new(&mirror.tree);
         self.displaced = Displaced::default();
-        self.transactions = transactions;
-        for raw in &self.transactions {
+        self.transactions.clone_from(&transactions);
+        for raw in transactions {
             let Ok(transaction) = BlockTransaction::decode(&mut &raw.0[..]) else { continue };
-            let hash = transaction.hash;
-            let old_support =
-                old_entries.remove(&hash).or_else(|| self.absent_entries.remove(&hash));
-            let mut support = old_support.unwrap_or_default();
+            let (hash, old_entry) = (transaction.hash, old_entries.remove(&transaction.hash));
+            let mut entry =
+                old_entry.or_else(|| self.absent_entries.remove(&hash)).unwrap_or_default();
+            entry.miss_count += u32::from(has_new_parent && old_entry.is_some());
             byte_count += transaction.body.vsize();
-            support.add_blocks(&mut branch_sizes, &mirror.list_containing_blocks(&hash)?);
+            entry.support.add_blocks(&mut branch_sizes, &mirror.list_containing_blocks(&hash)?);
             // Honest miners differ on the worse half, so one stale block proves nothing there.
             let min_block_count = match is_defending {
                 true if byte_count <= BLOCK_BYTES / 2 => 1,
                 true => 2,
                 false => EVIDENCE_BLOCK_COUNT,
             };
-            let block_count = support.count_blocks(&mirror.tree);
+            let block_count = entry.support.count_blocks(&mirror.tree);
             if block_count >= min_block_count {
                 self.displaced.transactions.extend(get_resource(&transaction).map(|it| (hash, it)));
             }
             self.displaced.is_truncated |= (1..min_block_count).contains(&block_count);
-            self.entries.insert(hash, support);
+            self.entries.insert(hash, entry);
+            if has_new_parent
+                && entry.miss_count.is_power_of_two()
+                && stale.len() < MAX_REBROADCASTS_PER_POLL
+            {
+                stale.push(raw);
+            }
         }
         self.displaced.is_truncated |= byte_count > BLOCK_BYTES / 2;
         self.absent_entries.append(&mut old_entries);
-        self.absent_entries.retain(|_, support| support.count_blocks(&mirror.tree) > 0);
-        Ok(())
+        self.absent_entries.retain(|_, entry| entry.support.count_blocks(&mirror.tree) > 0);
+        Ok(stale)
     }
 
     pub(super) fn get_transactions(&self) -> &[RawTransaction] {
