@@ -19,7 +19,11 @@ BLOCK_TRANSACTION_COUNT = 5000
 # This many transactions overfill 1 MB of a mempool.
 FILL_COUNT_PER_MB = 850
 # The least fee rates. Each transaction pays up to twice as much.
-FILL_FEE_RATE, BACKGROUND_FEE_RATE, PAYMENT_FEE_RATE = 1, 3, 6
+FILL_FEE_RATE, BACKGROUND_FEE_RATE, PAYMENT_FEE_RATE = 0.1, 0.25, 0.5
+# Regtest's block reward is too low for the default rates.
+FEE_ARGUMENTS = [
+    f"-{it}=0.0000009" for it in ("minrelaytxfee", "incrementalrelayfee", "blockmintxfee")
+]
 # The stock pool has 70% of the hash rate.
 FORK_RATE_FACTOR = 7 / 3
 DRAIN_TIMEOUT_S = 300
@@ -149,7 +153,7 @@ def measure_sites(network: Network, options: argparse.Namespace) -> str:
         )
     )
     nodes = [*network.enforcing_nodes, network.border_node]
-    network.start_nodes(nodes, [f"-maxmempool={options.mempool_mb}"])
+    network.start_nodes(nodes, [f"-maxmempool={options.mempool_mb}", *FEE_ARGUMENTS])
     with ThreadPoolExecutor(len(nodes)) as pool:
         list(pool.map(lambda node: node.send_transactions(fill), nodes))
     network.start_pawls()
@@ -171,7 +175,10 @@ def measure_sites(network: Network, options: argparse.Namespace) -> str:
             print(f"mempool at the end: {describe_mempool(exchange_node)}")
             status = exchange.call("pawl_getStatus")
             fork_height = network.border_node.call("getblockcount")
-            print(f"tip {status['tip_height']}, stock tip {fork_height}, {status['work_chain']}")
+            print(
+                f"tip {status['tip_height']}, stock tip {fork_height}, {status['work_chain']['border_state']}"
+            )
+            print(f"errors so far: {dict(Counter(run.errors))}", flush=True)
             with contextlib.suppress(TimeoutError):
                 wait_until(
                     "each payment is final",
