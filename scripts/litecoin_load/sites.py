@@ -175,9 +175,8 @@ def measure_sites(network: Network, options: argparse.Namespace) -> str:
             print(f"mempool at the end: {describe_mempool(exchange_node)}")
             status = exchange.call("pawl_getStatus")
             fork_height = network.border_node.call("getblockcount")
-            print(
-                f"tip {status['tip_height']}, stock tip {fork_height}, {status['work_chain']['border_state']}"
-            )
+            border_state = status["work_chain"]["border_state"]
+            print(f"tip {status['tip_height']}, stock tip {fork_height}, {border_state}")
             print(f"errors so far: {dict(Counter(run.errors))}", flush=True)
             with contextlib.suppress(TimeoutError):
                 wait_until(
