@@ -149,11 +149,13 @@ impl Activation {
                     .then(|| format!("signer.min_signal_percent of {min_signal_percent}")),
             );
         }
-        if conditions.is_empty() {
+        let is_ready = conditions.is_empty();
+        if is_ready {
             conditions.push("the first certificate".into());
             details.extend(confirmation_wait);
         }
-        if self.requires_signals {
+        // Until then the share informs the operator's approval, also if no minimum is set.
+        if self.requires_signals || !is_ready {
             details.push(format!("{percent}% of the last {SIGNAL_WINDOW} blocks signal"));
         }
         details.insert(0, conditions.join(" and "));
