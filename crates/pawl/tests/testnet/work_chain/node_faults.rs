@@ -50,7 +50,9 @@ fn start_with_arguments(cluster: &Cluster, node: &WorkNode, arguments: &[&str]) 
 
 /// pawl uses the cookie file, and the test a password.
 fn create_whitelist_arguments(role: NodeRole, omitted_method: &str) -> [String; 2] {
-    let methods = Vec::from_iter(iter_rpc_methods(role).filter(|it| *it != omitted_method));
+    let wallet_methods = WALLET_RPC_METHODS.iter().copied().filter(|_| role != NodeRole::Border);
+    let methods = iter_rpc_methods(role).chain(wallet_methods);
+    let methods = Vec::from_iter(methods.filter(|it| *it != omitted_method));
     [format!("-rpcwhitelist=__cookie__:{}", methods.join(",")), "-rpcwhitelistdefault=0".into()]
 }
 
@@ -320,6 +322,18 @@ fn listed_methods_suffice_and_each_nodes_state_is_in_the_status_and_the_metrics(
         WorkNodeState::Degraded,
         "add waitforblockheight",
     );
+    assert_next_block_becomes_final(&cluster);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn whitelist_without_a_wallet_method_is_named_and_stops_no_signer() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let [whitelist, default] = create_whitelist_arguments(NodeRole::Enforcing, "listwallets");
+    let _processes =
+        (start_with_arguments(&cluster, node, &[&whitelist, &default]), cluster.start_pawl(0));
+    wait_for_line(&cluster.get_log_path(0), "forbids this client to call listwallets");
     assert_next_block_becomes_final(&cluster);
 }
 

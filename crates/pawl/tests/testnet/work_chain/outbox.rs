@@ -1,6 +1,6 @@
 //! The procedures of `docs/bitcoin-payments.md`.
 
-use std::fs;
+use std::{fs, sync::mpsc, thread};
 
 use pawl_api::{
     ErrorCode, TransactionStatus,
@@ -139,4 +139,30 @@ fn operator_can_forget_a_refused_payment_only_if_that_is_allowed() {
     wait_until("pawl has no record of the payment", || {
         get_transaction(&cluster, 0, &hash).is_err_and(|it| it.has_code(ErrorCode::NotFound))
     });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn submission_that_a_shutdown_interrupts_has_an_unknown_outcome() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let (_process, node_address) = (cluster.start_node(node), node.get_rpc_address().to_string());
+    let (sender, receiver) = mpsc::channel();
+    let proxy_address = start_observing_proxy(node_address.clone(), move |request| {
+        if request.contains("\"sendrawtransaction\"") {
+            sender.send(()).unwrap();
+            thread::park();
+        }
+    });
+    configure_proxy(&cluster, &node_address, &proxy_address);
+    let signer = cluster.start_pawl(0);
+    create_funded_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let transaction = create_payment(node).as_str().unwrap().into();
+    let url = cluster.get_rpc_url(0).to_owned();
+    let call = thread::spawn(move || call_pawl(&url, SendRawTransaction { transaction }));
+    receiver.recv().unwrap();
+    stop_processes(vec![signer]);
+    let error = call.join().unwrap().unwrap_err();
+    assert!(error.has_code(ErrorCode::UnknownOutcome), "{error}");
 }
