@@ -39,6 +39,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [The backend for Bitcoin-family nodes](bitcoin-backend.md)
 - [An outbox that only finality empties](outbox.md)
 - [Only the wallet resubmits its payments](wallet-resubmission.md)
+- [The cost of a relayed and a stored Litecoin transaction](transaction-cost-beside-litecoin.md)
+- [Large blocks are relayed before their validation](compact-blocks.md)
 - [Pools mine through a gateway](mining-gateway.md)
 - [Nothing is certified before the activation](activation.md)
 - [Nodes that fail, or are configured differently](supervising-bitcoin-nodes.md)
