@@ -42,12 +42,27 @@ The record has the seed zero. I first meant to name the empty table, which verif
 
 The exception is a table in which a knapsack bound shows that no seed gives any quarter a third. It keeps every small network, and every test with short terms, drawing in each term.
 
+## Beside Litecoin, no term is skipped
+
+A review found that the skip broke the promise that each term draws all seats, under ordinary faults: with 48 heights, 60 seats that are down skipped 35% of the draws, and 99 skipped 83%. A lock could also end while its key kept a seat.
+So an incomplete score there falls back to the seed of [the earlier entry](seed-search.md): the pivot block's hash, and the proofs of round 0 in the last 8 heights.
+
+That has a price. An attacker that controls the network can force the fallback, so against it the chain has the earlier entry's bounds again. With a stall of half a term it knows the seed early, and searches among the tables that suspensions of its own keys give.
+Like every search, this needs honest keys below a seat's share for 20% of the stake to succeed. Without control of the network, the attacker must propose all 8 heights.
+
+| Option | Why not |
+|---|---|
+| Carry the score into the next term | The attacker stops it one proof below the target, and then knows the seed before the next table closes. |
+| Draw from the new table with a known seed | The attacker moves the stake of its losing keys to new keys of one seat each: 20% among 1,000 equal keys gets 60 + 42 seats. |
+| Give each key its floor, and the other seats to their holders | A holder keeps its seat with any remainder, so it moves the rest to new keys. |
+| A lower target | It makes skips rarer, and leaves them possible. |
+| The same fallback on the built-in chain | Blocks cost nothing there, so the offline search would return. The skip stays, as a known issue. Both properties together need a threshold signature. |
+
 ## Cost
 
 - 268 more pairings per signer and term of 3,600.
-- With many small keys, "each term draws all seats" no longer holds under faults. On the built-in chain that needs more than 99 seats to miss round 0. With Litecoin's 48 heights, 60 seats that are down skip 35% of the draws, and 99 skip 83%.
-  A target of 32 instead of 24 would give 2⁻³³ instead of 2⁻²³, but skip 69% and 97%. A longer term improves both.
-- Kept seats renew the last seated term, so the built-in chain releases no such stake. Beside Litecoin a lock can end while its key keeps a seat.
+- With many small keys, "each term draws all seats" no longer holds under faults. On the built-in chain that needs more than 99 seats to miss round 0.
+- Kept seats renew the last seated term, so no such stake is released.
 
 ## What remains
 

@@ -4,6 +4,8 @@
 //! once they are denser than a third of the seats can make them, so an honest proof is among the last.
 //! An attacker thus learns a candidate only while that height is open, and loses it by delaying the height.
 //! `scripts/seed_candidates.py` calculates the effect of the constants.
+//!
+//! Beside a chain with real work, a term without such a seed uses a block's hash, so each candidate costs a block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Checkpoint, Hash, Seats, StakeTable, hash_value};
@@ -16,6 +18,9 @@ const ROUND_0_SCORE: u64 = 2;
 const LATER_ROUND_PENALTY: u64 = 3;
 /// 201 of 300 seats reach it within any 300 heights, in which each seat proposes once.
 const MAX_TARGET_SCORE: u64 = 64;
+/// Each of these heights at most doubles the candidates per block. Their proofs hide the seed from a
+/// miner with a private lead, unless it also proposes or delays all of them.
+const RECENT_HEIGHT_COUNT: u64 = 8;
 const STATE_KEY: &[u8] = b"election/v5/draw_seed";
 
 /// The state of the current term. It is the default at each handoff, so a snapshot omits it.
@@ -24,6 +29,8 @@ pub(crate) struct DrawSeed {
     score: u64,
     /// Covers the proofs since `score` was last 0.
     proof_hash: Hash,
+    /// Covers the proofs of round 0 in the last `RECENT_HEIGHT_COUNT` heights up to the seed height.
+    recent_proof_hash: Hash,
 }
 
 impl DrawSeed {
@@ -42,13 +49,15 @@ impl DrawSeed {
             return;
         }
         if checkpoint.round == 0 {
+            if checkpoint.height + RECENT_HEIGHT_COUNT > context.get_seed_height() {
+                self.recent_proof_hash = append_proof(self.recent_proof_hash, checkpoint);
+            }
             self.score += ROUND_0_SCORE;
-            self.proof_hash =
-                hash_value("pawl/seed-proof", &(self.proof_hash, checkpoint.vrf_proof));
+            self.proof_hash = append_proof(self.proof_hash, checkpoint);
         } else if self.score > LATER_ROUND_PENALTY {
             self.score -= LATER_ROUND_PENALTY;
         } else {
-            *self = Self::default();
+            (self.score, self.proof_hash) = (0, Hash::ZERO);
         }
         batch.put(Table::Metadata, STATE_KEY, self);
     }
@@ -68,6 +77,9 @@ impl DrawSeed {
         }
         let seed = if self.is_complete(context) {
             self.proof_hash
+        } else if context.anchor.is_some() {
+            // Only a chain that existed before pawl has real work. The built-in chain's blocks cost nothing.
+            hash_value("pawl/work-seed", &(checkpoint.pivot_hash, self.recent_proof_hash))
         } else if is_safe_for_any_seed(stake_table, seat_count) {
             checkpoint.seed
         } else {
@@ -89,4 +101,8 @@ impl DrawSeed {
     fn is_complete(&self, context: &HeightContext) -> bool {
         self.score >= MAX_TARGET_SCORE.min(context.parameters.term_length / 2)
     }
+}
+
+fn append_proof(proof_hash: Hash, checkpoint: &Checkpoint) -> Hash {
+    hash_value("pawl/seed-proof", &(proof_hash, checkpoint.vrf_proof))
 }

@@ -28,6 +28,10 @@ struct Term {
     committee: Arc<Committee>,
     /// Selects the proofs.
     key_variant: u32,
+    /// Selects the blocks.
+    fork_variant: u32,
+    /// Set beside a chain with real work.
+    anchor: Option<BlockId>,
     /// Whether the election is opened from the store at each height.
     is_restarting: bool,
 }
@@ -37,7 +41,21 @@ impl Term {
         let parameters = Parameters { term_length, ..Parameters::DEFAULT }.to_version(version);
         let table = create_table(amounts);
         let committee = create_genesis_committee(CHAIN_ID, version, 1, &parameters, &table).into();
-        Self { parameters, table, committee, key_variant: 0, is_restarting: false }
+        Self {
+            parameters,
+            table,
+            committee,
+            key_variant: 0,
+            fork_variant: 0,
+            anchor: None,
+            is_restarting: false,
+        }
+    }
+
+    /// 1,000 equal keys, with the default term beside Litecoin.
+    fn create_beside_work_chain() -> Self {
+        let anchor = Some(BlockId { height: 0, hash: Hash::ZERO });
+        Self { anchor, ..Self::new(5, 48, &[1; 1000]) }
     }
 
     /// Executes one checkpoint for each of `rounds`.
@@ -46,13 +64,14 @@ impl Term {
         let open_election = || {
             Election::open(store.clone(), self.parameters, self.committee.clone(), &self.table)
                 .unwrap()
+                .with_anchor(self.anchor)
         };
         let mut election = open_election();
         for (height, &round) in (1..).zip(rounds) {
             let mut proof = Signature::ZERO;
             proof.0[..32]
                 .copy_from_slice(&hash_value("test", &(self.key_variant, height, round)).0);
-            let pivot = BlockId { height, hash: Hash::ZERO };
+            let pivot = BlockId { height, hash: hash_value("test", &(self.fork_variant, height)) };
             let execution =
                 ExecutionResult { block_count: 1, receipt_count: 0, receipts_root: Hash::ZERO };
             let checkpoint =
@@ -173,6 +192,66 @@ fn term_without_a_seed_keeps_the_seats_until_the_next_draw() {
     let upcoming = election.get_upcoming_committee().unwrap();
     assert_ne!(list_seat_keys(upcoming), list_seat_keys(committee));
     assert_eq!(verify_draw(upcoming, &term.table), Ok(()));
+}
+
+#[test]
+#[ignore = "any seed for such a term on the built-in chain could be searched (rule C20)"]
+#[should_panic(expected = "the term has no draw")]
+fn open_defect_term_is_drawn_after_half_of_the_first_rounds_have_failed() {
+    let seed = Term::new(5, 600, &[1; 1000]).compute_seed(&[0, 1].repeat(150));
+    assert_ne!(seed, Hash::ZERO, "the term has no draw");
+}
+
+#[test]
+fn every_term_beside_a_work_chain_is_drawn() {
+    let term = Term::create_beside_work_chain();
+    for (down_count, variant) in
+        [60, 99, 300].into_iter().flat_map(|it| (0..20).map(move |variant| (it, variant)))
+    {
+        let rounds = Vec::from_iter(shuffle_seats(down_count, variant).into_iter().map(u32::from));
+        let election = term.run_election(&rounds[..24]);
+        let upcoming = election.get_upcoming_committee().unwrap();
+        assert_ne!(
+            list_seat_keys(upcoming),
+            list_seat_keys(&term.committee),
+            "{down_count} seats down"
+        );
+        assert_eq!(verify_draw(upcoming, &term.table), Ok(()));
+    }
+}
+
+#[test]
+fn delayed_proposals_give_at_most_256_seeds_for_one_block_of_a_work_chain() {
+    let term = Term { table: create_table(&[1, 2]), ..Term::create_beside_work_chain() };
+    // At most 11 heights have round 0, so the score stays below its target.
+    let compute_seed = |sample_index: u32| {
+        let select_round = |index: u32| match draw_number(&(sample_index, index)) % 600 {
+            number if number >= 300 && index >= 13 => 0,
+            number => 1 + number % 300,
+        };
+        term.compute_seed(&Vec::from_iter((0..24).map(select_round)))
+    };
+    let seed_count = BTreeSet::from_iter((0..2000).map(compute_seed)).len();
+    assert!((250..=256).contains(&seed_count), "{seed_count} seeds");
+}
+
+#[test]
+fn incomplete_seed_beside_a_work_chain_depends_on_the_block_and_on_each_recent_proof() {
+    let create_term = Term::create_beside_work_chain;
+    for timely_index in 16..24 {
+        let rounds = Vec::from_iter((0..24).map(|index| u32::from(index != timely_index)));
+        let seed = create_term().compute_seed(&rounds);
+        assert_ne!(seed, Term { key_variant: 1, ..create_term() }.compute_seed(&rounds));
+        assert_ne!(seed, Term { fork_variant: 1, ..create_term() }.compute_seed(&rounds));
+        assert_eq!(seed, Term { is_restarting: true, ..create_term() }.compute_seed(&rounds));
+    }
+}
+
+#[test]
+fn complete_seed_beside_a_work_chain_is_independent_of_the_blocks() {
+    let create_term = Term::create_beside_work_chain;
+    let other_fork = Term { fork_variant: 1, ..create_term() };
+    assert_eq!(create_term().compute_seed(&[0; 24]), other_fork.compute_seed(&[0; 24]));
 }
 
 #[test]
