@@ -64,4 +64,5 @@ The full links carry about 3,000 transfers a second, and the model uses 89 to 99
 ## A test that passed by luck
 
 `false_times_neither_shorten_the_delay_of_a_restarted_quorum_nor_extend_it` failed after this change. Of 16 seeds, 7 fail before it and 6 after it, with a wait of 31 to 36 s: the downtime.
-Its check of the wait is now an open defect on 8 seeds. By reading, two false answers and three restarted signers form the quorum that ends the attestation (T6).
+A review found the test wrong: two of seven signers keep honest times, and rule T5 adopts only what three attest, so no rule avoids that wait. The passing seeds relied on the false answers.
+Its check of the wait now restarts two signers, whose votes the quorum needs, on 8 seeds.
