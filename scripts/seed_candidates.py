@@ -11,9 +11,7 @@ ROUND_0_SCORE = 2
 LATER_ROUND_PENALTY = 3
 
 
-def compute_seed_probability(
-    height_count: int, target: int, timely_share: float
-) -> float:
+def compute_seed_probability(height_count: int, target: int, timely_share: float) -> float:
     """Return the probability that the score reaches `target` within `height_count` heights."""
     values = [0.0] * target + [1.0] * ROUND_0_SCORE
     for _ in range(height_count):
@@ -25,9 +23,7 @@ def compute_seed_probability(
     return values[0]
 
 
-def count_candidates(
-    height_count: int, target: int, share: float
-) -> tuple[float, float]:
+def count_candidates(height_count: int, target: int, share: float) -> tuple[float, float]:
     """Return the expected seeds that `share` of the seats knows in advance, and bound all it sees.
 
     `known` counts the seeds that follow from a score by the attacker's own proofs. `revealed`
@@ -38,8 +34,7 @@ def count_candidates(
     revealed = [0.0] * (target + ROUND_0_SCORE)
     for _ in range(height_count):
         moves = [
-            (score + ROUND_0_SCORE, max(score - LATER_ROUND_PENALTY, 0))
-            for score in range(target)
+            (score + ROUND_0_SCORE, max(score - LATER_ROUND_PENALTY, 0)) for score in range(target)
         ]
         revealed[:target] = [
             (1 - share) * known[timely] + max(revealed[timely], revealed[late])
@@ -47,9 +42,7 @@ def count_candidates(
         ]
         # A return to score 0 discards the earlier proofs, so those paths share their seeds.
         early_count += share * known[ROUND_0_SCORE]
-        known[1:target] = [
-            share * known[timely] + known[late] for timely, late in moves[1:]
-        ]
+        known[1:target] = [share * known[timely] + known[late] for timely, late in moves[1:]]
     return early_count, early_count + revealed[0]
 
 
@@ -60,9 +53,7 @@ def main() -> None:
     target = min(height_count, 64)
     for seat_count in (60, 70, 80, 90, 99):
         known, total = count_candidates(height_count, target, seat_count / 300)
-        probability = compute_seed_probability(
-            height_count, target, 1 - seat_count / 300
-        )
+        probability = compute_seed_probability(height_count, target, 1 - seat_count / 300)
         print(
             f"{seat_count} seats: {total:.0f} candidates, 2^{math.log2(known):.0f} known early; "
             f"if they are down, a seed in {probability:.1%} of the terms"

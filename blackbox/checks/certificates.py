@@ -20,7 +20,8 @@ from ..encoding import (
 )
 from .record import Record, describe_call
 
-VRF_HEIGHT_COUNT = 32  # C4
+VRF_HEIGHT_COUNT = 300  # C4
+MAX_TARGET_SCORE = 64  # C20
 
 
 @functools.cache
@@ -127,6 +128,24 @@ def list_seat_keys(committee: Json) -> list[str]:
     return [committee["members"][index]["public_key"] for index in committee["seat_holders"]]
 
 
+def compute_draw_seed(record: Record, term: int) -> str:
+    """Rules C2 and C20. A run has under 25 keys, so its stake table is safe for any seed."""
+    length = record.run["parameters"]["term_length"]
+    seed_height = (term - 1) * length + length // 2 if term else 0
+    score, proof_hash = 0, bytes(32)
+    proof_count = min(VRF_HEIGHT_COUNT, length // 2) if term else 0
+    for height in range(seed_height - proof_count + 1, seed_height + 1):
+        checkpoint = record.checkpoints[height]
+        if checkpoint["round"] == 0:
+            seed = compute_hash("pawl/seed-proof", proof_hash + decode_hex(checkpoint["vrf_proof"]))
+            score, proof_hash = score + 2, decode_hex(seed)
+            if score >= min(MAX_TARGET_SCORE, length // 2):
+                return seed
+        else:
+            score, proof_hash = (score - 3, proof_hash) if score > 3 else (0, bytes(32))
+    return str(record.checkpoints[seed_height]["seed"])
+
+
 def check_committees(record: Record) -> Iterator[str]:
     parameters = record.run["parameters"]
     length, seat_count = parameters["term_length"], parameters["seat_count"]
@@ -151,8 +170,7 @@ def check_committees(record: Record) -> Iterator[str]:
             yield f"term {term} covers the heights {heights}"
         if hash_stake_table(tables[term]) != committee["stake_table_hash"]:
             yield f"term {term}: the stake table does not have stake_table_hash"
-        seed = record.checkpoints[(term - 1) * length + length // 2 if term else 0]["seed"]
-        if keys != draw_seats(seed, term, seat_count, tables[term]):
+        if keys != draw_seats(compute_draw_seed(record, term), term, seat_count, tables[term]):
             yield f"term {term}: seat_holders do not follow from the draw"
 
 
