@@ -80,6 +80,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Status and the RPC
 
+- [One round of lease signatures every 2 s](lease-schedule.md)
 - [Signed leases](signed-leases.md)
 - [Leases](leases.md) (partly replaced by [Signed leases](signed-leases.md))
 - [When a node may say "nothing new"](staleness.md) (replaced by [Leases](leases.md))

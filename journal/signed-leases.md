@@ -60,7 +60,7 @@ Neither grew from 1,000 to 2,000 nodes, since batches bound the pairings and sig
 | 29e8a895 | 15.2; 14.5; 21.2 | 10.1; 6.9; 13.5 | 43.4; 43.7; 43.0 | 11.7; 11.1; 11.9 |
 
 The host withheld 69 and 189 s of CPU time from the first and third runs of b94fd333, and at most 9 s from the others. Only its second run met the scenario's limit of 10 s.
-A signer pays 18 ms/s more, where the simulator's model gave 6. For 300 signers that is 5.4 of the 24 cores, which the faults already nearly saturated. This is an open regression.
+A signer pays 18 ms/s more, where the simulator's model gave 6. For 300 signers that is 5.4 of the 24 cores, which the faults already nearly saturated. [lease-schedule.md](lease-schedule.md) has the causes and the fix.
 Not tried: a profile; renewing only for a node that has been queried; and asking only members with slightly over 100 seats to sign.
 
 ## What remains

@@ -30,6 +30,20 @@ impl<M> Context<M> {
         self.unix_time
     }
 
+    /// Returns the first monotonic time from `start` on at which the wall clock is `phase` modulo `period`.
+    /// Nodes use it to send at the same time, which saves wakeups. No result may depend on it.
+    pub(crate) fn find_next_phase(
+        &self,
+        start: Duration,
+        period: Duration,
+        phase: Duration,
+    ) -> Duration {
+        let wall_time = self.checkpoints.wall_time + (start - self.now);
+        let elapsed_ns = wall_time.as_nanos() % period.as_nanos();
+        let wait_ns = ((period + phase).as_nanos() - elapsed_ns) % period.as_nanos();
+        start + Duration::from_nanos(wait_ns as u64)
+    }
+
     pub fn emit_event(&mut self, event: Event) {
         self.outputs.push_back(Output::Event(event));
     }

@@ -243,6 +243,7 @@ impl<B: ChainBackend> Gadget<B> {
             self.certificate_sync.get_deadline(),
             self.history.get_deadline(),
             self.lease_proofs.get_deadline(),
+            self.get_heartbeat_deadline(),
             self.backend.get_deadline(),
             self.get_voter_deadline(),
         ];
@@ -416,6 +417,10 @@ impl<B: ChainBackend> Gadget<B> {
         // It proves that the node is still behind.
         self.certificate_sync.handle_certificate(context, None, root_certificate);
         Ok(())
+    }
+
+    fn get_heartbeat_deadline(&self) -> Option<Duration> {
+        self.signing.as_ref()?.heartbeats.get_deadline()
     }
 
     fn get_voter_deadline(&self) -> Option<Duration> {
@@ -602,6 +607,9 @@ impl<B: ChainBackend> Gadget<B> {
             self.handle_tick()?;
         }
         let is_due = |deadline: Option<Duration>| deadline.is_some_and(|deadline| deadline <= now);
+        if is_due(self.get_heartbeat_deadline()) {
+            self.send_heartbeats()?;
+        }
         let is_preempted = has_executed || is_due(self.get_voter_deadline());
         // A slice is deferred at most once, so that continuous votes cannot starve the chain.
         self.is_slice_deferred = is_preempted && !self.is_slice_deferred;

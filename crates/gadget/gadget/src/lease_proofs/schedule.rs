@@ -25,10 +25,6 @@ pub(super) enum Stage {
 impl Stage {
     /// Returns when the next scheduled batch of this stage is due, on the monotonic clock.
     pub fn get_next_time<M>(self, context: &Context<M>) -> Duration {
-        let period_ns = RENEWAL_PERIOD.as_nanos();
-        let phase = RENEWAL_PERIOD + STAGE_INTERVAL * self as u32;
-        let wait_ns =
-            (phase.as_nanos() - context.checkpoints.wall_time.as_nanos() % period_ns) % period_ns;
-        context.now + Duration::from_nanos(wait_ns as u64)
+        context.find_next_phase(context.now, RENEWAL_PERIOD, STAGE_INTERVAL * self as u32)
     }
 }

@@ -18,6 +18,9 @@ const MAX_HEARTBEAT_RATE: u32 = 32;
 /// A heartbeat is valid for its member's interval plus this, which covers a lost one or a round trip.
 const HEARTBEAT_MARGIN: Duration = Duration::from_secs(2);
 
+/// All members send at this phase of the wall clock, when no lease is being renewed.
+const HEARTBEAT_PHASE: Duration = Duration::from_millis(1500);
+
 /// From each node of a member to the other members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
@@ -64,11 +67,15 @@ pub(crate) struct Heartbeats {
     /// The links that have been sent a dated heartbeat.
     informed_links: BTreeSet<ConnectionId>,
     /// When the next heartbeat to all links is due.
-    broadcast_at: Duration,
+    broadcast_at: Option<Duration>,
     sent_state: Option<mem::Discriminant<HeartbeatState>>,
 }
 
 impl Heartbeats {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.broadcast_at
+    }
+
     /// Sends `state` if `own_key` is a member: once per interval, when it changes, and on each new link.
     pub fn send_heartbeats<M: BorshSerialize + Clone>(
         &mut self,
@@ -76,13 +83,17 @@ impl Heartbeats {
         own_key: &PublicKey,
         state: HeartbeatState,
     ) {
-        let Context { now, lease_time, checkpoints, peers, .. } = context;
-        let Some(interval) = compute_heartbeat_interval(checkpoints, own_key) else { return };
+        let Some(interval) = compute_heartbeat_interval(&context.checkpoints, own_key) else {
+            self.broadcast_at = None;
+            return;
+        };
         let kind = mem::discriminant(&state);
-        let is_broadcast = self.sent_state.replace(kind) != Some(kind) || *now >= self.broadcast_at;
+        let is_broadcast = self.sent_state.replace(kind) != Some(kind)
+            || self.broadcast_at.is_none_or(|time| context.now >= time);
         if is_broadcast {
-            self.broadcast_at = *now + interval;
+            self.broadcast_at = Some(schedule_broadcast(context, interval));
         }
+        let Context { lease_time, checkpoints, peers, .. } = context;
         let recipients = Vec::from_iter(peers.iter().filter_map(|(connection, peer)| {
             let is_due = is_broadcast || !self.informed_links.contains(&connection);
             let key = peer.signer.filter(|key| is_due && key != own_key)?;
@@ -202,8 +213,14 @@ impl Heartbeats {
     }
 }
 
-/// Returns `None` if `key` has no seat in the current or the next committee. The interval is in whole
-/// seconds, as are the ticks that send heartbeats.
+/// Returns the last common phase within `interval`. Heartbeats that arrive together share a wakeup.
+fn schedule_broadcast<M>(context: &Context<M>, interval: Duration) -> Duration {
+    let period = Duration::from_secs(2 - interval.as_secs() % 2);
+    let start = context.now + interval - period + Duration::from_nanos(1);
+    context.find_next_phase(start, period, HEARTBEAT_PHASE)
+}
+
+/// Returns `None` if `key` has no seat in the current or the next committee. The interval is in whole seconds.
 fn compute_heartbeat_interval(checkpoints: &CheckpointChain, key: &PublicKey) -> Option<Duration> {
     let intervals = checkpoints.iter_committees().filter_map(|committee| {
         let seats = committee.get_member(committee.find_member(key)?).ok()?.seats;

@@ -1,6 +1,10 @@
 //! What the status tells a signer's operator about changes, clocks and spare seats.
 
-use std::{sync::mpsc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex, mpsc},
+    time::Duration,
+};
 
 use pawl_api::{ChangeState, FinalityState, SignerState, Status, StopSafety};
 use pawl_certificate::{Announcement, PROTOCOL_VERSION, Parameters};
@@ -368,5 +372,26 @@ fn refused_change_is_not_advertised_as_approved() {
         })));
         simulation.run_for(Duration::from_secs(5));
         assert_eq!(counts.try_iter().max(), Some(expected_count));
+    }
+}
+
+#[test]
+fn periodic_heartbeats_of_all_members_leave_together() {
+    for seed in 0..8 {
+        let mut config = Config::with_equal_signers(20, Duration::from_secs(2));
+        config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+        (config.seed, config.traffic.deposits_per_second) = (seed, 0.0);
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(Duration::from_secs(20));
+        let send_times = Arc::new(Mutex::new(BTreeSet::new()));
+        let recorded_times = send_times.clone();
+        simulation.set_frame_filter(Some(Box::new(move |time, _, _, message| {
+            if matches!(message, Message::Heartbeat(_)) {
+                recorded_times.lock().unwrap().insert((time.as_millis() + 25) / 50);
+            }
+            Some(Duration::ZERO)
+        })));
+        simulation.run_for(Duration::from_secs(10));
+        assert_eq!(send_times.lock().unwrap().len(), 10, "seed {seed}");
     }
 }
