@@ -29,7 +29,18 @@ A collector's penalty starts at 8 s, and a node asks only members while they ans
 ## Results
 
 In the simulator, with 30 signers among 90 nodes and 100 ms links, a renewal is one round of signatures and one batch per member, and its proof arrives 0.9 s after the nonce.
-Before the shorter penalty there were 20 rounds in 20 s, and 89 with random wall clocks, which approximates the old behavior. Now there are at most 14 and 51.
+Before the shorter penalty there were 20 rounds in 20 s, and 89 with random wall clocks, which approximates the old behavior. Now there are at most 14 and 51. With observers as bootstrap nodes, and requests to them, there are 40.
+
+`lease_figures 100 1000`, one run each, with the simulator's model of CPU time. No sample lacked a lease. The rows before are from [signed-leases.md](signed-leases.md).
+
+| Blocks/s | Leases | Greatest age, s | Signer, ms/s: mean; max | Relay, ms/s |
+|---|---|---|---|---|
+| 0 | Unsigned | 3.1 | 2.2; 8.4 | 0.18 |
+| | Signed, before | 3.4 | 7.7; 35 | 0.81 |
+| | Scheduled | 2.65 | 3.0; 8.6 | 0.82 |
+| 2 | Unsigned | 2.9 | 9.8; 21 | 2.23 |
+| | Signed, before | 3.4 | 15.9; 44 | 2.94 |
+| | Scheduled | 2.65 | 11.3; 22 | 2.96 |
 
 The figures on processes are from a shared machine with a load of 50 to 150, on which one build varied twofold between runs. So each table compares networks that ran at the same time on five cores, once.
 The releases have link-time optimization, which is worth about a tenth, and the other builds do not.
