@@ -112,7 +112,7 @@ pub async fn submit_trace(
         Arc::new((0..known_count).into_par_iter().map(derive_account).collect());
     (wallet.first_nonces, wallet.start) = (nonces, get_unix_time());
     let wallet = Arc::new(wallet);
-    let submitter = Submitter::new(wallet.clone(), &urls, SUBMIT_TIMEOUT)?;
+    let submitter = Submitter::new(wallet.clone(), &urls, SUBMIT_TIMEOUT, false)?;
     let mut summary =
         LoadSummary { accepted_count: 0, first_error: None, max_acceptance_time: Duration::ZERO };
     let (mut unwritten, mut written_count) = (BTreeMap::new(), 0);

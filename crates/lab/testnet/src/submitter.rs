@@ -25,6 +25,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_STEP_SUBMISSIONS: usize = 8192;
 /// Per node, which works on this many full requests at once.
 const MAX_CONCURRENT_REQUESTS: usize = 8;
+/// A flood also fills the node's queue, in which a call waits for up to 2 s.
+const MAX_CONCURRENT_FLOOD_REQUESTS: usize = 64;
+const FLOOD_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a transaction that cannot take effect is offered; the node may be behind.
 const MAX_INAPPLICABLE_COUNT: u8 = 40;
 /// Overload is local to a node, so a refused transaction tries this many other nodes before its
@@ -53,11 +56,14 @@ struct Attempt {
     overload_count: u8,
     /// Whether its outcome has been reported.
     was_accepted: bool,
+    was_sent: bool,
 }
 
 struct Node {
     client: Client,
     queue: VecDeque<Attempt>,
+    /// Precedes `queue`, because a sender's later transactions wait for these at the nodes.
+    retry_queue: VecDeque<Attempt>,
     /// Only a full request joins one that is in flight. That bounds the connections, and batches what
     /// arrives meanwhile.
     request_count: usize,
@@ -68,6 +74,12 @@ struct Node {
     has_probe_scheduled: bool,
     /// The end of its last retry hint. Until then, no refused transaction is redirected to it.
     overload_end_time: Duration,
+}
+
+impl Node {
+    fn count_queued(&self) -> usize {
+        self.retry_queue.len() + self.queue.len()
+    }
 }
 
 struct Response {
@@ -81,7 +93,7 @@ struct Response {
 pub struct Submitter {
     wallet: Arc<Wallet>,
     /// Whether a sender's new transactions are sent on time while it has refused ones.
-    pub ignores_refusals: bool,
+    ignores_refusals: bool,
     nodes: Vec<Node>,
     /// How long after its scheduled time a transaction is given up.
     timeout: Duration,
@@ -117,12 +129,20 @@ async fn send_attempts(
 }
 
 impl Submitter {
-    pub fn new(wallet: Arc<Wallet>, urls: &[&str], timeout: Duration) -> Result<Self> {
+    pub fn new(
+        wallet: Arc<Wallet>,
+        urls: &[&str],
+        timeout: Duration,
+        ignores_refusals: bool,
+    ) -> Result<Self> {
+        let request_timeout =
+            if ignores_refusals { FLOOD_REQUEST_TIMEOUT } else { REQUEST_TIMEOUT };
         ensure!(!urls.is_empty(), "there is no entry node");
         let create_node = |url: &&str| {
             Ok(Node {
-                client: Client::with_timeout(url, REQUEST_TIMEOUT)?,
+                client: Client::with_timeout(url, request_timeout)?,
                 queue: VecDeque::new(),
+                retry_queue: VecDeque::new(),
                 request_count: 0,
                 failure: None,
                 unrelayed: VecDeque::new(),
@@ -132,7 +152,7 @@ impl Submitter {
         };
         Ok(Self {
             wallet,
-            ignores_refusals: false,
+            ignores_refusals,
             nodes: urls.iter().map(create_node).collect::<Result<_>>()?,
             timeout,
             requests: JoinSet::new(),
@@ -197,6 +217,7 @@ impl Submitter {
             inapplicable_count: 0,
             overload_count: 0,
             was_accepted: false,
+            was_sent: false,
         }
     }
 
@@ -212,7 +233,9 @@ impl Submitter {
         match indexes.find(|&index| self.nodes[index].failure.is_none()) {
             Some(node_index) => {
                 attempt.node_index = node_index as u32;
-                self.nodes[node_index].queue.push_back(attempt);
+                let node = &mut self.nodes[node_index];
+                let queue = if attempt.was_sent { &mut node.retry_queue } else { &mut node.queue };
+                queue.push_back(attempt);
                 self.ready_indexes.push(node_index);
             }
             None => {
@@ -258,7 +281,7 @@ impl Submitter {
             self.route_attempt(now, attempt);
         }
         while let Some(node_index) = self.ready_indexes.pop() {
-            if !self.nodes[node_index].queue.is_empty() {
+            if self.nodes[node_index].count_queued() > 0 {
                 self.send_request(now, node_index);
             }
         }
@@ -271,13 +294,23 @@ impl Submitter {
     /// Sends the node's queue, or a probe if it is empty, unless too many requests are in flight.
     fn send_request(&mut self, request_time: Duration, node_index: usize) {
         let node = &mut self.nodes[node_index];
-        let is_full = node.queue.len() >= MAX_SENT_TRANSACTIONS;
-        if node.request_count >= if is_full { MAX_CONCURRENT_REQUESTS } else { 1 } {
+        let max_request_count = if self.ignores_refusals {
+            MAX_CONCURRENT_FLOOD_REQUESTS
+        } else {
+            MAX_CONCURRENT_REQUESTS
+        };
+        let is_full = node.count_queued() >= MAX_SENT_TRANSACTIONS;
+        if node.request_count >= if is_full { max_request_count } else { 1 } {
             return;
         }
         node.request_count += 1;
-        let batch_size = node.queue.len().min(MAX_SENT_TRANSACTIONS);
-        let attempts: Vec<_> = node.queue.drain(..batch_size).collect();
+        let batch_size = node.count_queued().min(MAX_SENT_TRANSACTIONS);
+        let retry_count = node.retry_queue.len().min(batch_size);
+        let attempts = node
+            .retry_queue
+            .drain(..retry_count)
+            .chain(node.queue.drain(..batch_size - retry_count));
+        let attempts = Vec::from_iter(attempts.map(|it| Attempt { was_sent: true, ..it }));
         let (client, wallet) = (node.client.clone(), self.wallet.clone());
         self.requests.spawn(async move {
             let result = if attempts.is_empty() {
@@ -287,7 +320,7 @@ impl Submitter {
             };
             Response { node_index, request_time, attempts, result }
         });
-        if node.queue.len() >= MAX_SENT_TRANSACTIONS {
+        if node.count_queued() >= MAX_SENT_TRANSACTIONS {
             self.ready_indexes.push(node_index);
         }
     }
@@ -313,8 +346,11 @@ impl Submitter {
                     result.map_or_else(|error| error.to_string(), |_| "wrong length".into());
                 node.failure = Some(error.clone());
                 let unrelayed = node.unrelayed.drain(..).map(|(_, attempt)| attempt);
-                let attempts: Vec<_> =
-                    unrelayed.chain(attempts).chain(node.queue.drain(..)).collect();
+                let attempts: Vec<_> = unrelayed
+                    .chain(attempts)
+                    .chain(node.retry_queue.drain(..))
+                    .chain(node.queue.drain(..))
+                    .collect();
                 for attempt in attempts {
                     if self.is_expired(now, &attempt) {
                         self.refuse_attempt(attempt, error.clone());
@@ -393,7 +429,8 @@ mod tests {
         let create_transfer = |sender_index| Transfer { sender_index, ..Transfer::default() };
         let trace = Arc::new(Vec::from_iter((0..3).map(create_transfer)));
         let wallet = Arc::new(Wallet::new(Hash::ZERO, trace, Duration::ZERO));
-        let mut submitter = Submitter::new(wallet, &["http://127.0.0.1:1"; 4], HINT).unwrap();
+        let mut submitter =
+            Submitter::new(wallet, &["http://127.0.0.1:1"; 4], HINT, false).unwrap();
         assert_eq!(refuse_until_backoff(&mut submitter, 0), [0, 1, 2]);
         assert_eq!(refuse_until_backoff(&mut submitter, 1), [0, 3]);
         assert_eq!(refuse_until_backoff(&mut submitter, 2), [0]);

@@ -111,8 +111,8 @@ async fn submit_selection(
         .filter(|&index| is_selected(&shared, index) && is_new(index));
     let entry_nodes = list_entry_nodes(&shared);
     let urls: Vec<_> = entry_nodes.iter().map(|&index| shared.get_url(index)).collect();
-    let mut submitter = Submitter::new(wallet.clone(), &urls, plan.get_scenario().duration)?;
-    submitter.ignores_refusals = ignores_refusals;
+    let submitter =
+        Submitter::new(wallet.clone(), &urls, plan.get_scenario().duration, ignores_refusals)?;
     let mut refusal_count = 0;
     let report_outcomes = |outcomes: Vec<Outcome>| {
         for Outcome { index, result, .. } in &outcomes {
