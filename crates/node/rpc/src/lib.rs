@@ -29,6 +29,7 @@ mod freshness;
 mod history;
 mod lookups;
 mod methods;
+mod nonce_gaps;
 mod openrpc;
 mod page;
 mod proofs;
