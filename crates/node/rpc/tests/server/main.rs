@@ -5,6 +5,7 @@ mod feed;
 mod freshness;
 mod limits;
 mod node;
+mod overload;
 mod proofs;
 mod protocol;
 mod queries;
