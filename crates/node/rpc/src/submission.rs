@@ -1,10 +1,6 @@
 //! Carries clients' transactions to the engine, in groups that share one sync.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Mutex, MutexGuard},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use pawl_api::{ErrorCode, RpcError};
 use pawl_chain::{Transaction, TransactionError};
@@ -64,47 +60,44 @@ impl Submitter {
         caller: &Caller,
         transactions: Vec<Transaction>,
     ) -> Result<SubmissionResults, RpcError> {
-        let client = caller.get_client();
-        let check_transactions = |gaps: &NonceGaps| {
-            gaps.check_transactions(Instant::now().into_std(), client, &transactions)
+        let (client, now) = (caller.get_client(), Instant::now().into_std());
+        let lock_gaps = || self.nonce_gaps.lock().expect("no code panics while it holds the gaps");
+        let mut results: SubmissionResults = {
+            let mut gaps = lock_gaps();
+            transactions
+                .iter()
+                .map(|it| gaps.check_transaction(now, client, it.get_body()))
+                .collect()
         };
-        let results = check_transactions(&self.lock_gaps());
-        let passed_count = results.iter().filter(|result| result.is_ok()).count();
-        if passed_count == 0 {
+        let passed = transactions.iter().zip(&results).filter(|(_, result)| result.is_ok());
+        let passed = Vec::from_iter(passed.map(|(transaction, _)| transaction.clone()));
+        if passed.is_empty() {
             return Ok(results);
         }
-        let request = self.scheduler.acquire_permit(caller.flow, passed_count as u32);
-        let Ok(permit) = timeout(QUEUE_TIMEOUT, request).await else {
-            let now = Instant::now().into_std();
-            self.lock_gaps().record_refusals(now, client, &transactions, QUEUE_TIMEOUT);
-            let error =
-                RpcError::for_overload("the node is overloaded; retry later", QUEUE_TIMEOUT);
-            return Ok(vec![Err(error); transactions.len()]);
-        };
-        // An earlier call may have been refused while this one waited.
-        let mut results = {
-            let mut gaps = self.lock_gaps();
-            let checks = results.into_iter().zip(check_transactions(&gaps));
-            let results = Vec::from_iter(checks.map(|(first, second)| first.and(second)));
-            gaps.record_submissions(
-                client,
-                transactions.iter().zip(&results).filter(|it| it.1.is_ok()).map(|it| it.0),
-            );
-            results
-        };
-        let passed = transactions.into_iter().zip(&results).filter(|(_, result)| result.is_ok());
-        let transactions = Vec::from_iter(passed.map(|(transaction, _)| transaction));
-        if !transactions.is_empty() {
-            let answers =
-                send_request(&self.calls, |reply| (Submission { transactions, reply }, permit));
-            let unanswered = results.iter_mut().filter(|result| result.is_ok());
-            unanswered.zip(answers.await?).for_each(|(result, answer)| *result = answer);
+        let answers = self.queue_transactions(caller, passed).await?;
+        let (mut gaps, now) = (lock_gaps(), Instant::now().into_std());
+        let unanswered = transactions.iter().zip(&mut results).filter(|(_, result)| result.is_ok());
+        for ((transaction, result), answer) in unanswered.zip(answers) {
+            if let Some(delay) = answer.as_ref().err().and_then(RpcError::get_retry_delay) {
+                gaps.record_refusal(now, client, transaction.get_body(), delay);
+            }
+            *result = answer;
         }
         Ok(results)
     }
 
-    fn lock_gaps(&self) -> MutexGuard<'_, NonceGaps> {
-        self.nonce_gaps.lock().expect("no code panics while it holds the gaps")
+    async fn queue_transactions(
+        &self,
+        caller: &Caller,
+        transactions: Vec<Transaction>,
+    ) -> Result<SubmissionResults, RpcError> {
+        let request = self.scheduler.acquire_permit(caller.flow, transactions.len() as u32);
+        let Ok(permit) = timeout(QUEUE_TIMEOUT, request).await else {
+            let error =
+                RpcError::for_overload("the node is overloaded; retry later", QUEUE_TIMEOUT);
+            return Ok(vec![Err(error); transactions.len()]);
+        };
+        send_request(&self.calls, |reply| (Submission { transactions, reply }, permit)).await
     }
 }
 
