@@ -29,7 +29,6 @@ mod freshness;
 mod history;
 mod lookups;
 mod methods;
-mod nonce_gaps;
 mod openrpc;
 mod page;
 mod proofs;

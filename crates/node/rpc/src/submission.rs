@@ -1,6 +1,6 @@
 //! Carries clients' transactions to the engine, in groups that share one sync.
 
-use std::{collections::BTreeMap, sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use pawl_api::{ErrorCode, RpcError};
 use pawl_chain::{Transaction, TransactionError};
@@ -12,7 +12,6 @@ use tokio::{
 
 use crate::{
     engine_handle::send_request,
-    nonce_gaps::NonceGaps,
     transport::{Caller, Permit, Scheduler},
 };
 
@@ -41,18 +40,13 @@ pub(crate) struct Submission {
 pub(crate) struct Submitter {
     scheduler: Scheduler,
     calls: mpsc::Sender<(Submission, Permit)>,
-    nonce_gaps: Mutex<NonceGaps>,
 }
 
 impl Submitter {
     pub fn start(groups: mpsc::Sender<Submission>) -> Self {
         let (calls, queue) = mpsc::channel(MAX_OUTSTANDING_TRANSACTIONS as usize);
         tokio::spawn(merge_calls(queue, groups));
-        Self {
-            scheduler: Scheduler::new(MAX_OUTSTANDING_TRANSACTIONS),
-            calls,
-            nonce_gaps: Mutex::default(),
-        }
+        Self { scheduler: Scheduler::new(MAX_OUTSTANDING_TRANSACTIONS), calls }
     }
 
     pub async fn submit_transactions(
@@ -60,38 +54,7 @@ impl Submitter {
         caller: &Caller,
         transactions: Vec<Transaction>,
     ) -> Result<SubmissionResults, RpcError> {
-        let (client, now) = (caller.get_client(), Instant::now().into_std());
-        let lock_gaps = || self.nonce_gaps.lock().expect("no code panics while it holds the gaps");
-        let mut results: SubmissionResults = {
-            let mut gaps = lock_gaps();
-            transactions
-                .iter()
-                .map(|it| gaps.check_transaction(now, client, it.get_body()))
-                .collect()
-        };
-        let passed = transactions.iter().zip(&results).filter(|(_, result)| result.is_ok());
-        let passed = Vec::from_iter(passed.map(|(transaction, _)| transaction.clone()));
-        if passed.is_empty() {
-            return Ok(results);
-        }
-        let answers = self.queue_transactions(caller, passed).await?;
-        let (mut gaps, now) = (lock_gaps(), Instant::now().into_std());
-        let unanswered = transactions.iter().zip(&mut results).filter(|(_, result)| result.is_ok());
-        for ((transaction, result), answer) in unanswered.zip(answers) {
-            if let Some(delay) = answer.as_ref().err().and_then(RpcError::get_retry_delay) {
-                gaps.record_refusal(now, client, transaction.get_body(), delay);
-            }
-            *result = answer;
-        }
-        Ok(results)
-    }
-
-    async fn queue_transactions(
-        &self,
-        caller: &Caller,
-        transactions: Vec<Transaction>,
-    ) -> Result<SubmissionResults, RpcError> {
-        let request = self.scheduler.acquire_permit(caller.flow, transactions.len() as u32);
+        let request = self.scheduler.acquire_permit(caller.flow, transactions.len().max(1) as u32);
         let Ok(permit) = timeout(QUEUE_TIMEOUT, request).await else {
             let error =
                 RpcError::for_overload("the node is overloaded; retry later", QUEUE_TIMEOUT);

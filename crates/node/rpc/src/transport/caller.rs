@@ -52,10 +52,6 @@ impl Caller {
         Self { flow, connection: connection.clone(), retained_permit: Arc::default() }
     }
 
-    pub fn get_client(&self) -> ClientId {
-        self.connection.client
-    }
-
     /// Runs `job` on a worker thread, and charges its duration to the caller.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         self.replace_permit(None);

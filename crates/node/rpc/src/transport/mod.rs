@@ -22,6 +22,6 @@ pub use config::RpcConfig;
 pub(crate) use listener::{Application, start_listener};
 pub(crate) use message::ProtocolError;
 pub(crate) use registry::Registry;
-pub(crate) use scheduler::{ClientId, Permit, Scheduler};
+pub(crate) use scheduler::{Permit, Scheduler};
 
 pub(crate) use self::http::{HttpResponse, create_response};

@@ -5,7 +5,6 @@ mod feed;
 mod freshness;
 mod limits;
 mod node;
-mod overload;
 mod proofs;
 mod protocol;
 mod queries;
