@@ -58,7 +58,17 @@ fn deposits_become_final_if_the_honest_miner_lags_by_30_s() {
 /// Each download takes longer than the interval between checkpoints (rule S6).
 #[test]
 fn lagging_node_reaches_the_tip_after_a_downtime() {
+    for seed in 0..8 {
+        [0, 100]
+            .into_iter()
+            .for_each(|loss_s| expect_tip_after_downtime(seed, Duration::from_secs(loss_s)));
+    }
+}
+
+/// The node receives no block or header for `first_loss_time` after its start.
+fn expect_tip_after_downtime(seed: u64, first_loss_time: Duration) {
     let mut config = Config::with_equal_signers(4, Duration::from_secs(60));
+    config.seed = seed;
     config.nodes.push(NodeConfig::create_observer());
     let (node, mut simulation) = (4, Simulation::new(config));
     simulation.run_for(Duration::from_secs(1));
@@ -66,10 +76,19 @@ fn lagging_node_reaches_the_tip_after_a_downtime() {
     simulation.apply_action(Action::SetNodeLag { node, lag: Duration::from_secs(3) });
     simulation.run_for(Duration::from_secs(90));
     simulation.apply_action(Action::start_intact(node));
+    // A download that starts before the first certificate would bring the tip, so it must time out.
+    simulation.set_frame_filter(Some(Box::new(move |_, _, receiver, message| {
+        (receiver != node || !matches!(message, Message::Chain(_))).then_some(Duration::ZERO)
+    })));
+    simulation.run_for(first_loss_time);
+    simulation.set_frame_filter(None);
     simulation.run_for(Duration::from_secs(120));
     let [tip_height, lagging_height] =
         [0, node].map(|it| simulation.get_engine(it).unwrap().get_dag().get_tip().height);
-    assert!(lagging_height + 16 >= tip_height, "at {lagging_height} of {tip_height}");
+    assert!(
+        lagging_height + 16 >= tip_height,
+        "seed {seed}, {first_loss_time:?}: at {lagging_height} of {tip_height}"
+    );
 }
 
 #[test]
