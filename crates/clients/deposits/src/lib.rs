@@ -10,6 +10,7 @@
 //! 5. A doubtful transfer is held, and crediting continues.
 
 mod address_file;
+mod address_filter;
 mod backfill;
 mod comparison;
 mod credit_limit;

@@ -1,7 +1,7 @@
 //! The role of each address. `pawl_address_changes` is a log, in which an address's newest row applies.
 //!
-//! Every lookup reads the log's index within the caller's transaction. No instance has a copy that a
-//! restore or another instance could outdate, and neither a start nor a registration reads the whole log.
+//! Every entry is read from the log's index within the caller's transaction. No instance has a copy that a
+//! restore or another instance could outdate, and neither a start nor a registration waits for the whole log.
 
 use std::{collections::HashMap, fmt, str::FromStr, thread, time::Duration};
 
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ListedAddress,
+    address_filter::extend_digest,
     position::Position,
     state::State,
     store::{Store, parse_address},
@@ -99,7 +100,8 @@ pub(crate) fn load_entries(
         // Releases before 0.4.0 removed addresses.
         Ok((row[1].parse::<i64>()?, parse_address(&row[0])?, (row[2] != "remove").then_some(entry)))
     };
-    let rows = store.query_each(query, addresses)?.into_iter().map(parse_row);
+    let addresses = addresses.into_iter().filter(|it| store.address_filter.may_contain(state, it));
+    let rows = store.query_each(query, Vec::from_iter(addresses))?.into_iter().map(parse_row);
     let mut changes =
         rows.collect::<Result<Vec<_>>>().context("pawl_address_changes is corrupt")?;
     changes.sort_unstable_by_key(|(id, ..)| *id);
@@ -155,6 +157,7 @@ pub(crate) fn update_entries(
         }
         state.address_count = (state.address_count + u64::from(role != Role::Foreign))
             .saturating_sub(u64::from(old.role != Role::Foreign));
+        state.registry_digest = extend_digest(state.registry_digest, address);
         let action = if is_explicit { "set-role" } else { "add" };
         let position = Some(first_position).filter(|it| *it != Position::MIN);
         rows.push(vec![

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     address_file::FileRecord,
+    address_filter::create_digest,
     credit_limit::CreditLimit,
     position::{CheckpointName, Position},
 };
@@ -42,6 +43,9 @@ pub(crate) struct State {
     pub credits: TableSummary,
     pub internal_transfers: TableSummary,
     pub address_changes: TableSummary,
+    /// Identifies the rows of `pawl_address_changes`. See `address_filter`.
+    #[serde(default)]
+    pub registry_digest: Hash,
     /// The rows of `pawl_held_transfers`.
     pub held_count: u64,
     /// The addresses with the role `deposit` or `own`.
@@ -128,6 +132,7 @@ impl State {
             credits: TableSummary::default(),
             internal_transfers: TableSummary::default(),
             address_changes: TableSummary::default(),
+            registry_digest: create_digest(),
             held_count: 0,
             address_count: 0,
             file_records: Vec::new(),

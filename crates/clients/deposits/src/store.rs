@@ -10,6 +10,7 @@ use pawl_api::Deposit;
 use pawl_certificate::{Address, Certificate, Hash};
 
 use crate::{
+    address_filter::AddressFilter,
     database::{
         CREDITS_TABLE, Database, DatabaseConfig, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE,
         TRANSFER_TABLES, TransferKey, Value, get_transfer_key, open_database,
@@ -47,6 +48,7 @@ pub(crate) struct Store {
     watchdog: Watchdog,
     /// Without them only the cursor prevents a second row, so nothing may be read twice.
     pub has_indexes: bool,
+    pub address_filter: AddressFilter,
 }
 
 impl Store {
@@ -54,7 +56,7 @@ impl Store {
         // Each step of connecting has a timeout of its own.
         let open = || open_database(config, should_create);
         let database = watchdog.run_operation("the database to open", Duration::MAX, open)?;
-        Ok(Self { database, watchdog, has_indexes: true })
+        Ok(Self { database, watchdog, has_indexes: true, address_filter: AddressFilter::default() })
     }
 
     /// Keeps the timeout of an operation from ending the service.

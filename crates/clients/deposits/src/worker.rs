@@ -14,6 +14,7 @@ use tokio::{
 use crate::{
     Credit, Role, ServiceConfig,
     address_file::AddressFile,
+    address_filter::advance_filter,
     backfill::{Backfill, Delivery},
     credit_limit::{ConfirmedPrefix, CreditLimit, admit_checkpoints},
     enforcing_node_check::EnforcingNodeCheck,
@@ -35,7 +36,7 @@ use crate::{
 
 /// How often the address files and the stored state are examined while no checkpoint arrives.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The same while a file is being registered.
+/// The same while a file is being registered, or the address filter is being loaded.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Worker {
@@ -185,7 +186,8 @@ impl Worker {
             if report_time.elapsed() >= self.config.stall_timeout && self.report_problems() {
                 report_time = Instant::now();
             }
-            let is_busy = iter_valid_files(&self.files).any(AddressFile::is_busy);
+            let is_busy = iter_valid_files(&self.files).any(AddressFile::is_busy)
+                || self.store.address_filter.is_loading();
             let should_receive = self.live.pending.is_empty() && !self.has_reached_end();
             let (live, backfill) = (&mut self.live, &mut self.backfill);
             let should_continue = self.runtime.block_on(async {
@@ -216,7 +218,9 @@ impl Worker {
     }
 
     fn reload_state(&mut self) -> Result<()> {
-        let state = self.store.run_transaction(false, Store::load_state)?;
+        let state = self.store.run_transaction(false, |store| {
+            store.load_state().and_then(|state| advance_filter(store, &state).map(|()| state))
+        })?;
         self.publish_state(state)
     }
 
@@ -273,6 +277,7 @@ impl Worker {
             {
                 return Ok(None);
             }
+            advance_filter(store, state)?;
             let batch = get_batch(store, &mut self.live, &self.config, state)?;
             batch.map(|batch| scan_batch(store, state, batch)).transpose()
         })?;
