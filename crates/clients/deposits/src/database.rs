@@ -24,6 +24,11 @@ pub type TransferKey = (Hash, u32);
 
 pub(crate) type Rows<'a> = &'a mut dyn Iterator<Item = Vec<Value>>;
 
+/// A row violates a unique index. The value is the number of leading rows that are inserted.
+#[derive(Debug, thiserror::Error)]
+#[error("a row has a duplicate key")]
+pub(crate) struct DuplicateKey(pub usize);
+
 #[derive(Clone, Debug)]
 pub struct DatabaseConfig {
     /// A `postgres://` URL, or the path of a SQLite file.
@@ -78,6 +83,7 @@ pub(crate) trait Database {
     fn query_each(&mut self, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>>;
 
     /// Inserts `rows` into the `columns` of `table`. No text has a backslash or a control character.
+    /// The transaction can continue after an error with the context [`DuplicateKey`].
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()>;
 
     /// Returns whether a table, an index or a view has `name`.

@@ -5,7 +5,7 @@
 
 use std::io::Write;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use postgres::{
     Client, Row, SimpleQueryMessage,
     error::SqlState,
@@ -13,7 +13,7 @@ use postgres::{
 };
 
 use crate::{
-    database::{Database, Rows, Value},
+    database::{Database, DuplicateKey, Rows, Value},
     postgres_connection::connect_client,
 };
 
@@ -192,6 +192,7 @@ impl Database for PostgresDatabase {
 
     /// The server parses some rows while the next ones are formatted.
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
+        self.execute_statement("SAVEPOINT insertion")?;
         let mut writer = self.client.copy_in(&format!("COPY {table} ({columns}) FROM STDIN"))?;
         let format_value = |value| match value {
             Value::Null => r"\N".into(),
@@ -203,8 +204,13 @@ impl Database for PostgresDatabase {
         for row in rows {
             writeln!(writer, "{}", Vec::from_iter(row.into_iter().map(format_value)).join("\t"))?;
         }
-        writer.finish()?;
-        Ok(())
+        match writer.finish() {
+            Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => {
+                self.execute_statement("ROLLBACK TO insertion")?;
+                Err(error).context(DuplicateKey(0))
+            }
+            result => result.map(|_| self.execute_statement("RELEASE insertion"))?,
+        }
     }
 
     fn has_relation(&mut self, name: &str) -> Result<bool> {

@@ -108,8 +108,9 @@ pub(crate) fn scan_batch(
         if is_internal { &mut internal_transfers } else { &mut credits }.push(transfer);
     }
 
+    let is_newest = end == state.get_next_position();
     for Deposit { receipt, .. } in
-        store.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, state)?
+        store.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, is_newest, state)?
     {
         if recipients[&receipt.recipient].role == Role::Deposit {
             state.held_count += 1;
@@ -119,7 +120,7 @@ pub(crate) fn scan_batch(
             );
         }
     }
-    let credits = store.insert_transfers(CREDITS_TABLE, credits, state)?;
+    let credits = store.insert_transfers(CREDITS_TABLE, credits, is_newest, state)?;
     let outputs = credits.iter().filter(|it| it.receipt.output_index.is_some());
     let texts = load_texts(store, outputs.map(|it| it.receipt.recipient))?;
     let create_credit = |deposit: Deposit| Credit {

@@ -8,11 +8,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
-use rusqlite::{Connection, ErrorCode, Row, Statement, params_from_iter};
+use anyhow::{Context, Result, ensure};
+use rusqlite::{
+    Connection, ErrorCode, Row, Statement, ffi::SQLITE_CONSTRAINT_UNIQUE, params_from_iter,
+};
 
 use crate::{
-    database::{Database, Rows},
+    database::{Database, DuplicateKey, Rows},
     failure::TemporaryFailure,
     schema::TABLES,
     watchdog::OPERATION_TIMEOUT,
@@ -20,7 +22,9 @@ use crate::{
 
 /// A transaction whose changed pages exceed the cache writes them repeatedly. Each one starts with
 /// an empty cache, so only a large one uses this much.
-const MAX_CACHE_KIB: i64 = 512 << 10;
+const WRITE_CACHE_KIB: i64 = 512 << 10;
+/// Lookups in the order of an index read each page once, and are fastest if they reuse few buffers.
+const READ_CACHE_KIB: i64 = 512;
 
 /// SQLite's own handler backs off to 100 ms, and then misses the pauses of a busy writer.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -77,7 +81,6 @@ impl SqliteDatabase {
             thread::sleep(Duration::from_millis(10));
         }
         connection.pragma_update(None, "synchronous", "FULL")?;
-        connection.pragma_update(None, "cache_size", -MAX_CACHE_KIB)?;
         Ok(Self { connection, inode: fs::metadata(&path)?.ino(), path })
     }
 }
@@ -99,6 +102,7 @@ impl Database for SqliteDatabase {
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
         // Cached pages would hide that a backup was copied over the file.
         self.connection.execute_batch("PRAGMA shrink_memory")?;
+        self.connection.pragma_update(None, "cache_size", -READ_CACHE_KIB)?;
         self.connection.execute_batch(if is_exclusive { "BEGIN IMMEDIATE" } else { "BEGIN" })?;
         ensure!(
             fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() == self.inode),
@@ -151,6 +155,7 @@ impl Database for SqliteDatabase {
         let suffix = if statement.starts_with("CREATE TABLE") { " STRICT" } else { "" };
         let translate = |text: String, (from, to): &(&str, &str)| text.replace(from, to);
         let statement = TRANSLATIONS.iter().fold(format!("{statement}{suffix}"), translate);
+        self.connection.pragma_update(None, "cache_size", -WRITE_CACHE_KIB)?;
         Ok(self.connection.execute_batch(&statement)?)
     }
 
@@ -170,10 +175,17 @@ impl Database for SqliteDatabase {
         let parameters = Vec::from_iter(columns.split(',').map(|_| "?")).join(",");
         let statement = format!("INSERT INTO {table} ({columns}) VALUES ({parameters})");
         let mut statement = self.connection.prepare_cached(&statement)?;
-        for row in rows {
-            statement.execute(params_from_iter(row))?;
-        }
-        Ok(())
+        self.connection.pragma_update(None, "cache_size", -WRITE_CACHE_KIB)?;
+        rows.enumerate().try_for_each(|(index, row)| {
+            match statement.execute(params_from_iter(row)) {
+                Err(error)
+                    if error.sqlite_extended_error_code() == Some(SQLITE_CONSTRAINT_UNIQUE) =>
+                {
+                    Err(error).context(DuplicateKey(index))
+                }
+                result => Ok(result.map(drop)?),
+            }
+        })
     }
 
     fn has_relation(&mut self, name: &str) -> Result<bool> {

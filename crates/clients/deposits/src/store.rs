@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    mem,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -12,8 +13,9 @@ use pawl_certificate::{Address, Certificate, Hash};
 use crate::{
     address_filter::AddressFilter,
     database::{
-        CREDITS_TABLE, Database, DatabaseConfig, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE,
-        TRANSFER_TABLES, TransferKey, Value, get_transfer_key, open_database,
+        CREDITS_TABLE, Database, DatabaseConfig, DuplicateKey, INSERTED_COLUMNS,
+        INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey, Value, get_transfer_key,
+        open_database,
     },
     row_audit::check_last_rows,
     schema::complete_schema,
@@ -245,29 +247,51 @@ impl Store {
         Ok(ids.try_into().expect("the query has a column for each table"))
     }
 
-    /// Inserts into `table` the `transfers` that neither table of transfers has, and returns them.
+    /// Removes those of `transfers` whose key `table` or an earlier element has.
+    fn remove_duplicates(&mut self, table: &str, transfers: &mut Vec<Deposit>) -> Result<()> {
+        let mut keys =
+            self.find_keys(table, transfers.iter().map(|it| it.receipt.transaction_hash))?;
+        transfers.retain(|transfer| keys.insert(get_transfer_key(transfer)));
+        Ok(())
+    }
+
+    /// Inserts into `table` the `transfers` that neither table of transfers has, and returns them. If they
+    /// `are_likely_new`, their keys in `table` are looked up only once its unique index has refused one.
     pub fn insert_transfers(
         &mut self,
         table: &str,
         mut transfers: Vec<Deposit>,
+        mut are_likely_new: bool,
         state: &mut State,
     ) -> Result<Vec<Deposit>> {
-        let mut keys = HashSet::with_capacity(transfers.len());
-        for (table, summary) in TRANSFER_TABLES.into_iter().zip(state.list_summaries()) {
-            if self.has_indexes && summary.last_id > 0 {
-                let hashes = transfers.iter().map(|it| it.receipt.transaction_hash);
-                keys.extend(self.find_keys(table, hashes)?);
+        for (name, summary) in TRANSFER_TABLES.into_iter().zip(state.list_summaries()) {
+            if self.has_indexes && if name == table { !are_likely_new } else { summary.last_id > 0 }
+            {
+                self.remove_duplicates(name, &mut transfers)?;
             }
         }
-        transfers.retain(|transfer| keys.insert(get_transfer_key(transfer)));
         let summary =
             if table == CREDITS_TABLE { &mut state.credits } else { &mut state.internal_transfers };
-        for chunk in transfers.chunks(CHUNK_ROW_COUNT) {
+        let mut index = 0;
+        while let Some(chunk) = transfers[index..].chunks(CHUNK_ROW_COUNT).next() {
             let first_id = select_next_id(summary);
             let mut rows = (first_id..).zip(chunk).map(|(id, transfer)| create_row(id, transfer));
-            self.call_database(|it| it.insert_rows(table, INSERTED_COLUMNS, &mut rows))?;
-            summary.last_id = first_id + chunk.len() as i64 - 1;
-            summary.row_count += chunk.len() as u64;
+            let count =
+                match self.call_database(|it| it.insert_rows(table, INSERTED_COLUMNS, &mut rows)) {
+                    Ok(()) => chunk.len(),
+                    Err(error) if !mem::take(&mut are_likely_new) => return Err(error),
+                    Err(error) => {
+                        let DuplicateKey(count) = error.downcast()?;
+                        let mut remainder = transfers.split_off(index + count);
+                        self.remove_duplicates(table, &mut remainder)?;
+                        transfers.append(&mut remainder);
+                        count
+                    }
+                };
+            if count > 0 {
+                (summary.last_id, index) = (first_id + count as i64 - 1, index + count);
+                summary.row_count += count as u64;
+            }
         }
         Ok(transfers)
     }
