@@ -12,6 +12,9 @@ use crate::*;
 test_on_each_database!(
     addresses_can_be_added_while_running,
     outdated_file_hides_no_deposit,
+    large_checkpoint_with_some_existing_rows_gives_each_one_row,
+    restore_and_as_many_other_registrations_leave_no_stale_filter,
+    registry_of_several_pages_hides_no_address_while_the_filter_loads,
     restore_while_running_loses_no_listed_address,
     lost_rows_of_the_registry_are_reported_and_registered_again,
     backfill_survives_restarts_and_further_additions,
@@ -72,6 +75,43 @@ fn restore_while_running_loses_no_listed_address(database: TestDatabase) {
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
 }
 
+/// The two histories have the same number of rows and the same last one, and on SQLite the same ids.
+fn restore_and_as_many_other_registrations_leave_no_stale_filter(database: TestDatabase) {
+    let setup = create_setup(9, &[1, 2]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    let register_all = |bytes: [u8; 2]| {
+        for byte in bytes {
+            register(&database, byte, Role::Deposit, RegistrationStart::Earliest).unwrap();
+        }
+    };
+    register_all([9, 3]);
+    let replace_history = |commit_count| {
+        if commit_count == 1 {
+            restore_backup(&database, 0);
+            register_all([0, 3]);
+        }
+    };
+    run_with(setup.create_config(&database, 9), replace_history).unwrap();
+    assert_all_credited(&setup, &database, 9);
+}
+
+/// The recipients are in the oldest page, on both sides of the boundary, and in the newest page.
+fn registry_of_several_pages_hides_no_address_while_the_filter_loads(database: TestDatabase) {
+    let setup = create_setup(18, &[0]);
+    setup.run_until(&database, 0).unwrap();
+    for byte in [1, 2] {
+        register(&database, byte, Role::Deposit, RegistrationStart::Earliest).unwrap();
+    }
+    let addresses = (0..99_998u64).map(|index| (Address(hash_value("test", &index).0), None));
+    open_operator(&database)
+        .register_addresses(addresses.collect(), Role::Deposit, RegistrationStart::Unused)
+        .unwrap();
+    register(&database, 3, Role::Deposit, RegistrationStart::Earliest).unwrap();
+    setup.run_until(&database, 18).unwrap();
+    assert_all_credited(&setup, &database, 18);
+}
+
 fn lost_rows_of_the_registry_are_reported_and_registered_again(database: TestDatabase) {
     let setup = create_setup(7, &[0, 1, 2]);
     setup.run_until(&database, 0).unwrap();
@@ -98,6 +138,20 @@ fn backfill_survives_restarts_and_further_additions(database: TestDatabase) {
     let rescan = Some(RescanRequest::From(10.into()));
     run_with(ServiceConfig { rescan, ..setup.create_config(&database, 1) }, |_| {}).unwrap();
     assert_all_credited(&setup, &database, 12);
+}
+
+/// The unique index refuses a row in the middle of the second chunk, and the rows before it stay.
+fn large_checkpoint_with_some_existing_rows_gives_each_one_row(database: TestDatabase) {
+    let mut chain = TestChain::new("large", SKEWED_STAKES, 3);
+    chain.append_checkpoint(create_receipts(0..25_000));
+    let setup = Setup::new(chain);
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    setup.run_until(&database, 1).unwrap();
+    database.execute_sql("DELETE FROM pawl_credits WHERE receipt_index NOT IN (10100, 24000)");
+    assert_eq!(setup.run_until(&database, 1).unwrap().len(), 24_998);
+    assert_all_credited(&setup, &database, 1);
+    assert_eq!(read_state(&database)["credits"]["row_count"], 25_000);
+    assert_eq!(read_state(&database)["correction_count"], 1);
 }
 
 #[test]
