@@ -11,7 +11,7 @@ use std::{
 
 use pawl_api::work_chain::GetWorkChain;
 use pawl_client::{Client, ClientError, StreamHealth};
-use tokio::{runtime::Handle, task::JoinSet, time::sleep};
+use tokio::{runtime::Handle, time::sleep};
 
 use crate::nodes::METHOD_NOT_FOUND_CODE;
 
@@ -20,17 +20,16 @@ const POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) struct EnforcingNodeCheck {
     /// For each node, whether its last result of `pawl_getWorkChain` lacked `enforcing_height`.
     disconnection_flags: Vec<Arc<AtomicBool>>,
-    _tasks: JoinSet<()>,
 }
 
 impl EnforcingNodeCheck {
-    /// Polls each of `clients` until the result is dropped, or the node shows that it runs the built-in chain.
+    /// Polls each of `clients` until `runtime` ends, or the node shows that it runs the built-in chain.
     pub fn start(clients: Vec<Client>, runtime: &Handle) -> Self {
-        let (mut disconnection_flags, mut tasks) = (Vec::new(), JoinSet::new());
+        let mut disconnection_flags = Vec::new();
         for client in clients {
             let is_disconnected = Arc::new(AtomicBool::new(false));
             disconnection_flags.push(is_disconnected.clone());
-            let poll = async move {
+            runtime.spawn(async move {
                 loop {
                     match client.call(GetWorkChain {}).await {
                         Ok(info) => is_disconnected.store(info.enforcing_height.is_none(), Relaxed),
@@ -41,10 +40,9 @@ impl EnforcingNodeCheck {
                     }
                     sleep(POLL_INTERVAL).await;
                 }
-            };
-            tasks.spawn_on(poll, runtime);
+            });
         }
-        Self { disconnection_flags, _tasks: tasks }
+        Self { disconnection_flags }
     }
 
     /// Replaces the answer of each such node by a failure. `health` has the nodes in the order of `clients`.

@@ -1,6 +1,6 @@
 //! The checkpoints after the cursor, and the conditions under which the cursor passes them.
 
-use std::{cmp::max_by_key, time::Duration};
+use std::{cmp::max_by_key, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use pawl_api::Deposit;
@@ -8,14 +8,9 @@ use pawl_certificate::Certificate;
 use pawl_client::{
     ChainOrigin, DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint,
 };
+use tokio::sync::SetOnce;
 
-use crate::{
-    ServiceConfig,
-    nodes::{Nodes, OriginRequest},
-    position::Position,
-    scan::Batch,
-    state::State,
-};
+use crate::{ServiceConfig, nodes::Nodes, position::Position, scan::Batch, state::State};
 
 /// The history up to the stored cursor and up to the committee record is trusted, so the later of
 /// them is the anchor.
@@ -37,16 +32,12 @@ pub(crate) fn create_stream(
 }
 
 fn create_live_stream(config: &ServiceConfig, state: &State) -> Result<DepositStream> {
-    if let Some(delay) = config.min_confirmation_delay {
-        return create_stream(
-            config,
-            state.cursor.apply_min_confirmation_delay(delay),
-            state,
-            delay,
-        );
-    }
-    let delay_ms = config.initial_cursor.min_confirmation_delay_ms.unwrap_or(0);
-    create_stream(config, state.cursor, state, Duration::from_millis(delay_ms))
+    let record_ms = config.initial_cursor.min_confirmation_delay_ms.unwrap_or(0);
+    let (cursor, delay) = match config.min_confirmation_delay {
+        Some(delay) => (state.cursor.apply_min_confirmation_delay(delay), delay),
+        None => (state.cursor, Duration::from_millis(record_ms)),
+    };
+    create_stream(config, cursor, state, delay)
 }
 
 /// Waits for one checkpoint, and adds those that are already downloaded, up to `until_height`. Cancel-safe.
@@ -108,7 +99,7 @@ pub(crate) struct LiveStream {
     /// The received checkpoints that the cursor has yet to pass. Nothing is received while there are any.
     pub pending: Vec<VerifiedCheckpoint>,
     /// Started once `may_lack_history` holds.
-    origin_request: Option<OriginRequest>,
+    origin_request: Option<Arc<SetOnce<ChainOrigin>>>,
 }
 
 impl LiveStream {
@@ -127,8 +118,7 @@ impl LiveStream {
 
     /// Returns whether the pending checkpoints wait for a node's proof of the chain's origin.
     pub fn is_awaiting_origin(&self, state: &State) -> bool {
-        state.is_unused()
-            && self.origin_request.as_ref().is_some_and(|it| it.get_origin().is_none())
+        state.is_unused() && self.origin_request.as_ref().is_some_and(|it| !it.initialized())
     }
 
     /// Returns how many of the pending checkpoints the cursor may pass now. The others wait, and the
@@ -142,7 +132,10 @@ impl LiveStream {
             let request = self
                 .origin_request
                 .get_or_insert_with(|| nodes.request_origin(state.cursor.chain_id));
-            match if should_wait { nodes.poll_origin(request) } else { request.get_origin() } {
+            if should_wait {
+                nodes.poll_origin(request);
+            }
+            match request.get() {
                 Some(ChainOrigin { recovery_point: Some(point), .. }) => bail!(
                     "this chain continues the halted chain {}, which the database has not read; \
                      add --recovery-history to credit its deposits too, or --start-height 1 to skip them",
@@ -193,7 +186,7 @@ impl LiveStream {
                 cursor.min_confirmation_delay_ms.map(|own_ms| own_ms.max(minimum_ms)).or(stored_ms);
         }
         // The chain id has proven that no chain precedes it.
-        let origin = self.origin_request.as_ref().and_then(OriginRequest::get_origin);
+        let origin = self.origin_request.as_ref().and_then(|it| it.get());
         if may_lack_history(state) && origin.is_some_and(|it| it.recovery_point.is_none()) {
             state.first_position = Position { height: 1, ..start };
         }

@@ -22,8 +22,8 @@ const MAX_IDLE_INTERVAL_COUNT: u64 = 20;
 const MAX_IDLE_REPORT_AGE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-struct Values {
-    state: Option<State>,
+pub(crate) struct Values {
+    pub state: Option<State>,
     /// When this instance last stored a new checkpoint, and that checkpoint's certified time.
     last_checkpoint: Option<(Instant, u64)>,
     /// The checkpoint heights that the nodes reported in their last answers, in ascending order.
@@ -31,9 +31,9 @@ struct Values {
     /// The time of the last check of the nodes' answers, if most had nothing to credit.
     idle_time: Option<Instant>,
     /// The unscanned checkpoints that neither a node nor a file has.
-    unavailable_count: u64,
-    invalid_file_count: u64,
-    limit: Option<LimitReport>,
+    pub unavailable_count: u64,
+    pub invalid_file_count: u64,
+    pub limit: Option<LimitReport>,
 }
 
 /// The state of a database's credit limit.
@@ -64,22 +64,8 @@ impl Metrics {
         Self { start_time: Instant::now(), stall_timeout, values: Mutex::default() }
     }
 
-    fn lock_values(&self) -> MutexGuard<'_, Values> {
+    pub fn lock_values(&self) -> MutexGuard<'_, Values> {
         self.values.lock().expect("no holder of the values panics")
-    }
-
-    pub fn record_state(&self, state: &State) {
-        self.lock_values().state = Some(state.clone());
-    }
-
-    pub fn record_problems(&self, unavailable_count: u64, invalid_file_count: u64) {
-        let mut values = self.lock_values();
-        (values.unavailable_count, values.invalid_file_count) =
-            (unavailable_count, invalid_file_count);
-    }
-
-    pub fn record_limit(&self, report: Option<LimitReport>) {
-        self.lock_values().limit = report;
     }
 
     /// Returns why the limit holds a checkpoint, unless more blocks alone will release it.
@@ -269,7 +255,7 @@ mod tests {
         assert!(metrics.check_readiness().is_err());
         for metrics in [&metrics, &stalled] {
             let cursor = StreamCursor::from_checkpoint(&checkpoint);
-            metrics.record_state(&State::new(cursor, crate::position::Position::MIN));
+            metrics.lock_values().state = Some(State::new(cursor, crate::position::Position::MIN));
             metrics.record_checkpoint(&checkpoint);
             record_heights(metrics, [1, 2, 1000]);
         }

@@ -1,6 +1,6 @@
 //! What the service asks its nodes beside the stream.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use pawl_api::{
@@ -14,7 +14,7 @@ use pawl_client::{
 };
 use tokio::{
     runtime::Handle,
-    sync::watch,
+    sync::SetOnce,
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -26,18 +26,6 @@ const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const METHOD_NOT_FOUND_CODE: i32 = -32601;
-
-/// A download of what a chain id commits to, which ends once a node has proven it.
-pub(crate) struct OriginRequest {
-    origin: watch::Receiver<Option<ChainOrigin>>,
-    _task: JoinSet<()>,
-}
-
-impl OriginRequest {
-    pub fn get_origin(&self) -> Option<ChainOrigin> {
-        *self.origin.borrow()
-    }
-}
 
 /// Follows the handoffs from the term that `trusted` starts. Returns the start of the last term up to
 /// that of `height` that `client` proves, and whether it is the term of `height`.
@@ -84,21 +72,17 @@ impl Nodes {
         Ok(Self { clients: clients.collect::<Result<_, _>>()?, runtime })
     }
 
-    pub fn request_origin(&self, chain_id: Hash) -> OriginRequest {
-        let ((sender, origin), clients, mut task) =
-            (watch::channel(None), self.clients.clone(), JoinSet::new());
-        let fetch =
-            async move { _ = sender.send(Some(fetch_chain_origin(&clients, chain_id).await)) };
-        task.spawn_on(fetch, &self.runtime);
-        OriginRequest { origin, _task: task }
+    /// Downloads what `chain_id` commits to, until a node has proven it.
+    pub fn request_origin(&self, chain_id: Hash) -> Arc<SetOnce<ChainOrigin>> {
+        let origin = Arc::new(SetOnce::new());
+        let (result, clients) = (origin.clone(), self.clients.clone());
+        self.runtime.spawn(async move { result.set(fetch_chain_origin(&clients, chain_id).await) });
+        origin
     }
 
-    /// Waits briefly for the result of `request`.
-    pub fn poll_origin(&self, request: &mut OriginRequest) -> Option<ChainOrigin> {
-        let wait =
-            async { _ = timeout(RETRY_INTERVAL, request.origin.wait_for(Option::is_some)).await };
-        self.runtime.block_on(wait);
-        request.get_origin()
+    /// Waits briefly for `origin`.
+    pub fn poll_origin(&self, origin: &SetOnce<ChainOrigin>) {
+        self.runtime.block_on(async { _ = timeout(RETRY_INTERVAL, origin.wait()).await });
     }
 
     /// Warns, in the background, of each node that reports another chain than `chain_id`.

@@ -5,7 +5,7 @@ use std::{fmt::Debug, pin::Pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use pawl_certificate::{BlockId, Hash};
-use tokio::{runtime::Handle, sync::watch, task::JoinSet, time::timeout};
+use tokio::{runtime::Handle, sync::watch, time::timeout};
 
 use crate::credit_limit::ConfirmedPrefix;
 
@@ -42,7 +42,6 @@ pub(crate) struct Observation {
 pub(crate) struct StockNodeMonitor {
     query: watch::Sender<Query>,
     observation: watch::Receiver<Observation>,
-    _task: JoinSet<()>,
 }
 
 impl StockNodeMonitor {
@@ -50,8 +49,7 @@ impl StockNodeMonitor {
     pub fn start(node: Option<Arc<dyn StockNode>>, runtime: &Handle) -> Self {
         let (query, mut queries) = watch::channel(Query::default());
         let (observations, observation) = watch::channel(Observation::default());
-        let mut task = JoinSet::new();
-        let observe_node = async move {
+        runtime.spawn(async move {
             let Some(node) = node else { return std::future::pending().await };
             loop {
                 let (query, mut next) =
@@ -66,11 +64,12 @@ impl StockNodeMonitor {
                     }
                 };
                 observations.send_if_modified(|last| std::mem::replace(last, next) != *last);
-                _ = timeout(POLL_INTERVAL, queries.changed()).await;
+                if let Ok(Err(_)) = timeout(POLL_INTERVAL, queries.changed()).await {
+                    return;
+                }
             }
-        };
-        task.spawn_on(observe_node, runtime);
-        Self { query, observation, _task: task }
+        });
+        Self { query, observation }
     }
 
     /// `pivots` are certified blocks of one chain.

@@ -211,7 +211,7 @@ impl Worker {
 
     fn publish_state(&mut self, state: State) -> Result<()> {
         require_own_chain(&self.config, &state)?;
-        self.metrics.record_state(&state);
+        self.metrics.lock_values().state = Some(state.clone());
         self.live.align_stream(&self.config, &state)?;
         self.state.send_replace(state);
         Ok(())
@@ -358,7 +358,7 @@ impl Worker {
                 .chain(exposure.iter_pivots());
             self.stock_node.watch_blocks(pivots.collect(), exposure.min_confirmation_count);
         }
-        self.metrics.record_limit(exposure.map(|exposure| LimitReport {
+        self.metrics.lock_values().limit = exposure.map(|exposure| LimitReport {
             unconfirmed_amount: exposure.sum_unconfirmed(observation.confirmed),
             hold_reason: self.is_limit_reached.then(|| {
                 let cause = observation
@@ -368,7 +368,7 @@ impl Worker {
                 format!("crediting has reached {exposure}: {cause}")
             }),
             has_stock_node_problem: observation.problem.is_some(),
-        }));
+        });
     }
 
     fn has_reached_end(&self) -> bool {
@@ -388,10 +388,10 @@ impl Worker {
     }
 
     fn record_metrics(&self) {
-        let unavailable_count =
-            count_checkpoints(self.backfill.list_unavailable(&self.state.borrow()));
-        let invalid_file_count = self.files.iter().filter_map(AddressFile::get_error).count();
-        self.metrics.record_problems(unavailable_count, invalid_file_count as u64);
+        let unavailable_ranges = self.backfill.list_unavailable(&self.state.borrow());
+        self.metrics.lock_values().unavailable_count = count_checkpoints(unavailable_ranges);
+        let errors = self.files.iter().filter_map(AddressFile::get_error);
+        self.metrics.lock_values().invalid_file_count = errors.count() as u64;
         if self.live.pending.is_empty() {
             let health =
                 self.enforcing_node_check.mark_disconnected_nodes(self.live.stream.get_health());

@@ -46,7 +46,7 @@ pub enum Report {
     Final(Intent, TransactionInfo),
 }
 
-pub struct NodePoller<'a, C> {
+struct NodePoller<'a, C> {
     tracker: &'a Tracker<'a, C>,
     index: usize,
     publish_report: &'a dyn Fn(usize, Report),
@@ -63,44 +63,42 @@ fn lacks_history(error: &ClientError) -> bool {
     error.has_code(Pruned) || error.has_code(MissingRecoveryHistory)
 }
 
+fn is_deferral(error: &ClientError) -> bool {
+    [Syncing, Conflict, MempoolFull].iter().any(|it| error.has_code(*it))
+}
+
 fn is_refusal(error: &ClientError) -> bool {
     [InvalidParams, InvalidTransaction, DeclinedTransaction].iter().any(|it| error.has_code(*it))
 }
 
-impl<'a, C: Transport> NodePoller<'a, C> {
-    pub fn new(
-        tracker: &'a Tracker<'a, C>,
-        index: usize,
-        publish_report: &'a dyn Fn(usize, Report),
-        unrefused_send_count: &'a Cell<usize>,
-    ) -> Self {
-        let (is_stored, send_error, mined_position) = (false, None, None);
-        Self {
-            tracker,
-            index,
-            publish_report,
-            unrefused_send_count,
-            is_stored,
-            send_error,
-            mined_position,
-        }
+/// Polls the node at `index`, and never returns.
+pub async fn poll_repeatedly<C: Transport>(
+    tracker: &Tracker<'_, C>,
+    index: usize,
+    publish_report: &dyn Fn(usize, Report),
+    unrefused_send_count: &Cell<usize>,
+) {
+    let mut poller = NodePoller {
+        tracker,
+        index,
+        publish_report,
+        unrefused_send_count,
+        is_stored: false,
+        send_error: None,
+        mined_position: None,
+    };
+    let start_time = Instant::now();
+    loop {
+        let report = poller.poll_node().await.unwrap_or_else(|error| {
+            let has_answered = error.downcast_ref().is_some_and(is_deferral);
+            Report::Unavailable { reason: format!("{error:#}"), has_answered }
+        });
+        publish_report(index, report);
+        sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
     }
+}
 
-    /// Never returns.
-    pub async fn poll_repeatedly(mut self) {
-        let start_time = Instant::now();
-        loop {
-            let report = self.poll_node().await.unwrap_or_else(|error| {
-                let has_answered = [Syncing, Conflict, MempoolFull].iter().any(|code| {
-                    error.downcast_ref().is_some_and(|it: &ClientError| it.has_code(*code))
-                });
-                Report::Unavailable { reason: format!("{error:#}"), has_answered }
-            });
-            (self.publish_report)(self.index, report);
-            sleep((start_time.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
-        }
-    }
-
+impl<C: Transport> NodePoller<'_, C> {
     /// Reports the node as unavailable while `call` is slow.
     async fn await_call<T>(&self, call: impl Future<Output = T>) -> T {
         let mut call = pin!(call);
@@ -184,9 +182,7 @@ impl<'a, C: Transport> NodePoller<'a, C> {
             (self.is_stored, self.send_error) = (true, None);
             return (self.publish_report)(self.index, Report::Accepted);
         };
-        if is_refusal(&error)
-            || [Syncing, Conflict, MempoolFull].iter().any(|it| error.has_code(*it))
-        {
+        if is_refusal(&error) || is_deferral(&error) {
             self.unrefused_send_count.update(|count| count - 1);
         }
         let delay = error.get_retry_delay().unwrap_or(MAX_POLL_INTERVAL).min(MAX_RETRY_DELAY);

@@ -17,7 +17,7 @@ use tokio::{
 use super::{
     deadline::Deadline,
     failure::{Failure, FailureKind},
-    node_poller::{NodePoller, Report},
+    node_poller::{Report, poll_repeatedly},
     node_pool::{FAILOVER_DELAY, NodePool, Transport},
     payment::{Intent, Payment},
 };
@@ -119,9 +119,7 @@ impl<C: Transport> Tracker<'_, C> {
             if position > 0 {
                 drop(timeout(FAILOVER_DELAY, first_report.wait()).await);
             }
-            NodePoller::new(self, index, &publish_report, &unrefused_send_count)
-                .poll_repeatedly()
-                .await
+            poll_repeatedly(self, index, &publish_report, &unrefused_send_count).await
         };
         let mut pollers = pin!(join_all(self.pool.iter_indexes().enumerate().map(run_poller)));
         let mut reports = Vec::from_iter(self.pool.iter_indexes().map(|_| None));
