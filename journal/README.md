@@ -16,7 +16,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 ## Crediting and proofs
 
 - [Roles and one scan replace the crediting rule](crediting-roles.md)
-- [The registry is an index in the database, with no copy in memory](address-registry.md)
+- [The registry is an index in the database, behind a filter](address-registry.md)
 - [An exchange bounds what it credits ahead of a stock node](credit-limit.md)
 - [A new feed hashes the genesis to the chain id](chain-id-preimage.md)
 - [The verified deposit stream and the crediting service](deposit-stream.md)

@@ -1,4 +1,4 @@
-# The registry is an index in the database, with no copy in memory
+# The registry is an index in the database, behind a filter
 
 Replaces the in-memory watch list of `crediting-state.md`. `crediting-roles.md` has the rule that reads it.
 
@@ -13,7 +13,7 @@ also cost a scan of the whole chain. The target is 100 million addresses.
 | Option | Result |
 |---|---|
 | A hash map | 594 MiB and 10 s to load at 10 million (measured), so ten times that at the target. In the Python model, a cache that was validated by a row count or a copied digest left silent gaps in 40 and 2 of 1,000 seeds. |
-| A Bloom filter before the index | Not built. It saves the lookups that miss, but must read the whole log at each start, and has the same problem after a restore. |
+| A Bloom filter before the index | First rejected, since it must read the whole log at each start, and has the same problem after a restore. [Added later](#the-filter-and-the-write-rate). |
 | **A lookup for each receipt, within the transaction** | Chosen. Nothing can be outdated, and a start reads nothing. |
 
 The index has all columns of an entry, and each batch is looked up in sorted order. On PostgreSQL the query is a lateral join with `OFFSET 0`, so that a table
@@ -43,11 +43,35 @@ These are credits a second, in three alternating runs of 300,000 into a growing 
 
 ## What it costs
 
-**The target that writing credits gets no slower is missed:** by 24 to 36% with 10 million addresses, which is 10 to 17 microseconds a credit for its two lookups, and by up to 10% without
+The first version missed the target that writing credits gets no slower: by 24 to 36% with 10 million addresses, which is 10 to 17 microseconds a credit for its two lookups, and by up to 10% without
 a registry, where the ids are wider. I accepted that for a registry without a cache. A first registration is slower too, since it builds an index in 2,500 transactions.
-
-Not tried: a filter for the senders' lookups, which nearly all miss; lookups on a second connection during the previous batch's insert; and a small page cache
-for SQLite's lookups, which now fill the cache that the inserts need.
 
 One run with 100 million addresses on SQLite followed, on 893241ce; `docs/performance.md` has it. The restart and `register` were no slower than at 10 million, on a less loaded machine.
 Memory is the cost of so large a file: 11 GiB while it is registered, and a peak of 6.8 GiB, about its size, in a later instance. Such a list should go through `register` in parts. PostgreSQL was not run at that size.
+
+## The filter and the write rate
+
+A chain with 150,000 transfers a second, nearly all to others, made the misses matter: PostgreSQL scanned 129,000 a second. Both objections to a filter had answers.
+It need not be complete at the start: the worker loads 100,000 rows a step, and looks up every address until then. And it is not validated by a count or a copied digest alone:
+each new row extends a hash chain in the state, the filter repeats that over the rows that it reads, and a difference discards it. A correction of the registry's row count starts a new chain.
+Leaving the address out of the chain fails `restore_and_as_many_other_registrations_leave_no_stale_filter`.
+
+Measured on processes, with 10 million addresses, on 2 cores of a shared machine with a load of 46 to 142. Each cell is CPU time in microseconds: of the worker thread on SQLite, and of the server on PostgreSQL.
+Credits are three consecutive batches of 300,000 into a growing table. Rows 2 to 4 are one run each, of the development build.
+
+| Build | SQLite, per credit | Per transfer at 1% credits | PostgreSQL, per credit | Per transfer at 1% credits |
+|---|---|---:|---|---:|
+| b94fd333, two runs | 12, 17, 20; 14, 18, 19 | 1.3 | 22, 25, 29; 20, 24, 29 | 0.3 |
+| A lookup of each key, then a plain insert or `COPY` | 28, 31, 32 | 4.7 | 29, 33, 34 | 6.0 |
+| With the filter | 23, 25, 28 | 1.6 | 23, 26, 30 | 0.5 |
+| With the insert before the key's lookup, and a small cache for lookups | 15, 15, 16 | 1.0 | 14, 17, 21 | 0.4 |
+| The same as a release build, two runs | 16, 20, 23; 17, 23, 26 | 1.5 | 22, 24, 28; 19, 24, 27 | 0.5 |
+
+The fourth row made me think that both databases were ahead of b94fd333. It was noise from the other users of the machine: only the first and last rows were run alternately. I did not separate that row's two changes.
+The lookup of each key was my own regression, from merging the two databases' inserts. Now the unique index refuses a repeated key, and only the rest of that batch is looked up.
+
+**PostgreSQL equals b94fd333,** because `COPY` saves about what the recipient's lookup costs. **SQLite still takes a fifth more CPU time,** 3 to 7 µs a credit, which is that lookup. Its floor is one random 4 KiB page of an index of about 1 GB,
+which I estimate at 2 µs for the system call and the copy. The scan of foreign transfers is at the rate of the verified stream on both.
+
+Not tried: `mmap`, with which a backup that is copied over the file could raise SIGBUS; lookups on a second connection during the previous insert; WAL checkpoints on another thread. An exact set in memory would close the gap, at 32 bytes an address.
+The filter and the retry added about 180 lines, so the code is now only 14 lines smaller than in b94fd333.

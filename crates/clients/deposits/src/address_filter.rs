@@ -56,7 +56,7 @@ impl AddressFilter {
         // Lost rows can return without a change of the state.
         let is_complete = (self.digest, self.last_id, self.row_count, state.missing_change_count)
             == (state.registry_digest, summary.last_id, summary.row_count, 0);
-        !is_complete || self.is_loading() || {
+        !is_complete || self.is_loading() || self.words.is_empty() || {
             let (index, mask) = self.locate_bits(address);
             self.words[index] & mask == mask
         }
