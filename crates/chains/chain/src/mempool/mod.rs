@@ -6,6 +6,7 @@ mod client_queue;
 mod eviction;
 mod exclusion;
 mod expiry;
+mod gap_buffer;
 mod nonce_gaps;
 mod overflow_table;
 mod pending_set;

@@ -1,10 +1,8 @@
 //! The pending transactions of one account, and their rank among those of other accounts.
 
-use std::{cmp::Ordering, ops::Range};
+use std::cmp::Ordering;
 
-use smallvec::SmallVec;
-
-use super::client_queue::WaitingTransaction;
+use super::{client_queue::WaitingTransaction, gap_buffer::GapBuffer};
 use crate::{Transaction, ledger::Account};
 
 /// A rank is a fixed-point number with this denominator.
@@ -61,9 +59,8 @@ impl Entry {
 }
 
 pub(super) struct SenderQueue {
-    /// In ascending order of nonce. Most senders have one, which a scan of all queues then reads
-    /// without following a pointer.
-    entries: SmallVec<[Entry; 1]>,
+    /// In ascending order of nonce.
+    entries: GapBuffer<Entry>,
     /// The account in the latest state.
     pub account: Account,
     /// The first nonce from that of `account` that no entry has.
@@ -79,7 +76,7 @@ pub(super) struct SenderQueue {
 impl SenderQueue {
     pub fn new(account: Account) -> Self {
         Self {
-            entries: SmallVec::new(),
+            entries: GapBuffer::new(),
             account,
             next_nonce: account.nonce,
             first_nonce: account.nonce,
@@ -98,18 +95,25 @@ impl SenderQueue {
     }
 
     pub fn get_last_entry(&self) -> Option<&Entry> {
-        self.entries.last()
+        self.entries.get(self.entries.len().checked_sub(1)?)
+    }
+
+    fn get_nonce_at(&self, index: usize) -> u64 {
+        self.entries.get(index).expect("index is below the length").nonce
     }
 
     fn find_index(&self, nonce: u64) -> Result<usize, usize> {
-        let Some(first) = self.entries.first() else { return Err(0) };
+        let Some(first) = self.entries.get(0) else { return Err(0) };
         // Nonces are usually consecutive, which makes the offset the index.
         let offset = nonce.checked_sub(first.nonce).ok_or(0_usize)?;
         let index = offset.min(self.entries.len() as u64 - 1) as usize;
-        match self.entries[index].nonce.cmp(&nonce) {
+        match self.get_nonce_at(index).cmp(&nonce) {
             Ordering::Equal => Ok(index),
             Ordering::Less => Err(index + 1),
-            Ordering::Greater => self.entries.binary_search_by_key(&nonce, |entry| entry.nonce),
+            Ordering::Greater => {
+                let index = self.entries.partition_point(|entry| entry.nonce < nonce);
+                if self.get_nonce_at(index) == nonce { Ok(index) } else { Err(index) }
+            }
         }
     }
 
@@ -118,7 +122,7 @@ impl SenderQueue {
     }
 
     pub fn get_entry_mut(&mut self, nonce: u64) -> Option<&mut Entry> {
-        self.find_index(nonce).ok().map(|index| &mut self.entries[index])
+        self.entries.get_mut(self.find_index(nonce).ok()?)
     }
 
     /// Marks the entry with the nonce of `mined`, unless only that entry can take effect. Returns
@@ -144,12 +148,12 @@ impl SenderQueue {
         let (mut last, mut end) = (start, self.entries.len());
         while end - last > 1 {
             let middle = last.midpoint(end);
-            match self.entries[middle].nonce - nonce == (middle - start) as u64 {
+            match self.get_nonce_at(middle) - nonce == (middle - start) as u64 {
                 true => last = middle,
                 false => end = middle,
             }
         }
-        self.entries[last].nonce.saturating_add(1)
+        self.get_nonce_at(last).saturating_add(1)
     }
 
     /// Returns a lower bound on the leading entries that are certain to take effect.
@@ -178,25 +182,19 @@ impl SenderQueue {
     }
 
     pub fn remove_entry(&mut self, nonce: u64) -> Option<Entry> {
-        let (index, mut removed) = (self.find_index(nonce).ok()?, None);
-        self.remove_entries(index..index + 1, |entry| removed = Some(entry));
+        let entry = self.entries.remove(self.find_index(nonce).ok()?);
+        self.subtract_entry(&entry);
         if nonce >= self.account.nonce {
             self.next_nonce = self.next_nonce.min(nonce);
         }
-        removed
+        Some(entry)
     }
 
-    fn remove_entries(&mut self, indexes: Range<usize>, mut take_entry: impl FnMut(Entry)) {
-        for entry in self.entries.drain(indexes) {
-            let action = &entry.transaction.get_body().action;
-            self.total_debit -= u128::from(action.get_debit().0);
-            self.mined_count -= usize::from(entry.is_mined);
-            self.stake_count -= usize::from(!action.is_transfer());
-            take_entry(entry);
-        }
-        if 4 * self.entries.len() <= self.entries.capacity() {
-            self.entries.shrink_to_fit();
-        }
+    fn subtract_entry(&mut self, entry: &Entry) {
+        let action = &entry.transaction.get_body().action;
+        self.total_debit -= u128::from(action.get_debit().0);
+        self.mined_count -= usize::from(entry.is_mined);
+        self.stake_count -= usize::from(!action.is_transfer());
     }
 
     /// Records the account in the latest state, and removes the entries whose nonces it has used.
@@ -204,6 +202,11 @@ impl SenderQueue {
         self.account = account;
         self.next_nonce = self.find_gap(account.nonce);
         let used_count = self.entries.partition_point(|entry| entry.nonce < account.nonce);
-        self.remove_entries(0..used_count, |entry| removed.push(entry.transaction));
+        let mut entries = std::mem::replace(&mut self.entries, GapBuffer::new());
+        entries.remove_prefix(used_count, |entry| {
+            self.subtract_entry(&entry);
+            removed.push(entry.transaction);
+        });
+        self.entries = entries;
     }
 }
