@@ -6,7 +6,7 @@ use pawl_certificate::{Hash, Header, merkle};
 use crate::{Transaction, fork_join::map_chunks};
 
 /// The greatest `max_block_transaction_bytes` of any chain, which bounds messages.
-pub const MAX_BLOCK_TRANSACTION_BYTES: usize = 2 << 20;
+pub const MAX_BLOCK_TRANSACTION_BYTES: usize = 3 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Block {

@@ -79,6 +79,7 @@ impl Parameters {
     /// may have taken effect under no other check, and must stay readable.
     pub fn validate_ranges(&self, version: u16) -> Result<(), ParameterError> {
         let Self { seat_count, cohort_count, limits, defense, stake, .. } = *self;
+        let has_large_limits = version >= 5;
         let before_version_3 = |range| if version < 3 { range } else { 0..=0 };
         let from_version_3 = |range| if version < 3 { 0..=0 } else { range };
         let (old, new) = ("version 3 has defense_window_ms in its place", "it requires version 3");
@@ -96,20 +97,20 @@ impl Parameters {
             (
                 "limits.max_block_transaction_bytes",
                 limits.max_block_transaction_bytes.into(),
-                1 << 13..=2 << 20,
+                1 << 13..=if has_large_limits { 3 << 20 } else { 2 << 20 },
                 "a block must hold the largest transaction, and fit one network frame",
             ),
             (
                 "limits.max_epoch_transactions",
                 limits.max_epoch_transactions.into(),
                 1 << 14..=1 << 17,
-                "the receipts of one checkpoint must fit one RPC response",
+                "a node writes the receipts of one checkpoint in one batch",
             ),
             (
                 "limits.max_checkpoint_transactions",
                 limits.max_checkpoint_transactions.into(),
-                1..=1 << 17,
-                "the receipts of one checkpoint must fit one RPC response",
+                1..=if has_large_limits { 1 << 18 } else { 1 << 17 },
+                "a node writes the receipts of one checkpoint in one batch",
             ),
             ("defense.lateness_percent", defense.lateness_percent.into(), 1..=10_000, ""),
             (

@@ -16,7 +16,7 @@ use super::{
     sender_queue::Entry,
 };
 use crate::{
-    MAX_BLOCK_TRANSACTION_BYTES,
+    Parameters,
     dag::Dag,
     ledger::{
         Ledger, PivotState,
@@ -26,8 +26,9 @@ use crate::{
     },
 };
 
-/// Upper bound on the transactions of half a body.
-const MAX_COUNT: usize = MAX_BLOCK_TRANSACTION_BYTES / 2 / MIN_TRANSACTION_BYTES;
+/// Upper bound on the transactions of half a body of the default size.
+const MAX_COUNT: usize =
+    Parameters::DEFAULT.limits.max_block_transaction_bytes as usize / 2 / MIN_TRANSACTION_BYTES;
 /// A transaction in unreferenced branches is excluded while they have one in this many of the newest blocks.
 /// A censor with 70% cannot dilute the honest ones that far, and a miner with 10% cannot sustain that share.
 const NEW_BLOCK_SHARE_DIVISOR: u32 = 4;

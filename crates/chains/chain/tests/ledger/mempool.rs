@@ -166,7 +166,8 @@ fn blocks_stay_within_the_size_limit() {
     let transfers: Vec<_> = (0..14_000).map(|nonce| node.sign_transfer(1, nonce, 1, 0)).collect();
     assert!(node.verify_body(&transfers).unwrap_err().to_string().contains("size in bytes"));
     node.observe_body(&transfers);
-    let count = MAX_BLOCK_TRANSACTION_BYTES / transfers[0].get_byte_count();
+    let max_bytes = node.dag.get_parameters().limits.max_block_transaction_bytes as usize;
+    let count = max_bytes / transfers[0].get_byte_count();
     assert_eq!(node.mine(), transfers[..count]);
     assert_eq!(node.mine(), transfers[count..]);
 }

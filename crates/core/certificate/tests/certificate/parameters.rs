@@ -40,6 +40,27 @@ fn genesis_and_change_refuse_the_same_values() {
 }
 
 #[test]
+fn version_5_allows_larger_blocks_and_checkpoints() {
+    for (version, block_bytes, checkpoint_count) in [(4, 2 << 20, 1 << 17), (5, 3 << 20, 1 << 18)] {
+        let validate_limits = |block_bytes, checkpoint_count| {
+            let mut parameters = Parameters::DEFAULT.to_version(version);
+            parameters.limits.max_block_transaction_bytes = block_bytes;
+            parameters.limits.max_checkpoint_transactions = checkpoint_count;
+            parameters.validate(version).map_err(|error| error.field)
+        };
+        assert_eq!(validate_limits(block_bytes, checkpoint_count), Ok(()));
+        assert_eq!(
+            validate_limits(block_bytes + 1, checkpoint_count),
+            Err("limits.max_block_transaction_bytes")
+        );
+        assert_eq!(
+            validate_limits(block_bytes, checkpoint_count + 1),
+            Err("limits.max_checkpoint_transactions")
+        );
+    }
+}
+
+#[test]
 fn no_change_turns_a_chain_into_a_test_network() {
     for version in [2, 3] {
         let current = Parameters::DEFAULT.to_version(version);
