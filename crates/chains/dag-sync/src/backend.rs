@@ -51,6 +51,7 @@ pub struct DagBackend {
     is_discard_due: bool,
     /// The final epochs below this height may be deleted.
     prunable_height: u64,
+    completed_checkpoint_job_count: u64,
     pub(crate) is_catching_up: bool,
 }
 
@@ -70,6 +71,7 @@ impl DagBackend {
         Ok(Self {
             mirror,
             prunable_height: 0,
+            completed_checkpoint_job_count: 0,
             inbox: Inbox::default(),
             links: Links::new(config),
             transactions: TransactionPipeline::new(config, ChaCha8Rng::from_rng(rng)),
@@ -406,7 +408,7 @@ impl ChainBackend for DagBackend {
     }
 
     fn get_revision(&self) -> u64 {
-        self.get_next_arrival_index()
+        self.get_next_arrival_index() + self.completed_checkpoint_job_count
     }
 
     fn is_checkpoint_ready(&self, checkpoint: &Checkpoint) -> StoreResult<bool> {
@@ -463,6 +465,18 @@ impl ChainBackend for DagBackend {
         context: &mut Context,
         input: ChainInput<DagMessage>,
     ) -> StoreResult<()> {
+        self.mirror.start_checkpoint_job(context);
+        let input = match input {
+            ChainInput::Verified(verdict) => match verdict.downcast() {
+                Ok(prepared) => {
+                    self.mirror.ledger.complete_checkpoint_job(prepared);
+                    self.completed_checkpoint_job_count += 1;
+                    return Ok(());
+                }
+                Err(verdict) => ChainInput::Verified(verdict),
+            },
+            input => input,
+        };
         self.initial_sync.update_state(context, self.get_tip(), self.is_mining_suspended);
         self.mirror.is_syncing = self.initial_sync.is_waiting();
         match input {
@@ -528,6 +542,7 @@ impl ChainBackend for DagBackend {
 
     fn get_deadline(&self) -> Option<Duration> {
         let is_due = self.is_tick_due
+            || self.mirror.ledger.has_checkpoint_job()
             || self.mirror.mempool.is_recovering()
             || self.mirror.dag.has_unstarted_timers()
             || self

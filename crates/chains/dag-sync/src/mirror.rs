@@ -100,6 +100,14 @@ impl Mirror {
         self.mempool.reload_tables(self.store.clone(), factor * MEMPOOL_BYTES)
     }
 
+    /// Starts the job that a call of `Ledger::poll_execution` has queued.
+    pub(crate) fn start_checkpoint_job(&mut self, context: &mut Context) {
+        if let Some(job) = self.ledger.take_checkpoint_job() {
+            let (cost, prepare_checkpoint) = (job.estimate_cost(), || job.prepare_checkpoint());
+            context.start_verification(Verification::new(Priority::Vote, cost, prepare_checkpoint));
+        }
+    }
+
     /// Starts the jobs that fill the cache of final accounts.
     pub(crate) fn load_accounts(&mut self, context: &mut Context) {
         while let Some(loader) = self.ledger.poll_shard_loader(context.now) {

@@ -1,6 +1,6 @@
 //! Presents `pawl-chain` to the gadget as a `WorkChain`.
 
-use std::time::Duration;
+use std::{task::Poll, time::Duration};
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_chain::{dag::BlockStatus, inclusion::InclusionView, ledger};
@@ -12,6 +12,11 @@ use pawl_finality::{
 use pawl_store::StoreResult;
 
 use crate::{DagBackend, Mirror};
+
+fn convert_summary(summary: ledger::ExecutionSummary) -> ExecutionResult {
+    let ledger::ExecutionSummary { block_count, receipt_count, receipts_root } = summary;
+    ExecutionResult { block_count, receipt_count, receipts_root }
+}
 
 impl WorkChain for DagBackend {
     fn get_block_state(&self, hash: &Hash) -> StoreResult<BlockState> {
@@ -59,9 +64,11 @@ impl WorkChain for DagBackend {
     }
 
     fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult> {
-        let ledger::ExecutionSummary { block_count, receipt_count, receipts_root } =
-            self.mirror.ledger.execute(&self.mirror.dag, pivot)?;
-        Ok(ExecutionResult { block_count, receipt_count, receipts_root })
+        self.mirror.ledger.execute(&self.mirror.dag, pivot).map(convert_summary)
+    }
+
+    fn poll_execution(&mut self, pivot: &Hash) -> StoreResult<Poll<ExecutionResult>> {
+        Ok(self.mirror.ledger.poll_execution(&self.mirror.dag, pivot)?.map(convert_summary))
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {

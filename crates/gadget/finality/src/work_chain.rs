@@ -1,6 +1,6 @@
 //! What the gadget needs of a proof-of-work node.
 
-use std::time::Duration;
+use std::{task::Poll, time::Duration};
 
 use pawl_certificate::{BlockId, Hash, StakeUpdate};
 use pawl_store::StoreResult;
@@ -56,6 +56,12 @@ pub trait WorkChain: InclusionSource {
 
     /// Executes up to `pivot`, which is live and within [`Self::limit_checkpoint`].
     fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult>;
+
+    /// As [`Self::execute`], but the chain may leave the work to a job. It then wakes the caller, which
+    /// repeats the call.
+    fn poll_execution(&mut self, pivot: &Hash) -> StoreResult<Poll<ExecutionResult>> {
+        self.execute(pivot).map(Poll::Ready)
+    }
 
     /// Returns the updates whose proofs this node has held for `min_age`, in ascending order of their
     /// keys. There are none on a chain that records evidence and resumptions in its blocks.

@@ -99,7 +99,8 @@ pub trait ChainBackend: WorkChain {
     fn get_next_arrival_index(&self) -> u64;
 
     /// Returns a value that changes whenever a block is stored or validated, the tip moves, or
-    /// [`Self::is_checkpoint_ready`] may have become true. It wakes the voter and the finalizer.
+    /// [`Self::is_checkpoint_ready`] or [`WorkChain::poll_execution`] may have become ready. It wakes
+    /// the voter and the finalizer.
     fn get_revision(&self) -> u64;
 
     /// Returns whether the next `checkpoint` can be executed now, or be found not to extend its parent.

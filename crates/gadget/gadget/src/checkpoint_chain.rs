@@ -278,6 +278,11 @@ impl CheckpointChain {
         if !backend.is_checkpoint_ready(checkpoint)? {
             return Ok(None);
         }
+        if backend.limit_checkpoint(&checkpoint.pivot_hash)? == Some(checkpoint.get_pivot())
+            && backend.poll_execution(&checkpoint.pivot_hash)?.is_pending()
+        {
+            return Ok(None);
+        }
         self.divergence = find_divergence(&self.election, backend, checkpoint)?;
         if let Some(divergence) = self.divergence {
             error!(height, ?divergence, "a certificate cannot be reproduced");

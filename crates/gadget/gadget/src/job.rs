@@ -33,7 +33,7 @@ pub enum Completion {
 /// A verification must not wait for one of another priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// Votes and certificates.
+    /// Votes, certificates, and the receipts of a large checkpoint.
     Vote,
     /// Block bodies, evidence and address records.
     Chain,

@@ -1,8 +1,8 @@
 //! The effects of a possible next checkpoint. Rules L6 and L7.
 
 use pawl_certificate::{Hash, Receipt, compute_receipts_root};
-use pawl_finality::receipt_tables::{CHUNK_LENGTH, ChunkRoots};
-use pawl_store::StoreResult;
+use pawl_finality::receipt_tables::{CHUNK_LENGTH, ChunkRoots, index_transaction, write_receipts};
+use pawl_store::{Batch, StoreResult, Table};
 
 use super::{
     ExecutionSummary,
@@ -39,9 +39,9 @@ impl Candidate {
     }
 
     /// Returns the result of [`Self::execute_blocks`] from the effects that the same blocks have had
-    /// on the same state. It reads no account, and usually no body.
+    /// on the same state. It reads no account, and needs `dag` only for blocks without `transfers`.
     pub fn merge_effects<'a>(
-        dag: &Dag,
+        dag: Option<&Dag>,
         blocks: impl Iterator<Item = &'a BlockEffects>,
     ) -> StoreResult<Self> {
         let blocks = Vec::from_iter(blocks);
@@ -58,7 +58,10 @@ impl Candidate {
             candidate.changes.stakes.extend(stakes.iter().map(|it| (it.public_key, it.clone())));
             match &effects.transfers {
                 Some(transfers) => candidate.receipts.extend(transfers.iter_receipts(effects)),
-                None => effects.visit_transactions(dag, |it| candidate.add_transaction(it))?,
+                None => {
+                    let dag = require_stored(dag, "the body of block", effects.block_hash)?;
+                    effects.visit_transactions(dag, |it| candidate.add_transaction(it))?
+                }
             }
         }
         Ok(candidate)
@@ -77,6 +80,21 @@ impl Candidate {
             }),
             _ => self.stake_transaction_hashes.push(transaction_hash),
         }
+    }
+
+    pub fn add_account_rows(&self, batch: &mut Batch) {
+        let accounts = self.changes.accounts.get_entries();
+        batch.writes.reserve(accounts.len());
+        accounts.iter().for_each(|(address, it)| batch.put(Table::Accounts, &address.0, it));
+    }
+
+    /// Adds the receipts and the index by transaction, after [`Self::compute_summary`].
+    pub fn add_receipt_rows(&self, checkpoint_height: u64, batch: &mut Batch) {
+        batch.writes.reserve(self.changes.accounts.get_entries().len() + 2 * self.receipts.len());
+        for hash in &self.stake_transaction_hashes {
+            index_transaction(checkpoint_height, hash, batch);
+        }
+        write_receipts(checkpoint_height, &self.receipts, &self.chunk_roots, batch);
     }
 
     pub fn compute_summary(&mut self) -> ExecutionSummary {

@@ -5,7 +5,6 @@ use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 use pawl_certificate::{Announcement, PublicKey, StakeTable};
 use pawl_finality::{
     election::Handoff,
-    receipt_tables::{index_transaction, write_receipts},
     stake::{TermStart, start_term},
 };
 use pawl_store::{Batch, Store, StoreResult, Table};
@@ -88,35 +87,42 @@ impl FinalState {
         &self.reader
     }
 
-    /// Applies `candidate` and then `handoff`, and adds all that they write to `batch`.
+    pub fn get_checkpoint_height(&self) -> u64 {
+        self.metadata.checkpoint_height
+    }
+
+    /// Applies `candidate` and then `handoff`, and adds all that they write to `batch`. `rows` are those
+    /// of the candidate's accounts and receipts, if there is no `handoff` and a job has encoded them.
     pub fn apply_checkpoint(
         &mut self,
         checkpoint_height: u64,
-        candidate: Candidate,
+        (mut candidate, rows): (Candidate, Option<Batch>),
         handoff: Option<&Handoff>,
         batch: &mut Batch,
     ) -> StoreResult<TermEffects> {
-        let Candidate { mut changes, receipts, chunk_roots, stake_transaction_hashes, .. } =
-            candidate;
-        for (key, stake) in &changes.stakes {
+        let has_rows = rows.is_some();
+        if let Some(mut rows) = rows {
+            rows.writes.splice(..0, batch.writes.drain(..));
+            *batch = rows;
+        }
+        for (key, stake) in &candidate.changes.stakes {
             batch.put(Table::Stakes, &key.0, stake);
         }
-        self.stakes.extend(std::mem::take(&mut changes.stakes));
+        self.stakes.extend(std::mem::take(&mut candidate.changes.stakes));
         let term_effects = match handoff {
-            Some(handoff) => self.start_term(handoff, &mut changes, batch)?,
+            Some(handoff) => self.start_term(handoff, &mut candidate.changes, batch)?,
             None => TermEffects::default(),
         };
-        let accounts = changes.accounts.into_entries();
-        batch.writes.reserve(accounts.len() + 2 * receipts.len());
-        let add_rows = || {
-            accounts.iter().for_each(|(address, it)| batch.put(Table::Accounts, &address.0, it));
-            for hash in stake_transaction_hashes {
-                index_transaction(checkpoint_height, &hash, batch);
-            }
-            write_receipts(checkpoint_height, &receipts, &chunk_roots, batch);
-        };
         let cache = self.account_cache.get_mut();
-        join_calls(receipts.len(), || cache.update_accounts(&accounts), add_rows);
+        let mut update_cache = || cache.update_accounts(candidate.changes.accounts.get_entries());
+        if has_rows {
+            update_cache();
+        } else {
+            join_calls(candidate.receipts.len(), update_cache, || {
+                candidate.add_receipt_rows(checkpoint_height, batch);
+                candidate.add_account_rows(batch);
+            });
+        }
         self.metadata.checkpoint_height = checkpoint_height;
         self.metadata.add_to_batch(batch);
         Ok(term_effects)

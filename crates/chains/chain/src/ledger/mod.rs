@@ -3,6 +3,7 @@
 mod account_cache;
 mod branch;
 mod candidate;
+mod checkpoint_job;
 pub(crate) mod epoch_quota;
 pub(crate) mod execution;
 mod final_reader;
@@ -15,6 +16,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use branch::{BranchState, PivotState};
+pub use checkpoint_job::{CheckpointJob, PreparedCheckpoint};
 pub use final_reader::FinalReader;
 pub(crate) use latest::LatestChanges;
 pub use loaded_accounts::{LoadedShard, ShardLoader};
@@ -27,6 +29,7 @@ pub use schema::restore_ledger;
 
 use self::{
     candidate::Candidate,
+    checkpoint_job::JobState,
     epoch_quota::load_quota,
     execution::{Changes, Executor, State},
     final_state::{FinalState, TermEffects},
@@ -69,8 +72,9 @@ pub struct ExecutionSummary {
 pub struct Ledger {
     final_state: FinalState,
     latest_state: LatestState,
-    /// The last result of `execute`, with its pivot block.
-    candidate: Option<(Hash, ExecutionSummary, Candidate)>,
+    /// The last result of `execute`, with its pivot block, and with its rows if a job has encoded them.
+    candidate: Option<(Hash, ExecutionSummary, Candidate, Option<Batch>)>,
+    job_state: JobState,
     /// The pivot tip at the last `update_latest`.
     tip: Option<BlockId>,
     /// Since the last `update_latest`.
@@ -97,6 +101,7 @@ impl Ledger {
             )?,
             latest_state: LatestState::open(store, latest_state_bytes)?,
             candidate: None,
+            job_state: JobState::Idle,
             tip: None,
             changes: LatestChanges::default(),
             revision: 0,
@@ -134,20 +139,21 @@ impl Ledger {
     /// Executes, on the final state and without changing it, the epochs from the checkpoint to the
     /// live block `pivot`, which is within `Dag::limit_checkpoint`. The last result is cached.
     pub fn execute(&mut self, dag: &Dag, pivot: &Hash) -> StoreResult<ExecutionSummary> {
-        if let Some((_, summary, _)) = self.candidate.as_ref().filter(|cached| cached.0 == *pivot) {
+        if let Some((_, summary, ..)) = self.candidate.as_ref().filter(|cached| cached.0 == *pivot)
+        {
             return Ok(*summary);
         }
         let execute_blocks = || Candidate::execute_blocks(&self.final_state, dag, pivot);
         let mut candidate = match self.latest_state.iter_effects(load_block_id(dag, pivot)?) {
             None => execute_blocks()?,
             Some(blocks) => {
-                let candidate = Candidate::merge_effects(dag, blocks)?;
+                let candidate = Candidate::merge_effects(Some(dag), blocks.map(|it| &**it))?;
                 debug_assert_eq!(candidate, execute_blocks()?);
                 candidate
             }
         };
         let summary = candidate.compute_summary();
-        self.candidate = Some((*pivot, summary, candidate));
+        self.candidate = Some((*pivot, summary, candidate, None));
         Ok(summary)
     }
 
@@ -165,7 +171,7 @@ impl Ledger {
         self.execute(dag, pivot)?;
         self.revision += 1;
         let Self { final_state, latest_state, changes, .. } = self;
-        let (_, _, candidate) = self.candidate.take().expect("execute caches its result");
+        let (_, _, candidate, rows) = self.candidate.take().expect("execute caches its result");
         let pivot_height = load_block_id(dag, pivot)?.height;
         changes.has_new_checkpoint = true;
         // A checkpoint that repeats its pivot block (rule I5) leaves the latest state as it is.
@@ -179,14 +185,14 @@ impl Ledger {
             let mut prune_batch = Batch::default();
             let (applied, pruned) = join_calls(
                 candidate.receipts.len(),
-                || final_state.apply_checkpoint(checkpoint_height, candidate, None, batch),
+                || final_state.apply_checkpoint(checkpoint_height, (candidate, rows), None, batch),
                 || latest_state.prune_epochs(pivot_height, &mut prune_batch),
             );
             batch.writes.append(&mut prune_batch.writes);
             return applied.and(pruned).map(|()| None);
         }
         let TermEffects { has_suspension, release_owners, stake_table } =
-            final_state.apply_checkpoint(checkpoint_height, candidate, handoff, batch)?;
+            final_state.apply_checkpoint(checkpoint_height, (candidate, None), handoff, batch)?;
         let has_release = !release_owners.is_empty();
         changes.add_addresses(release_owners.into_iter());
         // A release can alter what any later transaction does. The rest of a term change alters

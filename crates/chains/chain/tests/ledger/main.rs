@@ -3,6 +3,7 @@
 mod acknowledged;
 mod acknowledged_model;
 mod age_priority;
+mod checkpoint_job;
 mod congestion;
 mod duplicates;
 mod epoch_quota;

@@ -39,6 +39,8 @@ pub(super) struct Proposer {
     sent_selection: Option<(u32, Hash)>,
     pub reports: ReportTable,
     vrf_proof: Option<Signature>,
+    /// A round and the pivot block that a job executes for it. Newer blocks do not restart that job.
+    executing_pivot: Option<(u32, BlockId)>,
 }
 
 impl Proposer {
@@ -103,7 +105,11 @@ impl Proposer {
         let Poll::Ready(participation) = participation.poll_aggregate(view, outbox)? else {
             return Ok(None);
         };
-        let execution = chain.execute(&pivot.hash)?;
+        let Poll::Ready(execution) = chain.poll_execution(&pivot.hash)? else {
+            self.executing_pivot = Some((round, pivot));
+            return Ok(None);
+        };
+        self.executing_pivot = None;
         let checkpoint = view.context.create_checkpoint(pivot, execution, round, vrf_proof);
         let checkpoint = view.policy.complete_checkpoint(view.context, checkpoint, view.now);
         let (defense, defense_end_ms) =
@@ -151,6 +157,9 @@ impl Proposer {
         pacemaker: &Pacemaker,
         outbox: &mut Outbox,
     ) -> StoreResult<Option<BlockId>> {
+        if let Some((_, pivot)) = self.executing_pivot.filter(|(other, _)| *other == round) {
+            return Ok(Some(pivot));
+        }
         let parent = &view.context.parent;
         let mut block = self.reports.find_covered_block(view, chain, outbox)?;
         if let Some(covered) = block.filter(|_| !pacemaker.is_optimistic()) {

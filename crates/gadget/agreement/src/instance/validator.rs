@@ -26,6 +26,8 @@ enum Validity {
     NotEligible(Duration),
     /// The new required block may pass rule I7 after a later update.
     UnjustifiedRequirement,
+    /// A job executes the blocks, and its completion wakes the voter.
+    Executing,
 }
 
 /// Why a checkpoint can never deserve this voter's Prepare.
@@ -101,7 +103,7 @@ impl Validator {
                 outbox.schedule_wakeup(view.now + FETCH_INTERVAL);
             }
             Validity::NotEligible(delay) => outbox.schedule_wakeup(view.now + delay),
-            Validity::UnjustifiedRequirement => {}
+            Validity::UnjustifiedRequirement | Validity::Executing => {}
         }
         Ok(None)
     }
@@ -169,9 +171,10 @@ fn validate_checkpoint(
     }
     let Checkpoint { block_count, receipt_count, receipts_root, .. } = *checkpoint;
     let stated = ExecutionResult { block_count, receipt_count, receipts_root };
-    Ok(match chain.execute(&pivot.hash)? {
-        actual if actual == stated => Validity::Valid,
-        actual => Validity::Invalid(Rejection::WrongExecution { stated, actual }),
+    Ok(match chain.poll_execution(&pivot.hash)? {
+        Poll::Pending => Validity::Executing,
+        Poll::Ready(actual) if actual == stated => Validity::Valid,
+        Poll::Ready(actual) => Validity::Invalid(Rejection::WrongExecution { stated, actual }),
     })
 }
 

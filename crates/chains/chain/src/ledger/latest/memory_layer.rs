@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, VecDeque},
     hint::black_box,
+    sync::Arc,
 };
 
 use pawl_certificate::Hash;
@@ -26,7 +27,7 @@ const ACCOUNT_BYTES: usize = 92;
 const STAKE_BYTES: usize = 600;
 
 struct Record {
-    effects: BlockEffects,
+    effects: Arc<BlockEffects>,
     /// For each account of `effects`, the version that it replaced.
     previous_accounts: Vec<Option<Location>>,
     previous_stakes: PreviousStakes,
@@ -114,6 +115,10 @@ impl MemoryLayer {
 
     /// Yields the blocks in ledger order.
     pub fn iter_blocks(&self) -> impl DoubleEndedIterator<Item = &BlockEffects> {
+        self.iter_shared_blocks().map(|effects| &**effects)
+    }
+
+    pub fn iter_shared_blocks(&self) -> impl DoubleEndedIterator<Item = &Arc<BlockEffects>> {
         self.queue.records.iter().map(|record| &record.effects)
     }
 
@@ -161,13 +166,13 @@ impl MemoryLayer {
         std::iter::from_fn(move || {
             let (record, index) = (self.queue.get_record(next?)?, next?.index as usize);
             next = record.previous_accounts[index];
-            Some((&record.effects, record.effects.accounts[index].1))
+            Some((&*record.effects, record.effects.accounts[index].1))
         })
     }
 
     pub fn iter_epoch(&self, height: u64) -> impl Iterator<Item = &BlockEffects> {
         let start = self.queue.records.partition_point(|it| it.effects.pivot.height < height);
-        let blocks = self.queue.records.range(start..).map(|record| &record.effects);
+        let blocks = self.queue.records.range(start..).map(|record| &*record.effects);
         blocks.take_while(move |block| block.pivot.height == height)
     }
 
@@ -177,6 +182,7 @@ impl MemoryLayer {
         self.end_byte_offset += estimate_bytes(&effects) as u64;
         self.blocks.insert(effects.block_hash, effects.is_pivot());
         let previous_stakes = self.stakes.apply_block(position, &effects.stakes);
+        let effects = Arc::new(effects);
         let record =
             Record { effects, previous_accounts: Vec::new(), previous_stakes, byte_offset };
         let offset = self.queue.records.len();
@@ -215,7 +221,7 @@ impl MemoryLayer {
         );
         self.stakes.undo_block(previous_stakes, self.queue.first_position);
         self.remove_block(position, &effects);
-        Some(effects)
+        Some(Arc::unwrap_or_clone(effects))
     }
 
     /// Removes the oldest block, whose effects the state below this layer takes over.
@@ -226,7 +232,7 @@ impl MemoryLayer {
         self.accounts.remove_keys(position, iter_account_keys(&effects));
         self.stakes.prune_block(position, &effects.stakes);
         self.remove_block(position, &effects);
-        Some(effects)
+        Some(Arc::unwrap_or_clone(effects))
     }
 
     fn remove_block(&mut self, position: u64, effects: &BlockEffects) {

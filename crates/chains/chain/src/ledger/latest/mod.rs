@@ -28,7 +28,7 @@ use crate::{Transaction, dag::Dag, key_hash::HashedAddress, probe_table::PREFETC
 const UNLOGGED_MEMORY_DIVISOR: usize = 320;
 
 /// What one block changed.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct BlockEffects {
     pub block_hash: Hash,
     /// The pivot block whose epoch contains the block.
@@ -184,10 +184,10 @@ impl LatestState {
     }
 
     /// Yields the blocks of the epochs from the checkpoint to `pivot`, if all are in memory.
-    pub fn iter_effects(&self, pivot: BlockId) -> Option<impl Iterator<Item = &BlockEffects>> {
+    pub fn iter_effects(&self, pivot: BlockId) -> Option<impl Iterator<Item = &Arc<BlockEffects>>> {
         let is_complete =
             self.stored.is_empty() && self.memory.find_block(&pivot.hash) == Some(true);
-        let blocks = self.memory.iter_blocks();
+        let blocks = self.memory.iter_shared_blocks();
         is_complete.then(|| blocks.take_while(move |block| block.pivot.height <= pivot.height))
     }
 

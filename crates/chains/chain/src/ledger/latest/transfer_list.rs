@@ -5,6 +5,7 @@ use pawl_certificate::{Amount, Receipt};
 use super::BlockEffects;
 use crate::{Action, Transaction, ledger::execution::Changes};
 
+#[derive(Clone)]
 struct Transfer {
     amount: Amount,
     /// Into [`BlockEffects::accounts`].
@@ -14,6 +15,7 @@ struct Transfer {
 }
 
 /// One entry for each of [`BlockEffects::transaction_hashes`].
+#[derive(Clone)]
 pub(in crate::ledger) struct TransferList {
     transfers: Box<[Transfer]>,
     memos: Box<str>,
