@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use pawl_certificate::{BlockId, Hash};
-use pawl_chain::{Transaction, dag::Dag};
+use pawl_chain::{MAX_BLOCK_TRANSACTION_BYTES, Transaction, dag::Dag};
 use pawl_gadget::{RESPONSE_TARGET_BYTES, count_bytes, estimate_response_cost};
+use pawl_peers::MAX_FRAME_BYTES;
 use pawl_store::StoreResult;
 
 use crate::{
@@ -14,6 +15,9 @@ use crate::{
 
 /// The estimated time to look up an empty body (rule S9).
 const EMPTY_BODY_COST: Duration = Duration::from_micros(10);
+/// The transactions of one response. The rest of a frame holds the lengths of its bodies.
+const MAX_RESPONSE_BODY_BYTES: usize = MAX_FRAME_BYTES - (64 << 10);
+const _: () = assert!(MAX_BLOCK_TRANSACTION_BYTES <= MAX_RESPONSE_BODY_BYTES);
 
 /// Returns the response, and roughly the time that it takes to read and send it.
 pub(crate) fn answer_request(
@@ -34,7 +38,7 @@ pub(crate) fn answer_request(
         }
         Request::Bodies { hashes } | Request::Layouts { hashes } => {
             let bodies;
-            (bodies, read_bytes) = load_bodies(hashes, dag)?;
+            (bodies, read_bytes) = load_bodies(hashes, |hash| dag.get_transactions(hash))?;
             empty_count = bodies.iter().filter(|body| body.is_empty()).count() as u32;
             create_body_response(&request, bodies)
         }
@@ -99,15 +103,49 @@ fn load_headers(hashes: &[Hash], dag: &Dag) -> StoreResult<Option<Response>> {
 }
 
 /// Returns the bodies of the prefix of `hashes` that fits a response, and their size in bytes.
-fn load_bodies(hashes: &[Hash], dag: &Dag) -> StoreResult<(Vec<Vec<Transaction>>, usize)> {
+fn load_bodies(
+    hashes: &[Hash],
+    load_body: impl Fn(&Hash) -> StoreResult<Option<Vec<Transaction>>>,
+) -> StoreResult<(Vec<Vec<Transaction>>, usize)> {
     let (mut bodies, mut byte_count) = (Vec::new(), 0);
     for hash in hashes {
-        let Some(body) = dag.get_transactions(hash)? else { break };
-        byte_count += body.iter().map(Transaction::get_byte_count).sum::<usize>();
+        let Some(body) = load_body(hash)? else { break };
+        let body_bytes = body.iter().map(Transaction::get_byte_count).sum::<usize>();
+        if byte_count + body_bytes > MAX_RESPONSE_BODY_BYTES {
+            break;
+        }
+        byte_count += body_bytes;
         bodies.push(body);
         if byte_count > RESPONSE_TARGET_BYTES {
             break;
         }
     }
     Ok((bodies, byte_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::Amount;
+    use pawl_chain::{AccountKey, Action};
+
+    use super::*;
+
+    #[test]
+    fn largest_body_after_almost_the_target_size_waits_for_the_next_response() {
+        let key = AccountKey::derive_test_key(0);
+        let action = Action::Transfer {
+            recipient: key.get_address(),
+            amount: Amount(1),
+            memo: String::new(),
+        };
+        let transfer = key.sign_transaction(&Hash::ZERO, 0, action);
+        let load_body = |hash: &Hash| {
+            let sizes = [RESPONSE_TARGET_BYTES, MAX_BLOCK_TRANSACTION_BYTES];
+            let byte_count = sizes[usize::from(hash.0[0])];
+            Ok(Some(vec![transfer.clone(); byte_count / transfer.get_byte_count()]))
+        };
+        let hashes = [Hash([0; 32]), Hash([1; 32])];
+        assert_eq!(load_bodies(&hashes, load_body).unwrap().0.len(), 1);
+        assert_eq!(load_bodies(&hashes[1..], load_body).unwrap().0.len(), 1);
+    }
 }
