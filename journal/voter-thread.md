@@ -1,7 +1,7 @@
 # Taking transfers off the voter's thread
 
 This continues [engine-cost.md](engine-cost.md). **The goal is not met:** admission, the mempool, selection and the latest state are still on the voter's thread.
-All figures are CPU time of one thread in a test binary, three runs each, on a shared machine with a load average above 100. No capacity was measured on processes.
+Unless stated, figures are CPU time of one thread in a test binary, three runs each, on a shared machine with a load average above 100. No capacity was measured on processes.
 
 ## Problem
 
@@ -31,6 +31,10 @@ Insertions that alternate between distant positions still take linear time each.
 **Size limits.** Ten blocks of 2 MiB a second hold 138,000 transfers, before duplicates. Version 5 allows 3 MiB, the most that fits the 4 MiB frame with 1 MiB to spare, and checkpoints of 262,144.
 The defaults are unchanged, since the inclusion rules' figures were measured with them. At 1.3 copies per transfer, 3 MiB give 160,000 a second (calculated). That is little margin, so the target probably also needs more blocks a second or a larger frame.
 
+A reviewer (a model) found that the spare 1 MiB was already in use: a response appends a body to up to 1 MiB of others. It now ends before a body that would exceed the frame.
+
+One run on processes checked the three changes together: 5 nodes in 4 sites on 7 shared cores, a debug build, the largest limits, 15,000 offered a second for 30 s. All 453,000 transfers became final, with a p99 wait of 3.7 s. It compares nothing.
+
 ## Designed, not built
 
 The ledger and the mempool become one value that moves into a job, one at a time, and returns with the results. The DAG stays on the voter's thread.
@@ -43,6 +47,11 @@ The ledger and the mempool become one value that moves into a job, one at a time
 - **The inclusion monitor** needs a way to wait: a failed attempt clears its selected block.
 
 Two further stalls were found by reading. `create_template` scans a table, and so waits for a checkpoint's batch in the store's write queue. The heap policy gives huge pages only to the main thread's arena, which a job would lose.
+
+## Overload is open
+
+A flood of 1,000 senders that continue after a refusal, at three times the capacity, leaves 33% of the capacity final (processes, `scenarios/capacity-flood.toml`). Of what nodes accept, 65% is blocked behind a refused nonce.
+Blocked transfers count as backlog only in congestion (S17), so saturation alone (S11) does not limit them. [Flow control](flow-control.md) has the cost of counting them always. Not tried: verifying them only while no ready transfer waits.
 
 ## Batches in consensus
 
