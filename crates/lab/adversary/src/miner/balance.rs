@@ -15,6 +15,12 @@ pub fn get_favored_group(header: &Header) -> usize {
     (header.timestamp_ms % 2) as usize
 }
 
+/// Returns whether `header` has the timestamp that the balancing miner gives the blocks for `group`.
+/// One in 1,000 blocks of other miners has it too.
+pub fn is_mined_for_group(header: &Header, group: usize) -> bool {
+    header.timestamp_ms % 1000 == group as u64
+}
+
 /// Mines an empty child of `parent` that favors `group`.
 pub(super) fn mine_for_group(context: &mut Context, parent: BlockId, group: usize) -> BlockId {
     let seconds = context.mining_time.saturating_sub(context.origin).as_secs();

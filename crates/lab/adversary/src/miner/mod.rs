@@ -34,7 +34,7 @@ mod stall;
 
 use std::time::Duration;
 
-pub use balance::get_favored_group;
+pub use balance::{get_favored_group, is_mined_for_group};
 pub use config::{ForkPoint, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy};
 use context::Context;
 use own_transfers::OwnTransfers;

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use pawl_adversary::is_mined_for_group;
 use pawl_engine::{ConnectionId, DagMessage, Input, LinkMessage, Message, Output};
 
 use crate::{
@@ -45,6 +46,7 @@ struct LagRule {
     /// Sorted indexes of the senders whose messages lag. Empty if those of all do.
     peers: Vec<usize>,
     traffic: TrafficClass,
+    favored_group: Option<usize>,
     /// This node's constant part.
     delay: Duration,
     jitter: Duration,
@@ -105,13 +107,26 @@ pub fn hash_to_fraction(seed: u64, key: u64) -> f64 {
 }
 
 impl LagRule {
+    /// Returns whether `message` is exempt from every lag, and so passes earlier ones of its class.
+    fn lets_overtake(&self, message: &Message) -> bool {
+        match message {
+            Message::Chain(DagMessage::Announce(announcement)) => self
+                .favored_group
+                .is_some_and(|group| is_mined_for_group(&announcement.header, group)),
+            Message::Chain(DagMessage::Response { .. }) => {
+                self.traffic == TrafficClass::Announcements
+            }
+            _ => false,
+        }
+    }
+
     fn applies_to(&self, now: Duration, peer_index: Option<usize>, class: MessageClass) -> bool {
         let is_listed = peer_index.is_some_and(|index| self.peers.binary_search(&index).is_ok());
         self.interval.contains(&now)
             && (is_listed || self.peers.is_empty())
             && match self.traffic {
                 TrafficClass::All => true,
-                TrafficClass::Blocks => class == MessageClass::Block,
+                TrafficClass::Blocks | TrafficClass::Announcements => class == MessageClass::Block,
                 TrafficClass::Votes => class == MessageClass::Vote,
             }
     }
@@ -139,10 +154,20 @@ impl Shaper {
                         drops_received: !is_target || !one_way,
                     });
                 }
-                &Action::Lag(Lag { traffic, delay, spread, jitter, .. }) if is_target => {
+                &Action::Lag(Lag { traffic, favored_group, delay, spread, jitter, .. })
+                    if is_target =>
+                {
                     let delay = delay + spread.mul_f64(hash_to_fraction(seed, 0));
                     let peers = fault.other_nodes.clone();
-                    lags.push(LagRule { fault_index, interval, peers, traffic, delay, jitter });
+                    lags.push(LagRule {
+                        fault_index,
+                        interval,
+                        peers,
+                        traffic,
+                        favored_group,
+                        delay,
+                        jitter,
+                    });
                 }
                 _ => {}
             }
@@ -292,6 +317,9 @@ impl Shaper {
         connection: ConnectionId,
         message: &Message,
     ) -> Duration {
+        if self.lags.iter().any(|rule| rule.lets_overtake(message)) {
+            return now;
+        }
         let class = classify_message(message);
         // All copies of a block get the same jitter, or the fastest of them would cancel it.
         let jitter_key = match message {

@@ -137,6 +137,8 @@ pub struct Lag {
     /// Delays only what these nodes outside the target send.
     pub from: Option<Target>,
     pub traffic: TrafficClass,
+    /// Spares the announcements of the blocks that a balancing miner has mined for this group, 0 or 1.
+    pub favored_group: Option<usize>,
     #[serde(with = "humantime_serde")]
     pub delay: Duration,
     #[serde(with = "humantime_serde")]
@@ -152,6 +154,8 @@ pub enum TrafficClass {
     All,
     /// Announcements, status messages, headers and bodies.
     Blocks,
+    /// Announcements and status messages, so that a block whose hash is known can still be fetched.
+    Announcements,
     /// Messages between signers, and certificates.
     Votes,
 }
