@@ -56,5 +56,6 @@ export const ChainParameters = createStrictStructCodec({
   reference_depth: addFirstVersion(3, u32, 0),
   is_test_network: addFirstVersion(3, boolean, false),
   min_confirmation_count: addFirstVersion(5, u32, 0),
+  tolerates_first_reorg: addFirstVersion(5, boolean, false),
 });
 export type ChainParameters = Decoded<typeof ChainParameters>;

@@ -22,8 +22,12 @@ pub fn assign_parameters(parameters: Parameters, assignments: &[String]) -> Resu
 
 /// Returns every parameter by its dotted name, also those that JSON omits because they are zero.
 pub fn list_fields(parameters: &Parameters) -> BTreeMap<String, Value> {
-    let nonzero =
-        Parameters { is_test_network: true, min_confirmation_count: 1, ..Parameters::DEFAULT };
+    let nonzero = Parameters {
+        is_test_network: true,
+        min_confirmation_count: 1,
+        tolerates_first_reorg: true,
+        ..Parameters::DEFAULT
+    };
     let mut fields = flatten_parameters(&Parameters::VERSION_1);
     fields.extend(flatten_parameters(&nonzero));
     for value in fields.values_mut() {

@@ -220,7 +220,12 @@ impl Bench {
 
     fn track_transfers(&mut self, height: u64) {
         let (parameters, base_hash) = (self.genesis.parameters, self.dag.get_checkpoint().hash);
-        let context = DefenseContext { parameters, is_defending: false, base_hash };
+        let context = DefenseContext {
+            parameters,
+            tolerates_first_reorg: false,
+            is_defending: false,
+            base_hash,
+        };
         let mut monitor = std::mem::take(&mut self.monitor);
         monitor
             .advance_time(self, context, Duration::from_millis(500 * height), || {

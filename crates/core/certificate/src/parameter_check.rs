@@ -156,6 +156,12 @@ impl Parameters {
                 0..=if version < 5 { 0 } else { MAX_CONFIRMATION_COUNT },
                 if version < 5 { "it requires version 5" } else { "" },
             ),
+            (
+                "tolerates_first_reorg",
+                self.tolerates_first_reorg.into(),
+                0..=(version >= 5).into(),
+                "it requires version 5, and earlier versions always tolerate the first reorg",
+            ),
         ])?;
         if version < 3 && !seat_count.is_multiple_of(cohort_count) {
             let reason = format!("{cohort_count} does not divide seat_count {seat_count}");

@@ -68,6 +68,8 @@ define_predicates! {
         has_kept_leaves,
         /// A checkpoint can withdraw an open requirement (rule I9).
         has_requirement_withdrawal,
+        /// The first deep reorg is undone too, unless a parameter tolerates it (rules I3 and I6).
+        has_first_reorg_defense,
         /// The seed of the draw covers only proofs of round 0 (rule C20).
         has_scored_seed,
         /// The stake behind the committee falls only at a limited rate (rule C21).

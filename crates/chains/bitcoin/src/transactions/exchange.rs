@@ -306,8 +306,8 @@ impl Transactions {
                 self.accept_transactions(context, sent.collect(), true)?;
             }
             (_, NodeResponse::Template(template), _) => {
-                let is_defending = context.checkpoints.get_election().get_context().is_defending();
-                let stale = self.template.set_template(mirror, template, is_defending)?;
+                let defense = context.checkpoints.get_election().get_context().into();
+                let stale = self.template.set_template(mirror, template, &defense)?;
                 self.relay.relay_transactions(context, stale, true);
                 // A member without a relay slot for this node sends it no transaction.
                 let member =

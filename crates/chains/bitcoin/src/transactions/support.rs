@@ -1,6 +1,6 @@
 //! Measures the recent work on the side branches that contain a transaction (rule B15).
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use pawl_certificate::{BlockId, Hash};
 
@@ -31,9 +31,23 @@ impl Support {
         self.next_arrival_index = next_index;
     }
 
+    pub fn raise_to(&mut self, tree: &BlockTree, block_count: u64) {
+        let expiry_index = tree.get_next_arrival_index() + block_count * DECAY_BLOCK_COUNT;
+        self.expiry_index = self.expiry_index.max(expiry_index);
+    }
+
     pub fn count_blocks(&self, tree: &BlockTree) -> u64 {
         self.expiry_index.saturating_sub(tree.get_next_arrival_index()).div_ceil(DECAY_BLOCK_COUNT)
     }
+}
+
+/// Returns whether `block` was on the pivot chain for `race_time`, and the block that has displaced it arrived
+/// that much later. Honest miners had it by then, so a conflict in their mempools does not explain that.
+pub(super) fn is_overtaken(tree: &BlockTree, block: BlockId, race_time: Duration) -> bool {
+    let get_age = |hash: Hash| tree.get_record(&hash).map(|record| tree.get_age(record));
+    let rival_age = tree.get_pivot_hash(block.height).and_then(get_age);
+    rival_age.zip(get_age(block.hash)).is_some_and(|(rival_age, age)| age >= rival_age + race_time)
+        && tree.get_pivot_time(&block.hash) >= Some(race_time)
 }
 
 /// The newest arrival indexes of each side block's subtree, computed on demand for one state of the tree.

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use pawl_certificate::Hash;
-use pawl_finality::inclusion::Resource;
+use pawl_finality::inclusion::{DefenseContext, Resource};
 use pawl_store::StoreResult;
 
-use super::support::{BranchSizes, Support};
+use super::support::{BranchSizes, Support, is_overtaken};
 use crate::{
     BlockTransaction, Context, RawTransaction, Template, inclusion::get_resource, mirror::Mirror,
 };
@@ -20,6 +20,9 @@ const BLOCK_BYTES: usize = 900_000;
 /// The support that a transaction needs outside defense. A conflict in the miners' mempools can keep it out of
 /// honest blocks, so a few stale blocks of an attacker must not be evidence.
 const EVIDENCE_BLOCK_COUNT: u64 = 3;
+/// Two honest blocks of one height arrive within this part of `inclusion_grace`, or within the minimum.
+const RACES_PER_GRACE: u32 = 10;
+const MIN_RACE_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default)]
 struct Entry {
@@ -74,7 +77,7 @@ impl TemplateTracker {
         &mut self,
         mirror: &Mirror,
         template: Option<Template>,
-        is_defending: bool,
+        defense: &DefenseContext,
     ) -> StoreResult<Vec<RawTransaction>> {
         let Some(Template { parent_hash, transactions }) = template else { return Ok(Vec::new()) };
         // The node has moved to a branch that the mirror has yet to follow, or is being probed.
@@ -87,6 +90,8 @@ impl TemplateTracker {
         let (mut old_entries, mut stale, mut byte_count) =
             (mem::take(&mut self.entries), Vec::new(), 0);
         let mut branch_sizes = BranchSizes::new(&mirror.tree);
+        let race_time =
+            MIN_RACE_TIME.max(defense.parameters.get_inclusion_grace() / RACES_PER_GRACE);
         self.displaced = Displaced::default();
         self.transactions.clone_from(&transactions);
         for raw in transactions {
@@ -96,9 +101,16 @@ impl TemplateTracker {
                 old_entry.or_else(|| self.absent_entries.remove(&hash)).unwrap_or_default();
             entry.miss_count += u32::from(has_new_parent && old_entry.is_some());
             byte_count += transaction.body.vsize();
-            entry.support.add_blocks(&mut branch_sizes, &mirror.list_containing_blocks(&hash)?);
+            let blocks = mirror.list_containing_blocks(&hash)?;
+            entry.support.add_blocks(&mut branch_sizes, &blocks);
+            if !defense.tolerates_first_reorg
+                && pawl_finality::inclusion::x("X_OVER", 1.0) > 0.0
+                && blocks.iter().any(|block| is_overtaken(&mirror.tree, *block, race_time))
+            {
+                entry.support.raise_to(&mirror.tree, EVIDENCE_BLOCK_COUNT);
+            }
             // Honest miners differ on the worse half, so one stale block proves nothing there.
-            let min_block_count = match is_defending {
+            let min_block_count = match defense.is_defending {
                 true if byte_count <= BLOCK_BYTES / 2 => 1,
                 true => 2,
                 false => EVIDENCE_BLOCK_COUNT,

@@ -44,7 +44,8 @@ impl Signer {
     fn new(is_defending: bool) -> Self {
         let node = Node::new(Limits::default());
         let (parameters, base_hash) = (Parameters::default(), node.chain_id);
-        let context = DefenseContext { parameters, is_defending, base_hash };
+        let context =
+            DefenseContext { parameters, tolerates_first_reorg: false, is_defending, base_hash };
         let (monitor, now) = Default::default();
         let mut signer = Self {
             node,

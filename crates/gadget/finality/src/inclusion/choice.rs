@@ -126,6 +126,8 @@ pub enum Objection {
     Premature,
     /// It rules out a block that covers much more lateness than it and its descendants.
     BetterBlock,
+    /// It rules out a displaced chain whose transactions have served much more of the delay.
+    PreventsRestoration,
     /// It is off the pivot chain and covers less than half of the overdue transactions' weight.
     LowCoverage,
     /// It covers no more lateness than the pivot blocks that it displaces, which are older or consume more.
@@ -160,6 +162,19 @@ pub(super) fn check_block(
     if 4 * tree.compute_subtree_maxima(&late.weights)[index] < 3 * weights.max().unwrap_or(0) {
         return Err(Objection::BetterBlock);
     }
+    let is_restorable = find_restorable_blocks(tree, thresholds, &is_displaced);
+    let max_lead = thresholds.compute_max_lead(tolerance);
+    let is_ruled_out = |other: usize| {
+        if !is_restorable[other] || is_premature[other] || !late.is_sufficient(tree, other, 3) {
+            return false;
+        }
+        let side_root = tree.find_side_root(other);
+        index > side_root.parent_index
+            && side_root.block.pivot_time - tree.get_displaced_time(side_root) > max_lead
+    };
+    if !is_displaced[index] && (0..tree.nodes.len()).any(is_ruled_out) {
+        return Err(Objection::PreventsRestoration);
+    }
     if index <= tree.tip_index {
         return Ok(());
     }
@@ -172,7 +187,7 @@ pub(super) fn check_block(
     };
     if is_gain(overdue_threshold)
         || is_gain(thresholds.get_late_threshold())
-        || find_restorable_blocks(tree, thresholds, &is_displaced)[index]
+        || is_restorable[index]
     {
         return Ok(());
     }

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use super::{
+    contest::ContestTimer,
     thresholds::Thresholds,
     tracker::{Entry, Interval, Tracker},
 };
 
+/// The fraction of the evidence for a proposal at which a signer accepts it.
+const SIGNER_LEVEL: f64 = 0.75;
 /// The late time decreases by one part in this many of the time without a late transaction.
 const DECAY_DIVISOR: u32 = 120;
 
@@ -14,30 +17,55 @@ const DECAY_DIVISOR: u32 = 120;
 pub(super) struct Evidence {
     /// The total time for which some transaction had a lateness above half the grace, less the decay.
     late_time: Duration,
+    pub contest_timer: ContestTimer,
     /// The strongest kind of evidence, as a fraction of its threshold.
     level: f64,
+    /// The same, without the reorgs that are too old to undo.
+    current_level: f64,
 }
 
 impl Evidence {
-    pub fn get_level(&self) -> f64 {
-        self.level
+    /// Returns whether this signer proposes to start defense.
+    pub fn is_sufficient_for_proposer(&self) -> bool {
+        self.current_level >= 1.0
+    }
+
+    /// Returns whether this signer accepts such a proposal.
+    pub fn is_sufficient_for_signer(&self) -> bool {
+        self.level >= SIGNER_LEVEL
     }
 
     pub fn update_level(&mut self, tracker: &Tracker, thresholds: &Thresholds, elapsed: Duration) {
-        let Thresholds { repeated_lateness, single_lateness, max_late_time, .. } = *thresholds;
-        let small_lateness = Interval { duration: thresholds.grace / 2, ..repeated_lateness };
-        let (mut level, mut has_late_entry) = (0.0_f64, false);
+        let Thresholds { grace, grace_lateness, single_lateness, max_late_time, .. } = *thresholds;
+        let small_lateness = Interval { duration: grace / 2, ..grace_lateness };
+        let exclusion_lateness =
+            Interval { duration: grace.mul_f64(super::x("X_E", 0.6)), ..grace_lateness };
+        let (mut level, mut current_level, mut has_late_entry) = (0.0_f64, 0.0_f64, false);
         for entry in tracker.iter_active() {
-            level = level
-                .max(compute_level(entry, entry.get_repeated_lateness(), repeated_lateness))
-                .max(compute_level(entry, entry.lateness, single_lateness));
-            has_late_entry |= compute_level(entry, entry.lateness, small_lateness) >= 1.0;
+            let measure = |lateness, threshold| compute_level(entry, lateness, threshold);
+            let entry_level = if thresholds.tolerates_first_reorg {
+                measure(entry.get_repeated_lateness(), grace_lateness)
+                    .max(measure(entry.lateness, single_lateness))
+            } else if entry.is_excluded() {
+                measure(entry.lateness, exclusion_lateness)
+            } else {
+                measure(entry.lateness, grace_lateness)
+            };
+            level = level.max(entry_level);
+            // If only some signers saw the reorg, their proposals would fail rounds for a whole delay.
+            if thresholds.tolerates_first_reorg || !entry.is_settled() {
+                current_level = current_level.max(entry_level);
+            }
+            has_late_entry |= measure(entry.lateness, small_lateness) >= 1.0;
         }
         self.late_time = match has_late_entry {
             true => self.late_time + elapsed,
             false => self.late_time.saturating_sub(elapsed / DECAY_DIVISOR),
         };
-        self.level = level.max(self.late_time.div_duration_f64(max_late_time));
+        let contest_level =
+            self.contest_timer.get_contest_time().div_duration_f64(grace) / super::x("X_T", 1.0);
+        let time_level = self.late_time.div_duration_f64(max_late_time).max(contest_level);
+        (self.level, self.current_level) = (level.max(time_level), current_level.max(time_level));
     }
 }
 

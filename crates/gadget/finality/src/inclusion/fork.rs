@@ -1,9 +1,11 @@
 //! Tells a fork that much of the hash power is on from one that a small miner can make.
 
+use std::time::Duration;
+
 use pawl_certificate::Hash;
 use pawl_store::StoreResult;
 
-use super::InclusionChain;
+use super::{ChildBlock, InclusionChain};
 
 /// This many side blocks contest a pivot chain of any length.
 const MAX_CONTESTING_BLOCKS: u64 = 4096;
@@ -55,24 +57,70 @@ pub(super) fn is_base_contested(
 }
 
 /// Returns whether `hash` is on a side branch that contests the pivot chain, and that forks from `base`
-/// or a later block below `end_height`. It executes no block.
+/// or a later block below `end_height`. The pivot time of its sibling must not exceed its age by more than
+/// `max_lead`. It executes no block.
 pub(super) fn is_on_contesting_branch(
     chain: &dyn InclusionChain,
     hash: &Hash,
     (mut parent_hash, base_height): (Hash, u64),
     end_height: u64,
+    max_lead: Duration,
 ) -> StoreResult<bool> {
     let mut free_count = MAX_VISITED_BLOCKS;
     for height in (base_height..end_height).take(MAX_VISITED_BLOCKS) {
-        let side_roots;
-        (parent_hash, side_roots) = split_children(chain, (parent_hash, height), free_count)?;
+        let (pivot_child, side_roots) = split_children(chain, (parent_hash, height), free_count)?;
         for side_root in side_roots {
             let branch = list_subtrees(chain, vec![side_root], free_count)?;
             if branch.contains(hash) {
-                return Ok(branch.len() >= count_contesting_blocks(chain, height));
+                let pivot_time = chain.get_pivot_chain().get_timed_block(height + 1)?.1;
+                let is_timely = |it: &ChildBlock| {
+                    it.hash == side_root && pivot_time.saturating_sub(it.age) <= max_lead
+                };
+                return Ok(branch.len() >= count_contesting_blocks(chain, height)
+                    && chain
+                        .list_children(&parent_hash, MAX_VISITED_BLOCKS)?
+                        .iter()
+                        .any(is_timely));
             }
             free_count = free_count.saturating_sub(branch.len());
         }
+        parent_hash = pivot_child;
     }
     Ok(false)
+}
+
+/// Returns the number of blocks in the *close* forks from `base` and above, and the number of visited blocks.
+/// Such a fork has at least `min_block_count` blocks, and two thirds of the weight of its pivot sibling.
+/// The search starts at the tip, and ends after [`MAX_VISITED_BLOCKS`].
+pub(super) fn measure_close_forks(
+    chain: &dyn InclusionChain,
+    (base_hash, base_height): (Hash, u64),
+    min_block_count: usize,
+) -> StoreResult<(usize, usize)> {
+    let pivot_chain = chain.get_pivot_chain();
+    let (mut close_count, mut visited_count) = (0, 0);
+    for height in (base_height..pivot_chain.get_height_range().1).rev() {
+        if visited_count >= MAX_VISITED_BLOCKS {
+            break;
+        }
+        let parent_hash = match height == base_height {
+            true => base_hash,
+            false => pivot_chain.get_timed_block(height)?.0.hash,
+        };
+        // The visited blocks are then the subtree of the pivot block above `height`.
+        visited_count += 1;
+        let pivot_weight = visited_count;
+        let limit = MAX_VISITED_BLOCKS - visited_count;
+        for side_root in split_children(chain, (parent_hash, height), limit)?.1 {
+            let limit = MAX_VISITED_BLOCKS.saturating_sub(visited_count);
+            let weight = list_subtrees(chain, vec![side_root], limit)?.len();
+            visited_count += weight;
+            if weight >= min_block_count
+                && weight as f64 >= super::x("X_R", 0.666) * pivot_weight as f64
+            {
+                close_count += weight;
+            }
+        }
+    }
+    Ok((close_count, visited_count))
 }

@@ -2,6 +2,7 @@
 
 mod chain;
 mod choice;
+mod contest;
 mod evidence;
 mod fork;
 mod schedule;
@@ -30,18 +31,23 @@ use self::{
 };
 use crate::election::HeightContext;
 
-/// The fraction of the evidence for a proposal at which a signer accepts it.
-const SIGNER_EVIDENCE_LEVEL: f64 = 0.75;
 /// Updates per margin, without and with evidence or defense.
 const IDLE_UPDATES: u32 = 2;
 const ALERT_UPDATES: u32 = 8;
 /// After this many round changes, a signer gives up its own fork for one that contests it.
 const DEADLOCK_ROUND_CHANGES: u32 = 3;
 
+/// Experiment: reads a number from the environment.
+pub fn x(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+
 /// What the monitor knows of the newest executed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DefenseContext {
     pub parameters: Parameters,
+    /// As the version of the next height resolves it.
+    pub tolerates_first_reorg: bool,
     pub is_defending: bool,
     /// The open required block, or else the checkpoint's pivot block.
     pub base_hash: Hash,
@@ -51,6 +57,9 @@ impl From<&HeightContext> for DefenseContext {
     fn from(context: &HeightContext) -> Self {
         Self {
             parameters: context.parameters,
+            tolerates_first_reorg: context
+                .parameters
+                .is_first_reorg_tolerated(context.get_version()),
             is_defending: context.is_defending(),
             base_hash: context.parent.required_block.unwrap_or(context.get_parent_pivot().hash),
         }
@@ -174,12 +183,12 @@ impl InclusionMonitor {
 
     /// Returns whether this signer may accept a new required block.
     pub fn is_alert(&self, context: &DefenseContext) -> bool {
-        context.is_defending || self.evidence.get_level() >= SIGNER_EVIDENCE_LEVEL
+        context.is_defending || self.evidence.is_sufficient_for_signer()
     }
 
     fn record_work(&mut self, context: &DefenseContext, now: Duration, work_count: usize) {
         let update_count = if self.is_alert(context) { ALERT_UPDATES } else { IDLE_UPDATES };
-        let interval = Thresholds::new(&context.parameters).margin / update_count;
+        let interval = Thresholds::new(context).margin / update_count;
         self.schedule.record_update(now, interval, work_count);
         self.total_work_count += work_count as u64;
     }
@@ -191,8 +200,7 @@ impl InclusionMonitor {
         snapshot: Snapshot,
     ) -> StoreResult<()> {
         let Snapshot { time: now, context, .. } = snapshot;
-        let (thresholds, is_saturated) =
-            (Thresholds::new(&context.parameters), chain.is_saturated());
+        let (thresholds, is_saturated) = (Thresholds::new(&context), chain.is_saturated());
         (self.selected_block, self.last_check) = (None, None);
         self.attempted_block_count = Some(snapshot.stored_block_count);
         let Some((mut chain, base)) = open_chain(chain, &context)? else {
@@ -203,21 +211,33 @@ impl InclusionMonitor {
         // Signers on two forks certify neither, however much pivot time each fork has.
         let is_contested = fork::is_base_contested(&*chain, base)?;
         let max_pivot_time = if is_contested { thresholds.delay } else { Duration::MAX };
-        let observation =
-            Observation { now, elapsed, base_height: base.1, max_pivot_time, is_saturated };
+        let observation = Observation {
+            now,
+            elapsed,
+            base_height: base.1,
+            max_pivot_time,
+            is_saturated,
+            tolerates_first_reorg: context.tolerates_first_reorg,
+        };
         let mut work_count = self.tracker.update_entries(&*chain, &thresholds, &observation)?;
-        let previous_level = self.evidence.get_level();
-        match context.is_defending {
-            true => self.evidence = Evidence::default(),
-            false => self.evidence.update_level(&self.tracker, &thresholds, elapsed.duration),
+        let had_evidence = self.evidence.is_sufficient_for_proposer();
+        if context.is_defending {
+            self.evidence = Evidence::default();
+        } else {
+            if !context.tolerates_first_reorg && x("X_CONTEST", 1.0) > 0.0 {
+                let timer = &mut self.evidence.contest_timer;
+                work_count += timer.advance_time(&*chain, base, &thresholds, (now, elapsed))?;
+            }
+            self.evidence.update_level(&self.tracker, &thresholds, elapsed.duration);
         }
-        let has_evidence = self.evidence.get_level() >= 1.0;
-        if has_evidence && previous_level < 1.0 {
+        let has_evidence = self.evidence.is_sufficient_for_proposer();
+        if has_evidence && !had_evidence {
             warn!("mined transactions are kept from finality; proposing to start defense");
         }
         if context.is_defending || has_evidence {
             let depth = thresholds.margin * PROPOSER_DEPTH;
-            let mut tree = BlockTree::from_pivot_chain(&*chain, &self.tracker, base, depth)?;
+            let mut tree =
+                BlockTree::from_pivot_chain(&*chain, &self.tracker, base, &thresholds, depth)?;
             if tree.needs_side_blocks(&thresholds) {
                 work_count += tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
             }
@@ -258,7 +278,7 @@ impl InclusionMonitor {
         (context, now): (&DefenseContext, Duration),
         (required, round_change_count): (Hash, u32),
     ) -> StoreResult<Result<(), Objection>> {
-        let thresholds = Thresholds::new(&context.parameters);
+        let thresholds = Thresholds::new(context);
         let tolerance = thresholds.compute_tolerance(round_change_count);
         let Some((mut chain, base)) = open_chain(chain, context)? else {
             return Ok(Err(Objection::NoEvidence));
@@ -268,7 +288,8 @@ impl InclusionMonitor {
         let is_pivot = height <= pivot_chain.get_height_range().1
             && pivot_chain.get_timed_block(height)?.0.hash == required;
         let depth = thresholds.margin * if is_pivot { PROPOSER_DEPTH } else { SIGNER_DEPTH };
-        let mut tree = BlockTree::from_pivot_chain(&*chain, &self.tracker, base, depth)?;
+        let mut tree =
+            BlockTree::from_pivot_chain(&*chain, &self.tracker, base, &thresholds, depth)?;
         if is_pivot && height <= tree.root_height {
             return Ok(Ok(()));
         }
@@ -277,6 +298,7 @@ impl InclusionMonitor {
             work_count = tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
         }
         work_count += tree.count_items();
+        let max_lead = thresholds.compute_max_lead(tolerance);
         let result = match tree.nodes.iter().position(|it| it.block.hash == required) {
             Some(index) => match choice::check_block(&tree, index, &thresholds, tolerance) {
                 Err(_) if !is_pivot && is_base_overdue(&*chain, &base.0, &thresholds)? => {
@@ -286,7 +308,13 @@ impl InclusionMonitor {
                 result => result,
             },
             None if round_change_count >= DEADLOCK_ROUND_CHANGES
-                && fork::is_on_contesting_branch(&*chain, &required, base, tree.root_height)? =>
+                && fork::is_on_contesting_branch(
+                    &*chain,
+                    &required,
+                    base,
+                    tree.root_height,
+                    max_lead,
+                )? =>
             {
                 Ok(())
             }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{DefenseParameters, Parameters};
+use pawl_certificate::DefenseParameters;
 
-use super::tracker::{Entry, Interval};
+use super::{
+    DefenseContext,
+    tracker::{Entry, Interval},
+};
 
 /// The greatest pivot time, in margins, that a proposer displaces and that a signer lets it displace,
 /// beyond the lateness of the transactions concerned.
@@ -25,16 +28,19 @@ pub(super) struct Thresholds {
     pub grace: Duration,
     /// `M`: the time in which honest nodes are expected to see the same blocks.
     pub margin: Duration,
-    /// The three thresholds of rule I3.
-    pub repeated_lateness: Interval,
+    pub tolerates_first_reorg: bool,
+    /// The thresholds of rule I3.
+    pub grace_lateness: Interval,
     pub single_lateness: Interval,
     pub max_late_time: Duration,
 }
 
 impl Thresholds {
-    pub fn new(parameters: &Parameters) -> Self {
+    pub fn new(context: &DefenseContext) -> Self {
+        let parameters = &context.parameters;
         let grace = parameters.get_inclusion_grace().max(MIN_MARGIN);
-        let (delay, margin) = (parameters.get_confirmation_delay(), (grace / 15).max(MIN_MARGIN));
+        let delay = parameters.get_confirmation_delay();
+        let margin = (grace / 15).max(MIN_MARGIN);
         let defense = parameters.defense;
         let blocks_per_delay = delay.div_duration_f64(parameters.get_block_interval()) as u64;
         let limit_count = |get_count: fn(&DefenseParameters) -> u32, delay_count: u64| {
@@ -48,9 +54,10 @@ impl Thresholds {
             delay,
             grace,
             margin,
-            repeated_lateness: Interval {
+            tolerates_first_reorg: context.tolerates_first_reorg,
+            grace_lateness: Interval {
                 duration: grace,
-                block_count: limit_count(|it| it.min_block_count, 1),
+                block_count: super::x("X_K", limit_count(|it| it.min_block_count, 1) as f64) as u64,
             },
             single_lateness: Interval {
                 // A reorg costs its depth, and the time in which the two forks reach every node.
@@ -67,9 +74,24 @@ impl Thresholds {
         self.margin.min(self.delay / 4)
     }
 
-    /// Returns whether `entry` was late before its deepest reorg, or still is long after it.
+    /// Returns the lateness of `entry` that counts against the grace.
+    pub fn get_counted_lateness(&self, entry: &Entry) -> Interval {
+        if self.tolerates_first_reorg { entry.get_repeated_lateness() } else { entry.lateness }
+    }
+
+    /// Returns whether a displaced chain that consumes `entry` is restored.
     pub fn allows_restoration(&self, entry: &Entry) -> bool {
-        entry.get_repeated_lateness().duration > self.grace * 3 / 4
+        self.get_counted_lateness(entry).duration > self.grace * 3 / 4
+    }
+
+    /// Returns the most time by which a signer lets a required block's branch be younger than a chain that it
+    /// rules out, as the displaced chain or as the pivot chain beside a contesting branch.
+    pub fn compute_max_lead(&self, tolerance: Duration) -> Duration {
+        if self.tolerates_first_reorg || super::x("X_LEAD", 1.0) == 0.0 {
+            Duration::MAX
+        } else {
+            self.grace + tolerance
+        }
     }
 
     /// Returns `T` of rule I7, which is zero in the first round and exceeds any lag eventually.

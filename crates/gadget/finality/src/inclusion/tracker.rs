@@ -44,6 +44,8 @@ pub(super) struct Entry {
     pub age: Interval,
     /// `age` less `pivot_time`, with the blocks that had been stored when it last increased.
     pub lateness: Interval,
+    /// Whether the last update increased `lateness`.
+    is_increasing: bool,
     /// The greatest increase of `lateness` in one update, which is the cost of the deepest reorg.
     max_increase: Interval,
     /// The part of `lateness` that arose under overload, and is no evidence.
@@ -98,6 +100,7 @@ pub(super) struct Observation {
     /// Upper bound on the pivot time that counts against an age.
     pub max_pivot_time: Duration,
     pub is_saturated: bool,
+    pub tolerates_first_reorg: bool,
 }
 
 impl Entry {
@@ -116,6 +119,7 @@ impl Entry {
         let duration = self.age.duration.saturating_sub(pivot_time);
         // A smaller increase is the difference between two readings of the clock.
         let is_increasing = duration > self.lateness.duration + observation.elapsed.duration / 2;
+        self.is_increasing = is_increasing;
         let max_count = if is_increasing { u64::MAX } else { self.lateness.block_count };
         let lateness = Interval { duration, block_count: self.age.block_count.min(max_count) };
         let previous = mem::replace(&mut self.lateness, lateness);
@@ -132,6 +136,22 @@ impl Entry {
         if is_overloaded {
             self.excused_time = (self.excused_time + increase.duration).min(MAX_EXCUSED_TIME);
         }
+    }
+
+    /// Returns whether an honest block consumes it only if its own body has room. It consumes a certain
+    /// one by a reference.
+    fn needs_room(&self) -> bool {
+        match self.position {
+            Position::Excluded { is_transient, .. } => {
+                is_transient || self.is_certain != Some(true)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether its block has been on the pivot chain for longer than it is late, and it gets no later.
+    pub fn is_settled(&self) -> bool {
+        !self.is_increasing && self.pivot_time > self.lateness.duration
     }
 
     pub fn is_excluded(&self) -> bool {
@@ -245,6 +265,7 @@ impl Tracker {
             position: Position::Suspended(now),
             age: Interval { duration: age, block_count: 0 },
             lateness: Interval::default(),
+            is_increasing: false,
             max_increase: Interval::default(),
             excused_time: Duration::ZERO,
             transient_time: Duration::ZERO,
@@ -306,7 +327,7 @@ impl Tracker {
         if observation.is_saturated {
             self.saturation_end = now + SATURATION_HOLD_TIME;
         }
-        let is_overloaded = now < self.saturation_end || self.is_tip_full;
+        let (is_saturated, is_tip_full) = (now < self.saturation_end, self.is_tip_full);
         let blocks = &self.pivot_blocks;
         let find_pivot_time = |block: BlockId| {
             let offset = block.height.checked_sub(blocks.front()?.0.height)?;
@@ -329,7 +350,9 @@ impl Tracker {
                 entry.position = Position::Suspended(now);
                 return may_return(resource, now);
             }
-            entry.update_lateness(observation, is_overloaded);
+            let lacks_room =
+                is_tip_full && (observation.tolerates_first_reorg || entry.needs_room());
+            entry.update_lateness(observation, is_saturated || lacks_room);
             true
         });
     }

@@ -43,16 +43,26 @@ pub(super) struct BlockTree<'a> {
 
 impl<'a> BlockTree<'a> {
     /// Returns the pivot chain from the newest block, at `base_height` or above, whose pivot time
-    /// exceeds, by `max_displaced_time`, every lateness that it has not consumed.
+    /// exceeds, by `max_displaced_time`, every lateness that it has not consumed, and every one that
+    /// allows a restoration.
     pub fn from_pivot_chain(
         chain: &dyn InclusionChain,
         tracker: &'a Tracker,
         (base_hash, base_height): (Hash, u64),
+        thresholds: &Thresholds,
         max_displaced_time: Duration,
     ) -> StoreResult<Self> {
         let (mut excluded_entries, mut consumed_entries) =
             (Vec::new(), HashMap::<_, Vec<_>>::new());
+        // A fork that repeats the displaced transactions must not bury the chain that it displaced.
+        let mut restorable_lateness = Duration::ZERO;
         for entry in tracker.iter_active() {
+            if !thresholds.tolerates_first_reorg
+                && thresholds.allows_restoration(entry)
+                && super::x("X_ROOT", 1.0) > 0.0
+            {
+                restorable_lateness = restorable_lateness.max(entry.lateness.duration);
+            }
             match entry.position {
                 Position::Consumed(block) => consumed_entries.entry(block.height).or_default(),
                 _ => &mut excluded_entries,
@@ -73,7 +83,9 @@ impl<'a> BlockTree<'a> {
                 break create_node(base_hash, Duration::MAX, Vec::new());
             }
             let (block, pivot_time) = pivot_chain.get_timed_block(root_height)?;
-            if pivot_time > max_displaced_time + max_lateness || nodes.len() + 1 == MAX_BLOCKS {
+            if pivot_time > max_displaced_time + max_lateness.max(restorable_lateness)
+                || nodes.len() + 1 == MAX_BLOCKS
+            {
                 break create_node(block.hash, pivot_time, Vec::new());
             }
             let entries = consumed_entries.remove(&root_height).unwrap_or_default();
