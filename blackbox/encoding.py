@@ -66,7 +66,7 @@ def encode_parameters(parameters: Json, version: int) -> bytes:
         + encode_fields(
             defaultdict(int, parameters),
             "block_interval_ms:Q defense_window_ms:Q reference_depth:I is_test_network:?"
-            + (" min_confirmation_count:I tolerates_first_reorg:?" if version >= 5 else ""),
+            + (" min_confirmation_count:H tolerated_reorg_count:H" if version >= 5 else ""),
         )
     )
 

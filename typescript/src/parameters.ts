@@ -6,6 +6,7 @@ import {
   boolean,
   createStrictStructCodec,
   type Decoded,
+  u16,
   u32,
   u64,
 } from "./codec.js";
@@ -55,7 +56,7 @@ export const ChainParameters = createStrictStructCodec({
   defense_window_ms: addFirstVersion(3, u64, 0n),
   reference_depth: addFirstVersion(3, u32, 0),
   is_test_network: addFirstVersion(3, boolean, false),
-  min_confirmation_count: addFirstVersion(5, u32, 0),
-  tolerates_first_reorg: addFirstVersion(5, boolean, false),
+  min_confirmation_count: addFirstVersion(5, u16, 0),
+  tolerated_reorg_count: addFirstVersion(5, u16, 0),
 });
 export type ChainParameters = Decoded<typeof ChainParameters>;

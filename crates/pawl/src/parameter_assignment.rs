@@ -25,7 +25,7 @@ pub fn list_fields(parameters: &Parameters) -> BTreeMap<String, Value> {
     let nonzero = Parameters {
         is_test_network: true,
         min_confirmation_count: 1,
-        tolerates_first_reorg: true,
+        tolerated_reorg_count: 1,
         ..Parameters::DEFAULT
     };
     let mut fields = flatten_parameters(&Parameters::VERSION_1);

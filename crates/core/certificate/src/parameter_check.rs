@@ -157,10 +157,14 @@ impl Parameters {
                 if version < 5 { "it requires version 5" } else { "" },
             ),
             (
-                "tolerates_first_reorg",
-                self.tolerates_first_reorg.into(),
+                "tolerated_reorg_count",
+                self.tolerated_reorg_count.into(),
                 0..=(version >= 5).into(),
-                "it requires version 5, and earlier versions always tolerate the first reorg",
+                if version < 5 {
+                    "it requires version 5"
+                } else {
+                    "a second deep reorg is always undone"
+                },
             ),
         ])?;
         if version < 3 && !seat_count.is_multiple_of(cohort_count) {

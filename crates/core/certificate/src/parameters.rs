@@ -62,13 +62,13 @@ pub struct Parameters {
     pub is_test_network: bool,
     /// Zero before version 5. Read it with [`Self::get_min_confirmation_count`].
     #[serde(default, skip_serializing_if = "is_default")]
-    pub min_confirmation_count: u32,
-    /// Lets work decide for the whole delay: one deep reorg wins, and only a second one is undone. That adds
-    /// up to a delay to the deposits' wait (journal/first-reorg.md), so it is off by default. Turn it on if
-    /// most hash power may be cut off from the committee for minutes. False before version 5. Read it with
+    pub min_confirmation_count: u16,
+    /// With 1, work decides for the whole delay: one deep reorg wins, and only a second one is undone. That
+    /// adds up to a delay to the deposits' wait (journal/first-reorg.md), so the default is 0. Set it if most
+    /// hash power may be cut off from the committee for minutes. Zero before version 5. Read it with
     /// [`Self::is_first_reorg_tolerated`].
     #[serde(default, skip_serializing_if = "is_default")]
-    pub tolerates_first_reorg: bool,
+    pub tolerated_reorg_count: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -143,7 +143,7 @@ impl Parameters {
         reference_depth: 4096,
         is_test_network: false,
         min_confirmation_count: 0,
-        tolerates_first_reorg: false,
+        tolerated_reorg_count: 0,
     };
 
     /// The defaults of versions 1 and 2.
@@ -174,20 +174,20 @@ impl Parameters {
         match (version, self.min_confirmation_count) {
             (..=4, _) => 1,
             (_, 0) if self.block_interval_ms >= SLOW_BLOCK_INTERVAL_MS => 2,
-            (_, count) => count.max(1),
+            (_, count) => count.max(1).into(),
         }
     }
 
     /// Returns whether one deep reorg wins in a term of `version`. Rules I2, I3 and I6.
     pub fn is_first_reorg_tolerated(&self, version: u16) -> bool {
-        !crate::ProtocolVersion(version).has_first_reorg_defense() || self.tolerates_first_reorg
+        !crate::ProtocolVersion(version).has_first_reorg_defense() || self.tolerated_reorg_count > 0
     }
 
     /// Returns these parameters as a chain of `version` has them: without the fields that it lacks,
     /// and with the default of those that it adds.
     pub fn to_version(mut self, version: u16) -> Self {
         if version < 5 {
-            (self.min_confirmation_count, self.tolerates_first_reorg) = (0, false);
+            (self.min_confirmation_count, self.tolerated_reorg_count) = (0, 0);
         }
         let Self { revision, limits, stake, .. } = Self::DEFAULT;
         let with_fields_of = |source: Self| Self {
@@ -198,7 +198,7 @@ impl Parameters {
             is_test_network: source.is_test_network,
             ..self
         };
-        let version_4 = Self { min_confirmation_count: 0, tolerates_first_reorg: false, ..self };
+        let version_4 = Self { min_confirmation_count: 0, tolerated_reorg_count: 0, ..self };
         match (version, version_4.is_within_version(2)) {
             (..=1, _) => Self { revision, limits, stake, ..with_fields_of(Self::VERSION_1) },
             (2, false) => with_fields_of(Self::VERSION_1),
@@ -238,7 +238,7 @@ const fn get_encoded_length(version: u16) -> usize {
         ..=1 => 60,
         2 => 120,
         3 | 4 => 141,
-        5.. => 146,
+        5.. => 145,
     }
 }
 
@@ -255,7 +255,7 @@ mod tests {
         let parameters = Parameters {
             is_test_network: true,
             min_confirmation_count: 3,
-            tolerates_first_reorg: true,
+            tolerated_reorg_count: 1,
             ..Parameters::DEFAULT
         };
         assert_eq!(

@@ -79,9 +79,6 @@ impl HeightContext {
 
     /// Returns whether the next height is in a defense window.
     pub fn is_defending(&self) -> bool {
-        if inclusion::x("X_ALWAYS", 0.0) > 0.0 {
-            return true;
-        }
         match ProtocolVersion(self.parent.version).has_timed_defense() {
             false => inclusion::is_defending(self.defense, self.parent.height + 1),
             true => self.parent.time_ms < self.parent.defense_end_ms,

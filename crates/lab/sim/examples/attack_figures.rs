@@ -12,7 +12,7 @@
 //! | `grace` | `inclusion_grace` in seconds | A sixth of the delay |
 //! | `interval` | The block interval in seconds, which also scales the deposit rate | 0.5 |
 //! | `lag` | The one-way delay of the only honest miner, in seconds | |
-//! | `tolerant` | 1 sets `tolerates_first_reorg` | 0 |
+//! | `tolerated_reorgs` | `tolerated_reorg_count` | 0 |
 //! | `network` | 1 delays blocks between two halves of the signers, as under `balance` | 0 |
 
 use std::{collections::HashMap, env, error::Error, process::ExitCode, time::Duration};
@@ -36,7 +36,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
     let (grace_s, lag_s) = (take_number("grace")?, take_number("lag")?);
     let interval_s = take_number("interval")?.unwrap_or(0.5);
     let is_network_split = take_number("network")? == Some(1.0);
-    let tolerates_first_reorg = take_number("tolerant")? == Some(1.0);
+    let tolerated_reorg_count = take_number("tolerated_reorgs")?.unwrap_or(0.0) as u16;
     if let Some(name) = arguments.keys().next() {
         return Err(format!("unknown argument {name}").into());
     }
@@ -76,7 +76,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             config.traffic.deposits_per_second *= 0.5 / interval_s;
             config.parameters.block_interval_ms = (interval_s * 1000.0) as u64;
             let (miner, parameters) = (config.nodes.len() - 1, &mut config.parameters);
-            parameters.tolerates_first_reorg = tolerates_first_reorg;
+            parameters.tolerated_reorg_count = tolerated_reorg_count;
             block_rate.inspect(|rate| config.nodes[miner].block_rate = *rate);
             grace_s.inspect(|grace_s| parameters.inclusion_grace_ms = (grace_s * 1000.0) as u64);
             match lag_s.map(Duration::from_secs_f64) {

@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p pawl-sim --example false_start_figures -- SEEDS [NAME=VALUE...] [CASE...]`
 //!
-//! The names are `delay` and `grace`, in seconds, and `tolerant=1` sets `tolerates_first_reorg`.
+//! The names are `delay` and `grace`, in seconds, and `tolerated_reorgs`.
 //! A `CASE` selects the cases whose names start with it.
 
 use std::{env, error::Error, time::Duration};
@@ -105,7 +105,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 parameters.confirmation_delay_ms = 1000 * text.parse::<u64>()?
             }
             Some(("grace", text)) => parameters.inclusion_grace_ms = 1000 * text.parse::<u64>()?,
-            Some(("tolerant", text)) => parameters.tolerates_first_reorg = text == "1",
+            Some(("tolerated_reorgs", text)) => parameters.tolerated_reorg_count = text.parse()?,
             Some((name, _)) => return Err(format!("unknown argument {name}").into()),
             None => prefixes.push(argument),
         }

@@ -40,9 +40,11 @@ macro_rules! define_scenario_tests {
 define_scenario_tests!(
     split_votes,
     handoff_reorg,
+    handoff_reorg_restored,
     deep_fork,
     peak_attack,
     shallow_fork,
+    shallow_fork_restored,
     censor,
     outscore,
     signer_faults,

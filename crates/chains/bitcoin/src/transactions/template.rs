@@ -104,7 +104,6 @@ impl TemplateTracker {
             let blocks = mirror.list_containing_blocks(&hash)?;
             entry.support.add_blocks(&mut branch_sizes, &blocks);
             if !defense.tolerates_first_reorg
-                && pawl_finality::inclusion::x("X_OVER", 1.0) > 0.0
                 && blocks.iter().any(|block| is_overtaken(&mirror.tree, *block, race_time))
             {
                 entry.support.raise_to(&mirror.tree, EVIDENCE_BLOCK_COUNT);

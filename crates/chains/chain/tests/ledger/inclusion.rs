@@ -59,6 +59,13 @@ impl Signer {
         signer
     }
 
+    /// Returns a signer outside a window, on a chain with a `tolerated_reorg_count` of 1.
+    fn create_tolerant() -> Self {
+        let mut signer = Self::new(false);
+        signer.context.tolerates_first_reorg = true;
+        signer
+    }
+
     /// Extends the tip for `seconds`, without references.
     fn mine_empty_blocks(&mut self, seconds: u32) {
         for _ in 0..2 * seconds {
@@ -115,14 +122,19 @@ impl Signer {
 
 #[test]
 fn signer_accepts_the_evidence_of_an_exclusion_before_a_proposer_acts_on_it() {
-    let mut signer = Signer::new(false);
-    signer.add_side_block(2, &signer.create_transfers(1, 1));
-    for (seconds, expected) in [(21, (false, false)), (7, (true, false)), (6, (true, true))] {
-        signer.mine_empty_blocks(seconds);
-        assert_eq!(
-            (signer.has_evidence(), signer.monitor.get_selected_block().is_some()),
-            expected
-        );
+    for (mut signer, steps) in
+        [(Signer::new(false), [13, 3, 4]), (Signer::create_tolerant(), [21, 7, 6])]
+    {
+        signer.add_side_block(2, &signer.create_transfers(1, 1));
+        for (seconds, expected) in
+            steps.into_iter().zip([(false, false), (true, false), (true, true)])
+        {
+            signer.mine_empty_blocks(seconds);
+            assert_eq!(
+                (signer.has_evidence(), signer.monitor.get_selected_block().is_some()),
+                expected
+            );
+        }
     }
 }
 
@@ -158,20 +170,29 @@ fn saturation_excuses_a_minute_of_lateness_and_no_more() {
     let mut signer = Signer::new(false);
     signer.is_saturated = true;
     signer.add_side_block(2, &signer.create_transfers(1, 1));
-    signer.mine_empty_blocks(80);
+    signer.mine_empty_blocks(72);
     assert!(!signer.has_evidence());
-    signer.mine_empty_blocks(13);
+    signer.mine_empty_blocks(8);
     assert!(signer.monitor.get_selected_block().is_some());
 }
 
 #[test]
-fn lateness_behind_full_pivot_blocks_is_excused() {
-    for (transfer_count, is_excused) in [(50, false), (60, true)] {
+fn lateness_behind_full_pivot_blocks_is_excused_unless_a_reference_suffices() {
+    for (transfer_count, is_referenced, is_tolerant, is_excused) in [
+        (50, false, false, false),
+        (60, false, false, true),
+        (60, true, false, false),
+        (50, true, true, false),
+        (60, true, true, true),
+    ] {
         let mut signer = Signer::new(false);
+        signer.context.tolerates_first_reorg = is_tolerant;
         // A body then holds 58 transfers with the longest memo.
         signer.context.parameters.limits.max_block_transaction_bytes = 1 << 14;
         signer.node.dag.set_parameters(&signer.context.parameters);
-        signer.add_side_block(2, &signer.create_transfers(1, 1));
+        let deposit = signer.create_transfers(1, 1);
+        signer.node.observe_body(&deposit);
+        signer.add_side_block(2, &deposit[..is_referenced.into()]);
         for body in signer.create_transfers(2, 80 * transfer_count).chunks(transfer_count as usize)
         {
             signer.extend_tip(body);
@@ -184,7 +205,8 @@ fn lateness_behind_full_pivot_blocks_is_excused() {
 /// In each cycle a block names a transfer, which waits for 10 s and is then overdrawn by a reorg.
 #[test]
 fn transaction_that_could_not_take_effect_returns_without_its_age() {
-    let mut signer = Signer::new(false);
+    // Six such forks are otherwise a contest.
+    let mut signer = Signer::create_tolerant();
     let spend = [signer.node.sign_transfer(1, 0, 2, BALANCE + 1)];
     for nonce in 0..6 {
         let parent = signer.node.dag.get_tip().hash;
@@ -514,8 +536,8 @@ fn overload_is_no_evidence_and_the_tracker_stays_bounded() {
 }
 
 #[test]
-fn one_reorg_with_a_double_spend_is_no_evidence_and_a_second_one_is() {
-    let mut signer = Signer::new(false);
+fn one_reorg_with_a_double_spend_is_no_evidence_if_tolerated_and_a_second_one_is() {
+    let mut signer = Signer::create_tolerant();
     let [first, second] = [2, 3].map(|recipient| [signer.node.sign_transfer(1, 0, recipient, 1)]);
     signer.extend_tip(&first);
     signer.mine_empty_blocks(35);
@@ -528,7 +550,7 @@ fn one_reorg_with_a_double_spend_is_no_evidence_and_a_second_one_is() {
 
 #[test]
 fn small_latenesses_are_evidence_after_four_delays() {
-    let mut signer = Signer::new(false);
+    let mut signer = Signer::create_tolerant();
     for transfer in signer.create_transfers(1, 5).chunks(1) {
         assert_eq!(signer.monitor.get_selected_block(), None);
         signer.add_side_block(2, transfer);
@@ -585,9 +607,9 @@ fn block_that_orphans_the_pivot_chain_is_refused_although_it_covers_everything()
 }
 
 #[test]
-fn deep_reorg_wins_unless_its_transactions_were_already_late() {
+fn tolerated_deep_reorg_wins_unless_its_transactions_were_already_late() {
     for (is_late, has_copy) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut signer = Signer::new(false);
+        let mut signer = Signer::create_tolerant();
         let transfers = signer.create_transfers(1, 1);
         signer.extend_tip(&transfers);
         if is_late {
@@ -607,9 +629,85 @@ fn deep_reorg_wins_unless_its_transactions_were_already_late() {
     }
 }
 
+/// Returns a signer whose chain of `depth_s` a fork has just displaced, and the displaced block with the deposit.
+fn displace_deposit(depth_s: u32, has_copy: bool) -> (Signer, Hash) {
+    let mut signer = Signer::new(false);
+    let deposit = signer.create_transfers(1, 1);
+    let displaced = signer.extend_tip(&deposit);
+    signer.mine_empty_blocks(depth_s);
+    signer.replace_chain(&deposit[..has_copy.into()]);
+    signer.mine_empty_blocks(1);
+    (signer, displaced)
+}
+
+#[test]
+fn first_reorg_is_undone_if_it_is_deeper_than_the_grace() {
+    for (depth_s, has_copy) in [(31, false), (31, true), (170, false), (170, true)] {
+        let (mut signer, displaced) = displace_deposit(depth_s, has_copy);
+        assert_eq!(signer.monitor.get_selected_block(), Some(displaced), "depth_s = {depth_s}");
+        assert_eq!(signer.check_block(displaced, 0), Ok(()));
+    }
+    assert!(!displace_deposit(20, true).0.has_evidence());
+}
+
+#[test]
+fn fork_with_a_copy_is_undone_although_the_committee_takes_a_minute() {
+    let (mut signer, displaced) = displace_deposit(170, true);
+    signer.mine_empty_blocks(60);
+    assert_eq!(signer.monitor.get_selected_block(), Some(displaced));
+    assert_eq!(signer.check_block(displaced, 0), Ok(()));
+}
+
+#[test]
+fn proposer_cannot_require_the_fork_that_has_displaced_an_older_chain() {
+    let (mut signer, _) = displace_deposit(170, true);
+    let tip = signer.node.dag.get_tip().hash;
+    assert_eq!(signer.check_block(tip, 5), Err(Objection::PreventsRestoration));
+    assert_eq!(signer.check_block(tip, 7), Ok(()));
+}
+
+/// The other signers may never have followed the displaced chain.
+#[test]
+fn reorg_that_is_too_old_to_undo_causes_no_proposal() {
+    let (mut signer, _) = displace_deposit(40, true);
+    signer.mine_empty_blocks(42);
+    assert!(signer.monitor.get_selected_block().is_none() && signer.has_evidence());
+}
+
+#[test]
+fn round_changes_do_not_let_a_withheld_fork_of_similar_weight_displace_an_old_block() {
+    let mut signer = Signer::new(true);
+    signer.mine_empty_blocks(100);
+    let fork = signer.node.extend(signer.node.chain_id, 190, &[]);
+    assert_eq!(signer.check_block(fork, 5), Err(Objection::DeepFork));
+    assert_eq!(signer.check_block(fork, 6), Ok(()));
+}
+
+/// Each step adds a pivot block, and `side_count` of every four steps add one to a fork.
+#[test]
+fn fork_is_evidence_only_while_it_grows_with_two_thirds_of_the_weight() {
+    for (side_count, growth_steps, expected) in
+        [(4, 70, true), (3, 90, true), (2, 200, false), (4, 18, false)]
+    {
+        let mut signer = Signer::new(false);
+        let (mut side_tip, mut has_evidence) = (signer.node.chain_id, false);
+        for step in 0..growth_steps + 60 {
+            signer.extend_tip(&[]);
+            if step < growth_steps && step % 4 < side_count {
+                side_tip = signer.node.extend(side_tip, 1, &[]);
+            }
+            signer.advance_clock();
+            has_evidence |= signer.has_evidence();
+        }
+        assert_eq!(has_evidence, expected, "side_count = {side_count}");
+    }
+}
+
 #[test]
 fn transaction_that_was_unfunded_brings_no_weight_from_before() {
     let mut signer = Signer::new(true);
+    // The chain with the first funding is otherwise restored.
+    signer.context.tolerates_first_reorg = true;
     let funding = signer.node.sign_transfer(2, 0, 1, 1);
     let spend = signer.node.sign_transfer(1, 0, 2, BALANCE + 1);
     signer.extend_tip(&[funding, spend.clone()]);

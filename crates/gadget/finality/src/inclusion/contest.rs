@@ -56,8 +56,7 @@ impl ContestTimer {
             self.side_share += weight * (share - self.side_share);
             let mut side_block_count = 0;
             if self.side_share >= MIN_SIDE_SHARE {
-                let min_count =
-                    super::x("X_N", thresholds.grace_lateness.block_count as f64) as usize;
+                let min_count = thresholds.grace_lateness.block_count as usize;
                 (side_block_count, visited_count) = measure_close_forks(chain, base, min_count)?;
             }
             if side_block_count > std::mem::replace(&mut self.side_block_count, side_block_count) {

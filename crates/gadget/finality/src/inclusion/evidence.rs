@@ -38,8 +38,7 @@ impl Evidence {
     pub fn update_level(&mut self, tracker: &Tracker, thresholds: &Thresholds, elapsed: Duration) {
         let Thresholds { grace, grace_lateness, single_lateness, max_late_time, .. } = *thresholds;
         let small_lateness = Interval { duration: grace / 2, ..grace_lateness };
-        let exclusion_lateness =
-            Interval { duration: grace.mul_f64(super::x("X_E", 0.6)), ..grace_lateness };
+        let exclusion_lateness = Interval { duration: grace * 3 / 5, ..grace_lateness };
         let (mut level, mut current_level, mut has_late_entry) = (0.0_f64, 0.0_f64, false);
         for entry in tracker.iter_active() {
             let measure = |lateness, threshold| compute_level(entry, lateness, threshold);
@@ -62,8 +61,7 @@ impl Evidence {
             true => self.late_time + elapsed,
             false => self.late_time.saturating_sub(elapsed / DECAY_DIVISOR),
         };
-        let contest_level =
-            self.contest_timer.get_contest_time().div_duration_f64(grace) / super::x("X_T", 1.0);
+        let contest_level = self.contest_timer.get_contest_time().div_duration_f64(grace * 2 / 3);
         let time_level = self.late_time.div_duration_f64(max_late_time).max(contest_level);
         (self.level, self.current_level) = (level.max(time_level), current_level.max(time_level));
     }

@@ -115,9 +115,7 @@ pub(super) fn measure_close_forks(
             let limit = MAX_VISITED_BLOCKS.saturating_sub(visited_count);
             let weight = list_subtrees(chain, vec![side_root], limit)?.len();
             visited_count += weight;
-            if weight >= min_block_count
-                && weight as f64 >= super::x("X_R", 0.666) * pivot_weight as f64
-            {
+            if weight >= min_block_count && 3 * weight >= 2 * pivot_weight {
                 close_count += weight;
             }
         }

@@ -37,16 +37,11 @@ const ALERT_UPDATES: u32 = 8;
 /// After this many round changes, a signer gives up its own fork for one that contests it.
 const DEADLOCK_ROUND_CHANGES: u32 = 3;
 
-/// Experiment: reads a number from the environment.
-pub fn x(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-
 /// What the monitor knows of the newest executed checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DefenseContext {
     pub parameters: Parameters,
-    /// As the version of the next height resolves it.
+    /// By the parameter, by a version before 5, or because the delay is short.
     pub tolerates_first_reorg: bool,
     pub is_defending: bool,
     /// The open required block, or else the checkpoint's pivot block.
@@ -59,7 +54,8 @@ impl From<&HeightContext> for DefenseContext {
             parameters: context.parameters,
             tolerates_first_reorg: context
                 .parameters
-                .is_first_reorg_tolerated(context.get_version()),
+                .is_first_reorg_tolerated(context.get_version())
+                || thresholds::has_short_delay(&context.parameters),
             is_defending: context.is_defending(),
             base_hash: context.parent.required_block.unwrap_or(context.get_parent_pivot().hash),
         }
@@ -224,7 +220,7 @@ impl InclusionMonitor {
         if context.is_defending {
             self.evidence = Evidence::default();
         } else {
-            if !context.tolerates_first_reorg && x("X_CONTEST", 1.0) > 0.0 {
+            if !context.tolerates_first_reorg {
                 let timer = &mut self.evidence.contest_timer;
                 work_count += timer.advance_time(&*chain, base, &thresholds, (now, elapsed))?;
             }

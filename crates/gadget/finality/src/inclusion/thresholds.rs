@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::DefenseParameters;
+use pawl_certificate::{DefenseParameters, Parameters};
 
 use super::{
     DefenseContext,
@@ -19,6 +19,18 @@ const MIN_BLOCKS_PER_DELAY: u64 = 2;
 const SINGLE_LATENESS_DELAYS: u64 = 8;
 /// The tolerance stops doubling after this many round changes.
 const MAX_DOUBLINGS: u32 = 24;
+
+/// A delay of at most this many margins is *short*.
+const SHORT_DELAY_MARGINS: u32 = 10;
+
+fn compute_margin(parameters: &Parameters) -> Duration {
+    (parameters.get_inclusion_grace() / 15).max(MIN_MARGIN)
+}
+
+/// Returns whether a reorg within the delay costs so little that load alone can cause it.
+pub(super) fn has_short_delay(parameters: &Parameters) -> bool {
+    parameters.get_confirmation_delay() <= compute_margin(parameters) * SHORT_DELAY_MARGINS
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Thresholds {
@@ -40,7 +52,7 @@ impl Thresholds {
         let parameters = &context.parameters;
         let grace = parameters.get_inclusion_grace().max(MIN_MARGIN);
         let delay = parameters.get_confirmation_delay();
-        let margin = (grace / 15).max(MIN_MARGIN);
+        let margin = compute_margin(parameters);
         let defense = parameters.defense;
         let blocks_per_delay = delay.div_duration_f64(parameters.get_block_interval()) as u64;
         let limit_count = |get_count: fn(&DefenseParameters) -> u32, delay_count: u64| {
@@ -57,7 +69,7 @@ impl Thresholds {
             tolerates_first_reorg: context.tolerates_first_reorg,
             grace_lateness: Interval {
                 duration: grace,
-                block_count: super::x("X_K", limit_count(|it| it.min_block_count, 1) as f64) as u64,
+                block_count: limit_count(|it| it.min_block_count, 1),
             },
             single_lateness: Interval {
                 // A reorg costs its depth, and the time in which the two forks reach every node.
@@ -87,11 +99,7 @@ impl Thresholds {
     /// Returns the most time by which a signer lets a required block's branch be younger than a chain that it
     /// rules out, as the displaced chain or as the pivot chain beside a contesting branch.
     pub fn compute_max_lead(&self, tolerance: Duration) -> Duration {
-        if self.tolerates_first_reorg || super::x("X_LEAD", 1.0) == 0.0 {
-            Duration::MAX
-        } else {
-            self.grace + tolerance
-        }
+        if self.tolerates_first_reorg { Duration::MAX } else { self.grace + tolerance }
     }
 
     /// Returns `T` of rule I7, which is zero in the first round and exceeds any lag eventually.

@@ -57,10 +57,7 @@ impl<'a> BlockTree<'a> {
         // A fork that repeats the displaced transactions must not bury the chain that it displaced.
         let mut restorable_lateness = Duration::ZERO;
         for entry in tracker.iter_active() {
-            if !thresholds.tolerates_first_reorg
-                && thresholds.allows_restoration(entry)
-                && super::x("X_ROOT", 1.0) > 0.0
-            {
+            if !thresholds.tolerates_first_reorg && thresholds.allows_restoration(entry) {
                 restorable_lateness = restorable_lateness.max(entry.lateness.duration);
             }
             match entry.position {

@@ -64,6 +64,7 @@ fn fork_of_20000_blocks_reaches_no_enforcing_node() {
 #[test]
 fn heavier_fork_above_the_checkpoint_is_followed() {
     let mut config = create_config(seconds(20), 0);
+    config.base.parameters.tolerated_reorg_count = 1;
     config.machines[0].has_border_node = true;
     let mut simulation = BitcoinSimulation::new(config);
     simulation.run_for(seconds(30));
@@ -74,6 +75,22 @@ fn heavier_fork_above_the_checkpoint_is_followed() {
         assert!(get_status(&simulation, machine).tip_height >= tip_height + 1500);
     }
     assert!(finish_run(simulation).report.double_spent_count > 0);
+}
+
+#[test]
+fn heavier_fork_above_the_checkpoint_is_undone_by_default() {
+    let mut config = create_config(seconds(60), 0);
+    config.machines[0].has_border_node = true;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(90));
+    let tip = simulation.get_node(0, NodeRole::Enforcing).get_tip();
+    let height = tip.height - 4;
+    let hash = simulation.get_node(0, NodeRole::Enforcing).get_active_hash(height);
+    simulation.apply_action(BitcoinAction::ReleaseFork { depth: 60, lead: 20 });
+    simulation.run_for(seconds(90));
+    assert!(get_status(&simulation, 0).finalized_height > height);
+    assert_eq!(simulation.get_node(0, NodeRole::Enforcing).get_active_hash(height), hash);
+    assert!(simulation.get_outcome().defense_start.is_some());
 }
 
 #[test]

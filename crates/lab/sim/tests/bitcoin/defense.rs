@@ -328,9 +328,7 @@ fn payments_that_are_mined_just_before_a_probe_become_final() {
 }
 
 #[test]
-#[ignore = "defense needs about three displaced blocks within 16, which has no time bound (rule B15)"]
-#[should_panic(expected = "defense has not started after 270 minutes")]
-fn open_defect_defense_with_150_second_blocks_starts_within_270_minutes_for_every_seed() {
+fn defense_with_150_second_blocks_starts_within_270_minutes_for_every_seed() {
     let is_defense_late = |seed: &u64| {
         let mut config = create_slow_config(0.7);
         config.base.seed = *seed;
@@ -340,7 +338,7 @@ fn open_defect_defense_with_150_second_blocks_starts_within_270_minutes_for_ever
             !get_status(&simulation, 0).is_defending
         })
     };
-    let late_seed = (0..64).find(is_defense_late);
+    let late_seed = (0..64).into_par_iter().find_first(is_defense_late);
     assert_eq!(late_seed, None, "defense has not started after 270 minutes with this seed");
 }
 

@@ -83,17 +83,41 @@ fn every_deposit_becomes_final_under_a_censor_on_version_1() {
 }
 
 #[test]
-fn every_deposit_becomes_final_under_a_balancing_miner() {
+fn every_deposit_becomes_final_under_a_balancing_miner_if_the_first_reorg_is_tolerated() {
     let strategies = [Strategy::Balance, Strategy::Rebalance];
     let cases = Vec::from_iter(strategies.iter().flat_map(|each| [(each, false), (each, true)]));
     cases.into_par_iter().for_each(|(strategy, has_malicious_seats)| {
         let attack = create_attack(strategy, has_malicious_seats, [180, 450]);
-        let (wait, defended_wait) = measure_waits("balance", &attack.run_simulation());
+        let mut config = attack.create_config();
+        config.parameters.tolerated_reorg_count = 1;
+        let (wait, defended_wait) = measure_waits("balance", &attack.run_config(config));
         assert!(wait > 90.0, "the forks of {strategy:?} caused no deadlock: {wait} s");
         assert!(
             wait <= 230.0 && defended_wait <= 20.0,
             "{strategy:?}: {wait} s, {defended_wait} s"
         );
+    });
+}
+
+#[test]
+fn first_attack_of_each_kind_has_a_bounded_wait() {
+    let (account, seconds) = (Attack::MINER_ACCOUNT, Duration::from_secs);
+    let cases = [
+        (Strategy::Withhold, 20.0),
+        (Strategy::create_copying_fork(seconds(170)), 20.0),
+        (Strategy::FullBlocks { account, withholding_time: seconds(70) }, 20.0),
+        (Strategy::FullBlocks { account, withholding_time: Duration::ZERO }, 35.0),
+        (Strategy::Censor, 35.0),
+        (Strategy::Balance, 65.0),
+        (Strategy::Rebalance, 65.0),
+        (Strategy::LateBalance { withholding_time: seconds(100) }, 85.0),
+    ];
+    cases.into_par_iter().for_each(|(strategy, max_wait)| {
+        let outcome = create_attack(&strategy, true, [180, 100]).run_simulation();
+        assert_no_failure(&outcome, "first attack");
+        assert!(outcome.defense_start.is_some(), "{strategy:?} has started no defense");
+        let wait = outcome.report.compute_excess_wait(..).max;
+        assert!(wait <= max_wait, "{strategy:?} has delayed a deposit by {wait} s");
     });
 }
 
@@ -202,11 +226,13 @@ fn heavier_fork_below_the_checkpoint_is_refused_without_a_body() {
 
 #[test]
 fn heavier_fork_above_the_checkpoint_wins_and_opens_no_requirement() {
-    let mut simulation = Simulation::new(create_fork_config(PrivateForkConfig {
+    let mut config = create_fork_config(PrivateForkConfig {
         release: ReleaseTrigger::After(Duration::from_secs(25)),
         double_spend_accounts: vec![0, 1],
         ..PrivateForkConfig::default()
-    }));
+    });
+    config.parameters.tolerated_reorg_count = 1;
+    let mut simulation = Simulation::new(config);
     simulation.run_for(Duration::from_secs(130));
     let release = simulation.get_outcome().iter_releases().next().unwrap().clone();
     assert!(release.is_live && release.displaced_depth >= 8, "{release:?}");

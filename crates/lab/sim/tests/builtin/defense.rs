@@ -64,8 +64,8 @@ fn healed_partition_and_mining_halt_start_no_defense() {
 }
 
 #[test]
-fn single_reorg_of_30_blocks_wins_and_starts_no_defense() {
-    (0..3).into_par_iter().for_each(|seed| {
+fn single_reorg_of_30_blocks_is_undone_unless_the_chain_tolerates_it() {
+    (0..8).into_par_iter().for_each(|seed| {
         let fork = PrivateForkConfig {
             release: ReleaseTrigger::Depth(30),
             double_spend_accounts: vec![0, 1],
@@ -76,12 +76,16 @@ fn single_reorg_of_30_blocks_wins_and_starts_no_defense() {
             mines_honestly_when_idle: true,
             ..MinerConfig::new(Strategy::PrivateFork(fork))
         };
-        let mut simulation =
-            Simulation::new(Config { seed, ..create_config(6 * DELAY, miner, 0.7) });
+        let mut config = Config { seed, ..create_config(6 * DELAY, miner, 0.7) };
+        let is_tolerated = seed % 2 == 0;
+        config.parameters.tolerated_reorg_count = is_tolerated.into();
+        let mut simulation = Simulation::new(config);
         simulation.run_for(4 * DELAY);
         let outcome = finish_simulation(simulation);
         assert!(outcome.iter_releases().any(|release| release.displaced_depth >= 30));
-        assert_eq!(outcome.defense_start, None);
+        assert_eq!(outcome.defense_start.is_none(), is_tolerated, "seed {seed}");
+        let wait = outcome.report.compute_excess_wait(..).max;
+        assert!(if is_tolerated { wait > 25.0 } else { wait < 20.0 }, "seed {seed}: {wait} s");
     });
 }
 

@@ -22,8 +22,11 @@ fn create_config(strategy: Strategy, hash_share: f64) -> Config {
     config
 }
 
+/// These miners need a first reorg that wins.
 fn run_majority_miner(strategy: Strategy) -> Outcome {
-    let mut simulation = Simulation::new(create_config(strategy, 0.7));
+    let mut config = create_config(strategy, 0.7);
+    config.parameters.tolerated_reorg_count = 1;
+    let mut simulation = Simulation::new(config);
     simulation.run_for(2 * DELAY);
     let outcome = simulation.finish();
     assert_eq!(outcome.list_failures(), Vec::<String>::new());

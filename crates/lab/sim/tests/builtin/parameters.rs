@@ -50,7 +50,7 @@ fn draw_parameters(random: &mut ChaCha8Rng) -> Parameters {
         defense_window_ms: draw(&[1, 100_000, 30 * DAY_MS]),
         reference_depth: draw(&[1, 256, 1 << 16]) as u32,
         min_confirmation_count: 0,
-        tolerates_first_reorg: false,
+        tolerated_reorg_count: 0,
         is_test_network: false,
     }
 }

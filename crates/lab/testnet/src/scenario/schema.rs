@@ -69,7 +69,7 @@ pub struct Chain {
     pub lock_time: Duration,
     /// As in `DefenseParameters`.
     pub lateness_block_count: u32,
-    pub tolerates_first_reorg: bool,
+    pub tolerated_reorg_count: u16,
     pub account_count: u64,
 }
 
@@ -91,7 +91,7 @@ impl Default for Chain {
             evidence_terms: defaults.evidence_terms,
             lock_time: Duration::from_millis(defaults.stake.lock_time_ms),
             lateness_block_count: defaults.defense.lateness_block_count,
-            tolerates_first_reorg: defaults.tolerates_first_reorg,
+            tolerated_reorg_count: defaults.tolerated_reorg_count,
             account_count: 10_000,
         }
     }
@@ -123,7 +123,7 @@ impl Chain {
                 lateness_block_count: self.lateness_block_count,
                 ..Parameters::DEFAULT.defense
             },
-            tolerates_first_reorg: self.tolerates_first_reorg,
+            tolerated_reorg_count: self.tolerated_reorg_count,
             ..Parameters::default()
         };
         Parameters { is_test_network: parameters.validate(PROTOCOL_VERSION).is_err(), ..parameters }

@@ -6,7 +6,7 @@ use pawl_engine::*;
 use crate::{network::*, raw_peers::*};
 
 /// Returns a node that neither signs nor mines, a link to it, and a block that it has to request.
-fn create_network(min_confirmation_count: u32) -> (Network, RawLink, Block) {
+fn create_network(min_confirmation_count: u16) -> (Network, RawLink, Block) {
     let mut network = Network::with_fake_signatures();
     network.signer_count = 0;
     network.genesis.parameters.min_confirmation_count = min_confirmation_count;
