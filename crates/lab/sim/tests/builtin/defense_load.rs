@@ -36,22 +36,33 @@ fn waits_are_bounded_after_a_reorg_on_signers_that_are_slow_throughout() {
 }
 
 /// One update of a signer's monitor takes longer than the interval between updates.
-#[test]
-fn finality_continues_after_a_reorg_that_displaces_many_transfers_on_slow_signers() {
-    let delay = 30 * SECOND;
-    let mut simulation = Simulation::new(create_reorg_config(delay, 400.0));
+fn expect_checkpoint_on_slow_signers(tolerated_reorg_count: u16, timeout: Duration) {
+    let mut config = create_reorg_config(30 * SECOND, 400.0);
+    config.parameters.tolerated_reorg_count = tolerated_reorg_count;
+    let mut simulation = Simulation::new(config);
     simulation.schedule_action(27 * SECOND, Action::SetDepositRate { deposits_per_second: 1.0 });
     let hardware = Hardware { cpu_share: 0.005, ..Hardware::UNLIMITED };
     for node in 0..4 {
         simulation.schedule_action(28 * SECOND, Action::SetHardware { node, hardware });
     }
     simulation.run_for(28 * SECOND);
-    // The fork is eligible a delay after its release.
     let has_checkpoint = |simulation: &mut Simulation| simulation.get_final_height() > 0;
-    assert!(simulation.wait_until(delay + 20 * SECOND, has_checkpoint), "finality has stalled");
+    assert!(simulation.wait_until(timeout, has_checkpoint), "finality has stalled");
     let outcome = simulation.finish();
     assert_eq!(outcome.list_failures(), Vec::<String>::new());
     assert!(outcome.iter_releases().any(|release| release.displaced_depth >= 8));
+}
+
+/// The fork is eligible a delay after its release.
+#[test]
+fn finality_continues_after_a_reorg_that_displaces_many_transfers_on_slow_signers() {
+    expect_checkpoint_on_slow_signers(1, 50 * SECOND);
+}
+
+/// Each signer executes the displaced chain again, before it votes to restore it.
+#[test]
+fn finality_continues_while_slow_signers_undo_a_reorg_of_many_transfers() {
+    expect_checkpoint_on_slow_signers(0, 90 * SECOND);
 }
 
 #[test]
