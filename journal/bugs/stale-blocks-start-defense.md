@@ -1,6 +1,6 @@
 # Stale blocks start defense, and a real censor starts it late
 
-**Found by** a model, in simulations with 150 s blocks. Both are still open.
+**Found by** a model, in simulations with 150 s blocks. The first is still open. [Overtaken blocks](../first-reorg.md#slow-blocks) have since shortened the second, and its test passes.
 
 **Why no rule fixes both.** In one history, honest miners mine a transaction and a censor displaces their blocks. In another, a conflict keeps that transaction out of the honest miners' mempools, and an attacker mines the same side blocks at the same times.
 A signer has the same blocks and the same mempool in both, but should defend only in the first. So whatever number of blocks starts defense against a censor, an attacker can give up as many. And the time until honest miners find that many has no bound.

@@ -322,11 +322,11 @@ fn idle_voter_sets_no_timer_and_sends_nothing() {
 fn requirement_opens_repeats_and_closes() {
     let mut network = Network::with_equal_seats(4, 1);
     network.nodes.iter_mut().for_each(|node| node.chain.censored_tip_height = Some(120));
-    network.run_for(to_seconds(29));
+    network.run_for(to_seconds(17));
     let last_calm_height = network.get_height();
     network.run_for(to_seconds(6));
     let defended_height = network.get_height();
-    network.run_for(to_seconds(120));
+    network.run_for(to_seconds(132));
     for certificate in &network.certificates {
         let checkpoint = &certificate.checkpoint;
         if !(last_calm_height + 1..defended_height).contains(&checkpoint.height) {
@@ -342,7 +342,7 @@ fn requirement_opens_on_a_repeated_pivot_if_no_block_becomes_eligible() {
     let mut network = Network::with_equal_seats(4, 1);
     network.nodes.iter_mut().for_each(|node| node.chain.eligible_times[5..].fill(to_seconds(1000)));
     network.nodes.iter_mut().for_each(|node| node.chain.censored_tip_height = Some(20));
-    network.run_for(to_seconds(20));
+    network.run_for(to_seconds(12));
     let height = network.get_height();
     network.stop_nodes([network.signers.get_proposer(height + 1, 0)]);
     network.run_for(to_seconds(60));
