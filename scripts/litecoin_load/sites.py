@@ -153,7 +153,10 @@ def measure_sites(network: Network, options: argparse.Namespace) -> str:
         )
     )
     nodes = [*network.enforcing_nodes, network.border_node]
-    network.start_nodes(nodes, [f"-maxmempool={options.mempool_mb}", *FEE_ARGUMENTS])
+    arguments = [f"-maxmempool={options.mempool_mb}", *FEE_ARGUMENTS]
+    network.start_nodes(network.enforcing_nodes, arguments)
+    # The clients' calls wait there while the node builds its fork.
+    network.start_nodes([network.border_node], [*arguments, "-rpcworkqueue=256"])
     with ThreadPoolExecutor(len(nodes)) as pool:
         list(pool.map(lambda node: node.send_transactions(fill), nodes))
     network.start_pawls()
