@@ -29,7 +29,7 @@ The invariant: **the shortcut can fail in any way, and rule B14 still delivers t
 | And the template is built during the import | -35 to 68 ms | 697 ms |
 | Direct peers, the roofline | 6 to 87 ms | 557 ms |
 
-Each row is one run of 5 or 6 blocks. `docs/performance.md` has the later, alternated runs.
+Each row is one run of 5 or 6 blocks. A later pair of consecutive runs, at a load of 30, gave 551 and 521 ms.
 On loopback the compact form itself gains nothing; it replaces 1.4 MB and a round trip by 41 kB (calculated).
 
 The gateway's long poll used to wake when the mirror had the block, about 100 ms after the node. It now wakes at the node's announcement, and holds the template until the grant. The rest of the gap is hexadecimal JSON: the block is parsed by the gateway and again by the node, and the template passes through the gateway.

@@ -1,6 +1,6 @@
 # The cost of a relayed and a stored Litecoin transaction
 
-Figures are measured on processes with `scripts/litecoin_load throughput --duration 30`, on 4 cores of a shared machine at a load of 65 to 140, one run each. Differences below 10% are noise. `docs/performance.md` has the alternated runs.
+Figures are measured on processes with `scripts/litecoin_load throughput --duration 30`, on 4 cores of a shared machine at a load of 36 to 140, one run each. Differences below 10% are noise.
 
 ## Relay
 
@@ -9,7 +9,9 @@ Figures are measured on processes with `scripts/litecoin_load throughput --durat
 | Before | 1,634 | 2,349 |
 | A ping after each full `inv`, and no fee limit outside MWEB | 1,974 | |
 | And `getmempoolancestors` for `getmempoolentry`, in the same request | 1,839 | 2,103 |
+| The same, at a load of 36 | 2,044 | 2,788 |
 
+The target of 90% is missed: 87% and 73%. The ratio is worse on the quieter machine, where pawl's path left 8,700 transactions waiting.
 The first two changes were not timed separately, and the third is within the noise.
 The limit is now the entry node: it spends 520 to 600 µs per transaction, against 310 to 345 with a direct peer. Besides admission it returns each transaction and block as hexadecimal, parses each block from it, and builds a template every 3 s under its main lock. pawl needs 80 µs.
 Next would be `getdata` and `block` on the peer connection in place of those calls. A link's quota (S9) also ends near 2,300 of these transactions a second (calculated).
