@@ -189,6 +189,19 @@ fn flood_that_gives_up_fails_no_run_and_the_report_has_its_figures() {
 }
 
 #[test]
+fn node_with_a_short_retention_runs_on_a_chain_with_valid_parameters() {
+    let overrides = [
+        "groups.relays.retention = '10m'",
+        "chain.term_length = 20",
+        "chain.confirmation_delay = '8s'",
+        "expectations.handoff_count.min = 0",
+    ];
+    let (directory, _) = run_scenario("calm", &overrides, 0);
+    let genesis = read_json(&directory.path().join("output/network/genesis.json"));
+    assert_eq!(genesis["parameters"]["is_test_network"], true);
+}
+
+#[test]
 fn invalid_scenario_is_refused_with_its_field() {
     for (assignment, expected) in [
         ("groups.relays.hash_share = 0.6", "hash_share sums to 1.1"),

@@ -141,7 +141,7 @@ impl RunSettings {
                 0 => std::time::UNIX_EPOCH.elapsed()?,
                 start_unix_ms => Duration::from_millis(start_unix_ms),
             },
-            parameters: scenario.chain.to_parameters(),
+            parameters: scenario.create_parameters(),
             account_count: scenario.chain.account_count,
             extra_accounts,
             nodes: groups.clone().flat_map(|group| scenario.create_node_layouts(group)).collect(),

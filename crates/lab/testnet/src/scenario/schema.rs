@@ -42,6 +42,15 @@ pub struct Scenario {
     pub expectations: BTreeMap<String, Bounds>,
 }
 
+impl Scenario {
+    pub(crate) fn create_parameters(&self) -> Parameters {
+        let mut parameters = self.chain.to_parameters();
+        // Only a test network allows a retention below one day.
+        parameters.is_test_network |= self.groups.values().any(|group| group.retention.is_some());
+        parameters
+    }
+}
+
 fn get_default_sample_interval() -> Duration {
     Duration::from_secs(5)
 }
