@@ -105,6 +105,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [A node that fell behind a busy chain never caught up](backlog-download.md) (replaced by [One queue of missing data](fetch-queue.md))
 - [One queue of missing data, with a window per link](fetch-queue.md)
 - [Batches on the wire: built, and worse under overload](batches.md)
+- [The RPC under overload: a profile, and a rejected design](rpc-under-overload.md)
 - [Sync of a day of history](bulk-sync.md)
 - [What a peer's message may cost](message-cost.md)
 
@@ -143,6 +144,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [The simulator and its checkers](simulator.md)
 - [Time for computation in the simulator](simulator-time.md)
 - [One simulator host for both chains](one-simulator-host.md)
+- [A load generator that is not the limit](load-generator.md)
 - [What the simulator found](simulator-findings.md)
 - [Scenarios on real processes](testnet.md)
 - [Other projects' incidents, as tests](incidents.md)
