@@ -1,7 +1,7 @@
 # One queue of missing data, with a window per link
 
 This replaces [backlog-download.md](backlog-download.md), and closes "Full links are not solved" in [flow-control.md](flow-control.md).
-All figures are from the simulator or from engines with scripted links, so the shared machine does not affect them.
+Unless stated, the figures are from the simulator or from engines with scripted links, so the shared machine does not affect them.
 
 ## Problem
 
@@ -59,6 +59,7 @@ The fourth row paused any link that took over 200 ms, which includes every dista
 | A model of 1 to 8 links on one downlink, at twice its capacity: mean queue at 20 MB/s | | 0.17 to 0.25 s |
 | The same at 300 kB/s, where the fixed parts take 0.6 to 0.9 s | | 0.44 to 0.67 s |
 
+On processes, with a debug build on 6 cores of the shared machine, a follower 200 ms from one of two signers was paused for 60 s at 15,000 transfers a second. It was current 20 s later, in one run.
 The queue has an entry per transaction and link, and costs the engine's thread about 1 µs more per transfer than the tables that it replaces: one run each on processes, in [batches.md](batches.md#results).
 
 The full links carry about 3,000 transfers a second, and the model uses 89 to 99% of its downlink.
