@@ -43,6 +43,7 @@ The capacity of five nodes on these cores was about 15,000 a second. None of the
 | `capacity-flood`, 45,000 offered | 5,800 final a second; light senders wait 50 s at p99 | 65% of the accepted transfers are blocked. |
 | The same with senders that obey hints, and 10 deposits a second | 17,100 final a second; light senders wait 12.7 s at p99 | Not profiled. Checkpoints were up to 5.3 s apart. |
 | One sender offers 30,000 to one of three nodes | 19,000 final a second; others wait up to 6.3 s | |
-| The same to random nodes | 15,100 and 14,600; others wait up to 6.9 s, and in a shorter run some were not final at its end | `memmove` is 42% of the voter's thread. By reading, `SenderQueue` is a vector that moves on each insertion out of order and each removal. |
+| The same to random nodes | 15,100 and 14,600; others wait up to 6.9 s, and in a shorter run some were not final at its end | `memmove` is 42% of the voter's thread. By reading, `SenderQueue` was a vector that moved on each insertion out of order and each removal. |
+| The same after the [gap buffer](voter-thread.md), in a debug build | 19,300; others wait up to 5.2 s | `memmove` is 4% of that thread. |
 | `capacity-catch-up` at 7,000 | Current 3.9 s after a stop of 60 s | |
 | `capacity-hour` at 3,000 for 150 s, with a retention of 20 s, in a debug build | p99 3.3 s. The disk grows by 84 MiB in the first minute, and by at most 12 in the last. | |
