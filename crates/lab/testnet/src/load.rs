@@ -145,6 +145,6 @@ pub async fn submit_trace(
         }
         Ok(output.flush()?)
     };
-    submitter.submit_all(0..trace.len(), write_outcomes).await?;
+    submitter.submit_all(0..trace.len(), None, write_outcomes).await?;
     Ok(summary)
 }

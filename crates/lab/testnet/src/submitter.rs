@@ -166,15 +166,23 @@ impl Submitter {
     }
 
     /// Submits the wallet's transactions at `indexes`, which are sorted by time, and reports one outcome for each.
+    /// From the Unix time `end_time` on, it sends nothing, and reports only the answers to requests in flight.
     pub async fn submit_all(
         mut self,
         indexes: impl Iterator<Item = usize>,
+        end_time: Option<Duration>,
         mut report_outcomes: impl FnMut(Vec<Outcome>) -> Result<()>,
     ) -> Result<()> {
         let wallet = self.wallet.clone();
         let mut submissions = indexes.map(|index| (index, wallet.get_submission(index))).peekable();
         loop {
             let now = get_unix_time();
+            if end_time.is_some_and(|time| time <= now) {
+                while let Some(response) = self.requests.join_next().await {
+                    self.handle_response(response?);
+                }
+                return report_outcomes(self.outcomes);
+            }
             let due = iter::from_fn(|| submissions.next_if(|(_, next)| next.unix_time <= now));
             for (index, submission) in due.take(MAX_STEP_SUBMISSIONS) {
                 self.open_count += 1;
@@ -194,10 +202,11 @@ impl Submitter {
             }
             let retry_time = self.retries.front().map(|(time, _)| *time);
             let probe_time = self.probes.front().map(|(time, _)| *time);
-            let wake_time = [next_time, retry_time, probe_time, self.backoff.get_deadline()]
-                .into_iter()
-                .flatten()
-                .min();
+            let wake_time =
+                [next_time, retry_time, probe_time, end_time, self.backoff.get_deadline()]
+                    .into_iter()
+                    .flatten()
+                    .min();
             tokio::select! {
                 Some(response) = self.requests.join_next() => self.handle_response(response?),
                 () = sleep_until(wake_time.unwrap_or(now + RELAY_TIME)) => {}

@@ -72,14 +72,13 @@ pub(super) async fn submit_traffic(shared: Arc<Shared>) -> Result<()> {
         let is_selected = move |shared: &Shared, index| {
             !has_own_senders || is_background(shared, index) == sends_flood
         };
-        let submission =
-            submit_selection(shared.clone(), wallet.clone(), is_selected, ignores_refusals);
-        tasks.spawn(async move {
-            tokio::select! {
-                result = submission => result,
-                () = sleep_until(end_time.unwrap_or(Duration::MAX)) => Ok(()),
-            }
-        });
+        tasks.spawn(submit_selection(
+            shared.clone(),
+            wallet.clone(),
+            is_selected,
+            ignores_refusals,
+            end_time,
+        ));
     }
     while let Some(result) = tasks.join_next().await {
         result??;
@@ -93,6 +92,7 @@ async fn submit_selection(
     wallet: Arc<Wallet>,
     is_selected: impl Fn(&Shared, usize) -> bool + Send + Sync,
     ignores_refusals: bool,
+    end_time: Option<Duration>,
 ) -> Result<()> {
     let Shared { plan, trace, journal, roles, .. } = &*shared;
     let past_submissions = &journal.get_past().submissions;
@@ -129,7 +129,7 @@ async fn submit_selection(
     };
     // Erasing the closures' types lets the compiler prove that this future is `Send`.
     let indexes: Box<dyn Iterator<Item = usize> + Send> = Box::new(indexes);
-    submitter.submit_all(indexes, report_outcomes).await
+    submitter.submit_all(indexes, end_time, report_outcomes).await
 }
 
 fn record_outcomes(
