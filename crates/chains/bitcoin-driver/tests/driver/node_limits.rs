@@ -43,7 +43,12 @@ async fn execute_with_mock(
 #[tokio::test]
 async fn one_response_holds_64_of_the_largest_standard_transactions() {
     let request = NodeRequest::GetTransactions(vec![Hash::ZERO; 64]);
-    let response = execute_with_mock(request, |_| json!({ "result": "00".repeat(840_000) })).await;
+    let client = start_mock(|call| match call["method"].as_str() {
+        // A node's default `limitancestorcount` is 25.
+        Some("getmempoolancestors") => json!({ "result": vec![NodeHash(Hash::ZERO); 1000] }),
+        _ => json!({ "result": "00".repeat(840_000) }),
+    });
+    let response = execute_request(&client, Network::Litecoin, request).await.unwrap();
     let expected = vec![Some(RawTransaction(vec![0; 840_000].into())); 64];
     assert_eq!(response, NodeResponse::Transactions(expected));
 }
