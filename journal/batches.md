@@ -1,6 +1,6 @@
 # Batches on the wire: built, and worse under overload
 
-**This is not in the main branch.** It is the commit "Relay transactions in batches, and rebuild blocks from them" on the branch `links`.
+**This is not in the product.** It is commit a5f7c6f6 in the history.
 It would replace the short ids of [transaction-gossip.md](transaction-gossip.md) in the [queue of missing data](fetch-queue.md). Blocks and consensus keep their formats.
 The machine was shared, at a load average of 70 to 205 on 32 cores, so waits on processes say little.
 

@@ -75,6 +75,26 @@ With 75 signers and checkpoints the change was within the noise. Between real si
 
 Not reproduced. With 34 signers at peak they used 28.5 and 28.0 ms/s, and with 75 off peak 17.8 and 15.7. The likely cause is the heartbeats, which 88beb8f3 added: wakeups rose from 71 to 82 and from 58 to 67 a second, and 300 members get twice as many heartbeats as 34.
 
+## At full size: less CPU time, and a longer wait
+
+`signer-faults` with 1,000 nodes on 24 cores of an idle machine, on processes. The builds alternated. 0c091935 has the lease schedule, but not yet the heartbeats' common phase.
+
+| Build | p99 wait, s | Windows: calm / kill / restart / malice, s | Signer, ms/s | Relay, ms/s | Host CPU, s |
+|---|---|---|---|---|---|
+| b94fd333 | 10.8 | 6.4 / 9.5 / 12.5 / 6.0 | 26.5 | 11.2 | 4,219 |
+| | 8.5 | 4.2 / 7.3 / 6.3 / 10.0 | 25.8 | 11.0 | 4,116 |
+| | 6.5 | 3.4 / 5.8 / 6.6 / 7.3 | 26.8 | 10.9 | 4,131 |
+| 0c091935 | **37.3** | 4.8 / 18.0 / 38.6 / 31.8 | 34.0 | 12.1 | 4,987 |
+| | **21.0** | 10.1 / 16.5 / 16.4 / 21.9 | 35.3 | 11.5 | 4,876 |
+| | **22.1** | 3.7 / 13.2 / 14.9 / 23.4 | 33.6 | 11.9 | 4,881 |
+
+Signed leases without the schedule had 43 ms/s and 14.5 to 21.2 s, on another day. **So the guess that the median signer's CPU time explains the wait was wrong, or incomplete:** it fell by a fifth, and the wait rose.
+The calm window is near b94fd333's in two runs of three, and every window with faults is over twice as long in most. No small run had shown this. The candidates, none of them tested:
+
+- Requests for lease proofs are retried when their collector is dead or malicious, and the aligned rounds put all nodes' pairings into the same second.
+- A proposal now has a seed proof at 300 heights of a term instead of 32 ([scored-seed.md](scored-seed.md)), which covers this whole run.
+- The limit on handshakes ([reserved-links.md](reserved-links.md)) and the [queue of missing data](fetch-queue.md) are also new in that build.
+
 ## What remains
 
 The targets of 12 and 4 ms/s are missed. Off peak, BLS is 45% of a signer's time, nearly all of it the three signatures and three pairings of a checkpoint. The kernel has 12%, and no other crate over 6%.

@@ -7,6 +7,7 @@ mod defense;
 mod defense_evasion;
 mod defense_limits;
 mod defense_load;
+mod false_starts;
 mod flow_control;
 mod gossip;
 mod lease_proofs;
