@@ -103,6 +103,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Transaction gossip: push at a low rate, announce and request at a high one](transaction-gossip.md)
 - [A node that fell behind a busy chain never caught up](backlog-download.md) (replaced by [One queue of missing data](fetch-queue.md))
 - [One queue of missing data, with a window per link](fetch-queue.md)
+- [Batches on the wire: built, and worse under overload](batches.md)
 - [Sync of a day of history](bulk-sync.md)
 - [What a peer's message may cost](message-cost.md)
 

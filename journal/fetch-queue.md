@@ -59,6 +59,8 @@ The fourth row paused any link that took over 200 ms, which includes every dista
 | A model of 1 to 8 links on one downlink, at twice its capacity: mean queue at 20 MB/s | | 0.17 to 0.25 s |
 | The same at 300 kB/s, where the fixed parts take 0.6 to 0.9 s | | 0.44 to 0.67 s |
 
+The queue has an entry per transaction and link, and costs the engine's thread about 1 µs more per transfer than the tables that it replaces: one run each on processes, in [batches.md](batches.md#results).
+
 The full links carry about 3,000 transfers a second, and the model uses 89 to 99% of its downlink.
 
 ## A test that passed by luck

@@ -169,12 +169,14 @@ impl Bench {
         });
         assert_eq!(body.len(), expected_count);
         for _ in 0..self.copy_count {
-            let verified =
-                self.measure("verify_body", |Self { dag, ledger, mempool, verifier, .. }| {
-                    verifier
-                        .verify_body(mempool.prepare_body(dag, ledger, body.clone()).unwrap())
-                        .unwrap()
-                });
+            let verified = self.measure("verify_body", |Self { verifier, .. }| {
+                verifier
+                    .verify_body(
+                        pawl_chain::verifier::UnverifiedBody::new(body.clone(), usize::MAX)
+                            .unwrap(),
+                    )
+                    .unwrap()
+            });
             self.insert_child(template.parent, template.references.clone(), body.clone());
             self.measure("observe_body", |it| {
                 it.mempool.observe_body(&it.ledger, &verified).unwrap()

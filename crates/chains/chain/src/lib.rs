@@ -3,6 +3,7 @@
 //! This crate knows nothing of voting: it is told a checkpoint. It has no sockets, disk or clock.
 
 mod address_map;
+pub mod batch;
 mod block;
 pub mod dag;
 mod fork_join;
@@ -14,7 +15,6 @@ pub mod ledger;
 pub mod mempool;
 mod probe_table;
 mod recovery;
-mod short_id_map;
 mod small_order;
 mod transaction;
 mod transaction_map;
@@ -25,9 +25,7 @@ pub use block::{
 };
 pub use fork_join::enable_fork_join;
 pub use genesis::{Genesis, GenesisAccount, GenesisError, GenesisStake};
-pub use key_hash::HashedShortId;
 pub use pawl_certificate::Parameters;
 pub use recovery::{InactiveStake, InactiveStatus, Recovery};
-pub use short_id_map::ShortIdMap;
 pub use small_order::has_small_order;
 pub use transaction::{AccountKey, Action, Transaction, TransactionBody, TransactionError};

@@ -11,6 +11,7 @@ use pawl_certificate::{
 use pawl_finality::inclusion::Resource;
 
 use crate::{
+    batch::BatchHint,
     key_hash::{HashedAddress, KeyHash},
     transaction_map::get_short_id,
 };
@@ -115,6 +116,7 @@ struct SignedBody {
     byte_count: u32,
     body: TransactionBody,
     signature: [u8; 64],
+    batch_hint: BatchHint,
 }
 
 /// A body and an Ed25519 signature, not necessarily valid. Cheap to clone.
@@ -142,7 +144,12 @@ impl Transaction {
             byte_count,
             body,
             signature,
+            batch_hint: BatchHint::default(),
         }))
+    }
+
+    pub(crate) fn get_batch_hint(&self) -> &BatchHint {
+        &self.0.batch_hint
     }
 
     pub(crate) fn get_short_id_hash(&self) -> KeyHash {

@@ -51,10 +51,6 @@ impl<V> TransactionMap<V> {
         transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
     }
 
-    pub fn prefetch_short_ids(&self, short_ids: &[HashedShortId]) {
-        short_ids.iter().for_each(|short_id| self.entries.prefetch_slot(short_id.hash));
-    }
-
     pub fn get(&self, transaction: &Transaction) -> Option<&V> {
         let mut candidates = self.entries.iter_candidates(transaction.get_short_id_hash());
         candidates.find(|entry| entry.transaction.is_same(transaction)).map(|entry| &entry.value)

@@ -14,7 +14,10 @@ use pawl_certificate::{
 };
 use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
 
-use crate::{Action, Transaction, TransactionError};
+use crate::{
+    Action, Transaction, TransactionError,
+    batch::{BatchId, EncodedTransactions, TransactionBatch, check_batch_limits},
+};
 
 /// Upper bound on a block's transactions that cost pairings. Rule L5.
 pub const MAX_BLOCK_PAIRING_TRANSACTIONS: usize = 16;
@@ -22,13 +25,13 @@ pub const MAX_BLOCK_PAIRING_TRANSACTIONS: usize = 16;
 const MAX_BATCH_SIGNATURES: usize = 1024;
 /// The estimated time to verify a sender's signature in a batch, and the BLS signatures of an action.
 pub(crate) const SIGNATURE_COST: Duration = Duration::from_micros(18);
-const PAIRING_TRANSACTION_COST: Duration = Duration::from_millis(2);
+pub const PAIRING_TRANSACTION_COST: Duration = Duration::from_millis(2);
 
 /// A block's body that is within the limits of rule L5.
 pub struct UnverifiedBody {
     transactions: Vec<Transaction>,
-    /// The distinct transactions that this node has not verified before.
-    pub(crate) unverified: Vec<Transaction>,
+    /// The distinct ones.
+    unverified: Vec<Transaction>,
 }
 
 /// A block's body that is valid in every state. Rule L5.
@@ -60,26 +63,25 @@ impl UnverifiedBody {
         (0..count.max(1)).step_by(MAX_BATCH_SIGNATURES).map(create_part).collect()
     }
 
-    /// Checks the limits of a body. `is_verified` names the transactions that are known to be valid.
-    pub(crate) fn new(
-        transactions: Vec<Transaction>,
-        max_bytes: usize,
-        is_verified: impl Fn(&Transaction) -> bool,
-    ) -> Result<Self, TransactionError> {
-        let byte_count = transactions.iter().map(Transaction::get_byte_count).sum();
-        check_limit("the body's size in bytes", byte_count, max_bytes)?;
-        let actions = transactions.iter().map(|transaction| &transaction.get_body().action);
-        let pairing_count = actions.filter(|action| action.needs_pairing()).count();
-        let name = "the body's number of transactions with BLS signatures";
-        check_limit(name, pairing_count, MAX_BLOCK_PAIRING_TRANSACTIONS)?;
-
+    /// See [`check_body_limits`].
+    pub fn new(transactions: Vec<Transaction>, max_bytes: usize) -> Result<Self, TransactionError> {
+        check_body_limits(&transactions, max_bytes)?;
         let mut hashes = HashSet::new();
-        let is_new = |it: &&Transaction| !is_verified(it) && hashes.insert(it.get_hash());
-        let unverified = transactions.iter().filter(is_new).cloned().collect();
+        let unverified =
+            transactions.iter().filter(|it| hashes.insert(it.get_hash())).cloned().collect();
         Ok(Self { transactions, unverified })
     }
 
-    /// Returns the estimated time of [`Verifier::verify_body`]: zero if nothing is left to verify.
+    pub fn count_transactions(&self) -> usize {
+        self.transactions.len()
+    }
+
+    /// For a body that is known to be valid.
+    pub fn into_transactions(self) -> Vec<Transaction> {
+        self.transactions
+    }
+
+    /// Returns the estimated time of [`Verifier::verify_body`].
     pub fn estimate_cost(&self) -> Duration {
         estimate_cost(&self.unverified)
     }
@@ -94,6 +96,23 @@ impl VerifiedBody {
     pub fn get_transactions(&self) -> &[Transaction] {
         &self.0
     }
+
+    pub fn into_transactions(self) -> Vec<Transaction> {
+        self.0
+    }
+}
+
+/// Checks the size of a body, and the number of its transactions that need pairings. Rule L5.
+pub fn check_body_limits(
+    transactions: &[Transaction],
+    max_bytes: usize,
+) -> Result<(), TransactionError> {
+    let byte_count = transactions.iter().map(Transaction::get_byte_count).sum();
+    check_limit("the body's size in bytes", byte_count, max_bytes)?;
+    let actions = transactions.iter().map(|transaction| &transaction.get_body().action);
+    let pairing_count = actions.filter(|action| action.needs_pairing()).count();
+    let name = "the body's number of transactions with BLS signatures";
+    check_limit(name, pairing_count, MAX_BLOCK_PAIRING_TRANSACTIONS)
 }
 
 pub(crate) fn estimate_cost(transactions: &[Transaction]) -> Duration {
@@ -118,6 +137,38 @@ impl Verifier {
     pub fn verify_body(&self, body: UnverifiedBody) -> Result<VerifiedBody, TransactionError> {
         self.verify_transactions(&body.unverified).try_for_each(|result| result)?;
         Ok(VerifiedBody(body.transactions))
+    }
+
+    /// Decodes and verifies each of `encodings`, which has the id beside it. Their signatures are verified together.
+    pub fn verify_batches(
+        &self,
+        encodings: Vec<(BatchId, EncodedTransactions)>,
+    ) -> Vec<(BatchId, Result<Arc<TransactionBatch>, TransactionError>)> {
+        let decode_batch = |encoding: &EncodedTransactions| {
+            let create_error =
+                |error| TransactionError::Invalid(format!("a batch does not decode: {error}"));
+            let transactions = encoding.decode().map_err(create_error)?;
+            check_batch_limits(&transactions).map(|()| transactions)
+        };
+        let decoded = Vec::from_iter(encodings.iter().map(|(_, encoding)| decode_batch(encoding)));
+        let are_all_signed = decoded.len() > 1
+            && verify_batch(
+                &Vec::from_iter(decoded.iter().flatten().flatten().cloned()),
+                &self.chain_id,
+            );
+        let check_batch = |transactions: Vec<Transaction>| {
+            match are_all_signed {
+                true => transactions
+                    .iter()
+                    .try_for_each(|it| check_format(it).and_then(|()| self.verify_proofs(it)))?,
+                false => self.verify_transactions(&transactions).try_for_each(|result| result)?,
+            }
+            Ok(transactions)
+        };
+        let create_result = |((id, encoding), decoded): (_, Result<_, _>)| {
+            (id, decoded.and_then(check_batch).map(|it| TransactionBatch::new(id, encoding, it)))
+        };
+        encodings.into_iter().zip(decoded).map(create_result).collect()
     }
 
     /// Returns the result of [`Self::verify_body`] if all other parts of the body are done.

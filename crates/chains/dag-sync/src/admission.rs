@@ -1,4 +1,4 @@
-//! Takes transactions from clients and peers into the mempool. Their signatures are verified
+//! Takes transactions from clients and from the signer into the mempool. Their signatures are verified
 //! concurrently, and they are admitted in order of arrival.
 
 use std::{collections::VecDeque, time::Duration};
@@ -6,24 +6,16 @@ use std::{collections::VecDeque, time::Duration};
 use pawl_chain::{
     Transaction, TransactionBody, TransactionError,
     ledger::StateView,
-    mempool::{Admission, NEW_TRANSFER_COST, Origin, VerifiedSubmission},
+    mempool::{Admission, Origin, VerifiedSubmission},
 };
 use pawl_gadget::{Priority, SyncTicket, Verification};
-use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
 use crate::{
-    Context, DagMessage, Mirror,
+    Context, Mirror,
     client_limit::{Backlog, ClientLimit},
-    peer_error::PeerError,
-    transaction_relay::TransactionRelay,
+    links::Links,
 };
-
-/// While this many batches are queued, pushed transactions wait in the inbox. Each takes up to 20 ms
-/// to verify, which bounds the wait of a block that names its transactions.
-const MAX_QUEUED_BATCHES: usize = 16;
-/// A batch that fails is verified again one by one, which takes 4.4 times as long in all.
-const FORGED_BATCH_COST_FACTOR: u32 = 5;
 
 /// Identifies one call of [`crate::DagBackend::submit_transactions`].
 pub type SubmissionId = u64;
@@ -35,7 +27,6 @@ pub(crate) enum Source {
     Client,
     /// This node's signer, which needs no result.
     Signer,
-    Peer(ConnectionId),
 }
 
 pub(crate) struct SubmissionVerdict(SubmissionId, VerifiedSubmission);
@@ -45,7 +36,6 @@ struct QueuedBatch {
     source: Source,
     transactions: Vec<Transaction>,
     unverified_count: usize,
-    cost: Duration,
     verified: Option<VerifiedSubmission>,
     queued_at: Duration,
 }
@@ -60,39 +50,25 @@ pub(crate) struct AdmissionQueue {
 }
 
 impl AdmissionQueue {
-    fn has_room(&self, connection: ConnectionId, max_batch_count: usize) -> bool {
-        self.batches.len() < max_batch_count
-            && self.batches.iter().all(|it| it.source != Source::Peer(connection))
-    }
-
-    /// Returns whether `connection` may be asked for a batch. Pushed batches take only half of that room.
-    pub fn can_request_batch(&self, connection: ConnectionId) -> bool {
-        self.has_room(connection, 2 * MAX_QUEUED_BATCHES)
-    }
-
     /// Returns the number of transactions that wait for their verification or admission.
     pub fn count_queued_transactions(&self) -> usize {
         self.batches.iter().map(|it| it.unverified_count).sum()
     }
 
-    /// Returns whether `message` may leave the inbox.
-    pub fn is_ready(&self, connection: ConnectionId, message: &DagMessage) -> bool {
-        !matches!(message, DagMessage::Transactions(_))
-            || self.has_room(connection, MAX_QUEUED_BATCHES)
-    }
-
     /// Checks `transactions` against the latest state, and starts the verification of the new ones.
+    /// `peer_count` transactions of peers wait for their admission.
     pub fn start_batch(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
         source: Source,
         transactions: Vec<Transaction>,
+        peer_count: usize,
     ) -> StoreResult<SubmissionId> {
         let Mirror { ledger, mempool, verifier, load, flow_control, checkpoint_capacity, .. } =
             mirror;
-        let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
-        let mut ready_count = mempool.count_ready_transactions() + self.count_queued_transactions();
+        let mut ready_count =
+            mempool.count_ready_transactions() + self.count_queued_transactions() + peer_count;
         let blocked_count = flow_control.count_excess_blocked(
             mempool.count_pending_transactions() - mempool.count_ready_transactions(),
         );
@@ -117,7 +93,8 @@ impl AdmissionQueue {
             ready_count += usize::from(result.is_ok());
             Ok(result)
         };
-        let submission = mempool.prepare_submission(ledger, &transactions, origin, check_load)?;
+        let submission =
+            mempool.prepare_submission(ledger, &transactions, Origin::Client, check_load)?;
         let (id, cost, verifier) = (self.next_id, submission.estimate_cost(), verifier.clone());
         self.next_id += 1;
         let unverified_count = submission.count_unverified();
@@ -133,7 +110,6 @@ impl AdmissionQueue {
             source,
             transactions,
             unverified_count,
-            cost,
             verified,
             queued_at: context.now,
         });
@@ -158,9 +134,9 @@ impl AdmissionQueue {
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
-        relay: &mut TransactionRelay,
+        links: &mut Links,
     ) -> StoreResult<usize> {
-        let Some(QueuedBatch { id, source, transactions, cost, verified: Some(verified), .. }) =
+        let Some(QueuedBatch { id, source, transactions, verified: Some(verified), .. }) =
             self.batches.pop_front_if(|batch| batch.verified.is_some())
         else {
             return Ok(0);
@@ -169,30 +145,13 @@ impl AdmissionQueue {
         let needs_sync = results.iter().any(Result::is_ok);
         let added =
             transactions.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));
-        let added = Vec::from_iter(added.map(|(transaction, _)| transaction.get_short_id()));
+        let added = Vec::from_iter(added.map(|(transaction, _)| transaction.clone()));
         let results = results.into_iter().map(|result| result.map(drop));
-        if let Source::Peer(connection) = source {
-            // Rule S9. New transactions are free while this node has the capacity for them.
-            let free_count = if mirror.load.is_saturated() { 0 } else { added.len() };
-            let mut cost = cost.saturating_sub(NEW_TRANSFER_COST * free_count as u32);
-            relay.queue_transactions(context, mirror, &added, Some(connection));
-            let mut errors = results.filter_map(Result::err);
-            if let Some(error) = errors.find(|error| matches!(error, TransactionError::Invalid(_)))
-            {
-                PeerError::Transaction(error).close_link(context, connection);
-                cost *= FORGED_BATCH_COST_FACTOR;
-            }
-            context.peers.charge_quota(context.now, connection, Quota::Transactions, cost);
-        } else {
-            relay.queue_client_transactions(context, mirror, &added);
-            if source == Source::Client {
-                let ticket = if needs_sync {
-                    context.persistence.request_sync()
-                } else {
-                    SyncTicket::default()
-                };
-                self.unsynced_results.push_back((ticket, id, results.collect()));
-            }
+        links.relay_own(context, mirror, added);
+        if source == Source::Client {
+            let ticket =
+                if needs_sync { context.persistence.request_sync() } else { SyncTicket::default() };
+            self.unsynced_results.push_back((ticket, id, results.collect()));
         }
         Ok(transactions.len())
     }

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, mem, sync::Arc, time::Dura
 use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme};
 use pawl_chain::{
     Genesis, Parameters, Transaction,
+    batch::MAX_BATCH_LENGTH,
     dag::{
         BlockStatus, archive_epochs, discard_archived_epochs, is_window_complete, restore_window,
     },
@@ -22,11 +23,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
-    SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
-    initial_sync::InitialSync, links::Links, load_monitor::LoadSample, miner::Miner,
-    peer_error::PeerError, serve::answer_request, transaction_pipeline::TransactionPipeline,
-    work_proof,
+    Context, DagConfig, DagMessage, Mirror, Response, SubmissionId, SubmissionResults,
+    admission::Source, inbox::Inbox, initial_sync::InitialSync, links::Links,
+    load_monitor::LoadSample, miner::Miner, peer_error::PeerError, serve::answer_request,
+    transaction_pipeline::TransactionPipeline, work_proof,
 };
 
 /// A slice takes no further message once its estimated cost has reached this.
@@ -71,8 +71,8 @@ impl DagBackend {
             mirror,
             prunable_height: 0,
             inbox: Inbox::default(),
-            links: Links::new(config),
-            transactions: TransactionPipeline::new(config, ChaCha8Rng::from_rng(rng)),
+            links: Links::new(config, ChaCha8Rng::from_rng(rng)),
+            transactions: TransactionPipeline::default(),
             miner,
             initial_sync: InitialSync::default(),
             saves_pivot_times: config.signer.is_some(),
@@ -114,6 +114,7 @@ impl DagBackend {
             &mut self.mirror,
             Source::Client,
             transactions.to_vec(),
+            &self.links,
         )
     }
 
@@ -151,6 +152,7 @@ impl DagBackend {
         let times = [
             self.inbox.find_oldest_time(),
             self.transactions.admission.find_oldest_time(),
+            self.links.gossip.find_oldest_time(),
             self.links.block_sync.bodies.find_oldest_verification_time(),
         ];
         let Mirror { parameters, dag, mempool, load, flow_control, checkpoint_capacity, .. } =
@@ -180,13 +182,11 @@ impl DagBackend {
         let mut charge_quota =
             |quota, cost| context.peers.charge_quota(now, connection, quota, cost);
         let is_accepted = match &message {
-            DagMessage::Transactions(list)
-            | DagMessage::Response { response: Response::Transactions(list), .. }
-                if list.len() > MAX_MESSAGE_TRANSACTIONS =>
-            {
-                return PeerError::TransactionCount(list.len()).close_link(context, connection);
+            DagMessage::Batches(_) if message.count_transactions() > MAX_BATCH_LENGTH => {
+                return PeerError::TransactionCount(message.count_transactions())
+                    .close_link(context, connection);
             }
-            DagMessage::Transactions(_) | DagMessage::TransactionIds(_) => {
+            DagMessage::Batches(_) | DagMessage::BatchReferences(_) => {
                 charge_quota(Quota::Transactions, cost)
                     && context.checkpoints.count_unexecuted() <= MAX_ADMISSION_LAG_HEIGHTS
             }
@@ -205,7 +205,7 @@ impl DagBackend {
                     Response::Headers(_) | Response::Layouts(_) => {
                         charge_quota(Quota::Announcements, cost)
                     }
-                    Response::Transactions(_) => charge_quota(Quota::Transactions, cost),
+                    Response::Batches(_) => charge_quota(Quota::Transactions, cost),
                     _ => true,
                 };
                 self.links.accept_response(now, (connection, *id), response)
@@ -235,26 +235,21 @@ impl DagBackend {
                 )?;
             }
             DagMessage::Response { id, response } => {
-                let gossip =
-                    self.links.handle_response(context, mirror, (connection, id), response)?;
-                if !gossip.is_empty() {
-                    self.transactions.handle_transactions(context, mirror, connection, gossip)?;
-                }
+                self.links.handle_response(context, mirror, (connection, id), response)?;
             }
             DagMessage::Request { id, request } => {
                 if context.peers.charge_quota(now, connection, Quota::Requests, Duration::ZERO) {
                     let response;
-                    (response, cost) = answer_request(request, mirror)?;
+                    (response, cost) = answer_request(request, mirror, &self.links)?;
                     context.peers.charge_quota(now, connection, Quota::Requests, cost);
                     context.peers.send(connection, DagMessage::Response { id, response });
                 }
             }
-            DagMessage::Transactions(transactions) => {
-                self.transactions.handle_transactions(context, mirror, connection, transactions)?;
+            DagMessage::Batches(batches) => {
+                self.links.handle_push(context, mirror, connection, batches)
             }
-            DagMessage::TransactionIds(short_ids) => {
-                self.links.add_announced_ids(context, connection, &short_ids);
-                self.transactions.relay.unqueue_transactions(connection, short_ids.into_iter());
+            DagMessage::BatchReferences(references) => {
+                self.links.handle_references(now, mirror, connection, &references)
             }
             DagMessage::Acknowledge(_) => unreachable!("it is handled on arrival"),
         }
@@ -264,13 +259,11 @@ impl DagBackend {
     /// Handles up to one message per peer, and adds to `cost`. Returns whether there was any. A pass
     /// reads every peer's offers, so one per message would cost the square of the peer count.
     fn handle_round(&mut self, context: &mut Context, cost: &mut Duration) -> StoreResult<bool> {
-        let peer_count =
-            self.inbox.count_ready_peers(|id, it| self.transactions.admission.is_ready(id, it));
+        let peer_count = self.inbox.count_ready_peers(|id, it| self.links.is_ready(id, it));
         for _ in 0..peer_count {
             if *cost < SLICE_COST
-                && let Some((connection, message)) = self
-                    .inbox
-                    .pop_message(context.now, |id, it| self.transactions.admission.is_ready(id, it))
+                && let Some((connection, message)) =
+                    self.inbox.pop_message(context.now, |id, it| self.links.is_ready(id, it))
             {
                 *cost += self.handle_message(context, connection, message)?;
             }
@@ -282,7 +275,7 @@ impl DagBackend {
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
         self.sample_load(context);
         self.mirror.load_accounts(context);
-        self.transactions.relay.handle_timer(context, &self.mirror);
+        self.links.handle_timer(context, &self.mirror);
         if self.mirror.mempool.is_recovering() {
             // No block is stored meanwhile, so no peer can prolong the recovery.
             return self.continue_recovery(context);
@@ -296,28 +289,36 @@ impl DagBackend {
             if self.links.run_block_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
             } else if self.transactions.admission.has_verified_batch() {
-                cost += self.transactions.finish_batch(context, &mut self.mirror)?;
-                self.links.handle_admission();
+                cost +=
+                    self.transactions.finish_batch(context, &mut self.mirror, &mut self.links)?;
+            } else if self.links.gossip.peek_admission().is_some() {
+                cost +=
+                    self.transactions.admit_gossip(context, &mut self.mirror, &mut self.links)?;
             } else if !self.handle_round(context, &mut cost)? {
                 break;
             }
         }
-        self.links.send_requests(context, &mut self.mirror, &self.transactions.admission);
+        self.links.send_requests(context, &mut self.mirror);
         if self.can_mine() && !self.mirror.mempool.is_recovering() {
             self.mine_block(context)?;
         }
+        let restored = self.mirror.mempool.take_restored_transactions();
+        self.links.relay_own(context, &self.mirror, restored);
+        self.links.handle_verdicts(context, &mut self.mirror);
         self.mirror.flow_control.send_acknowledgements(context);
         Ok(())
     }
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
         self.mirror.dag.prune_epochs(self.prunable_height)?;
-        self.links.handle_tick(context, &mut self.mirror);
         if !context.checkpoints.is_behind() {
             self.is_discard_due = true;
             self.continue_recovery(context)?;
         }
-        self.transactions.handle_tick(context, &mut self.mirror);
+        self.mirror
+            .transaction_rate
+            .record_sample(context.now, self.mirror.mempool.count_insertions());
+        self.links.handle_tick(context, &mut self.mirror);
         if self.saves_pivot_times { self.mirror.dag.save_clock() } else { Ok(()) }
     }
 
@@ -332,7 +333,7 @@ impl DagBackend {
         let (hash, transaction_count) = (block.header.compute_hash(), block.transactions.len());
         let event = Event::BlockMined { hash, header: block.header.clone(), transaction_count };
         if self.mirror.store_block(context, (hash, &block), event)? == Ok(BlockStatus::Live) {
-            BlockSync::announce_mined_block(context, &block);
+            self.links.announce_mined_block(context, block);
         }
         // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
         self.update_latest(context)
@@ -477,13 +478,12 @@ impl ChainBackend for DagBackend {
                 self.links.block_sync.handle_tip(context, &self.mirror, connection, tip)?;
             }
             ChainInput::RelayStarted(connection) => {
-                self.transactions.relay.send_pending(context, &mut self.mirror, connection);
+                self.links.send_pending(context, &mut self.mirror, connection);
             }
             ChainInput::LinkClosed(connection) => {
                 self.inbox.remove_peer(connection);
                 self.mirror.flow_control.remove_peer(connection);
                 self.links.remove_peer(connection);
-                self.transactions.relay.remove_peer(connection);
             }
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
@@ -496,13 +496,16 @@ impl ChainBackend for DagBackend {
             ChainInput::FetchBlock { hash, connection } => {
                 self.links.block_sync.fetch_block(context.now, hash, connection);
             }
-            ChainInput::SubmitStakeAction(action) => {
-                self.transactions.submit_stake_action(context, &mut self.mirror, action)?
-            }
+            ChainInput::SubmitStakeAction(action) => self.transactions.submit_stake_action(
+                context,
+                &mut self.mirror,
+                action,
+                &self.links,
+            )?,
             ChainInput::Verified(verdict) => match verdict.downcast() {
                 Ok(verdict) => self.transactions.admission.handle_verdict(verdict),
                 Err(verdict) => match verdict.downcast() {
-                    Ok(verdict) => self.links.block_sync.queue_verdict(verdict),
+                    Ok(verdict) => self.links.queue_verdict(verdict),
                     Err(verdict) => {
                         let shard = verdict.downcast().expect("there are three kinds of verdict");
                         self.mirror.ledger.add_loaded_shard(shard)?;
@@ -523,17 +526,15 @@ impl ChainBackend for DagBackend {
     }
 
     fn take_deferred_messages(&mut self, connection: ConnectionId) -> Vec<DagMessage> {
-        self.transactions.relay.take_messages(&self.mirror, connection)
+        let gossip = &mut self.links.gossip;
+        gossip.relay.take_messages((&self.mirror, &gossip.batches), connection)
     }
 
     fn get_deadline(&self) -> Option<Duration> {
         let is_due = self.is_tick_due
             || self.mirror.mempool.is_recovering()
             || self.mirror.dag.has_unstarted_timers()
-            || self
-                .inbox
-                .find_ready_peer(|id, message| self.transactions.admission.is_ready(id, message))
-                .is_some();
+            || self.inbox.find_ready_peer(|id, message| self.links.is_ready(id, message)).is_some();
         let deadlines = [
             is_due.then_some(Duration::ZERO),
             self.links.get_deadline(),

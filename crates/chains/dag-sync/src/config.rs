@@ -15,7 +15,7 @@ pub struct DagConfig {
     pub transaction_batch_delay: Duration,
     /// How many links get a frame when that time is over.
     pub transaction_push_count: usize,
-    /// From this many transactions per second, they are announced by short id.
+    /// From this many transactions per second, they are announced by batch.
     pub max_transaction_push_rate: usize,
     /// This node's signing key. A signer writes pivot times at every tick (rule T3), and a member
     /// acknowledges blocks (rule S17).

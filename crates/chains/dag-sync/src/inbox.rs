@@ -47,9 +47,9 @@ impl Inbox {
             self.turns.push_back(connection);
             PeerQueue { waiting_since: now, ..PeerQueue::default() }
         });
-        // An announcement must follow the transactions that it names. Nothing else waits for them.
+        // An announcement must follow the batches that it names. Nothing else waits for them.
         let is_gossip =
-            |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Transactions(_));
+            |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Batches(_));
         let index =
             queue.messages.partition_point(|it| is_gossip(&message) || !is_gossip(&it.message));
         queue.messages.insert(index, Entry { message, byte_count });
@@ -122,11 +122,13 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use pawl_chain::batch::BatchId;
+
     use super::*;
     use crate::Request;
 
     fn create_request(id: u32, id_count: usize) -> DagMessage {
-        let request = Request::Transactions { short_ids: vec![0; id_count] };
+        let request = Request::Batches { ids: vec![BatchId(0); id_count] };
         DagMessage::Request { id, request }
     }
 
@@ -160,7 +162,7 @@ mod tests {
 
     #[test]
     fn requests_precede_transactions_and_keep_their_order() {
-        let (mut inbox, transactions) = (Inbox::default(), DagMessage::Transactions(Vec::new()));
+        let (mut inbox, transactions) = (Inbox::default(), DagMessage::Batches(Vec::new()));
         let expected = [create_request(0, 0), create_request(1, 0), transactions];
         for index in [2, 0, 1] {
             inbox.push_message(Duration::ZERO, ConnectionId(1), expected[index].clone());

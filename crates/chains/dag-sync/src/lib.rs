@@ -10,20 +10,19 @@ mod client_limit;
 mod config;
 mod fetch;
 mod flow_control;
+mod gossip;
 mod inbox;
 mod initial_sync;
-mod layout;
+mod jobs;
 mod links;
 mod load_monitor;
 mod message;
 mod miner;
 mod mirror;
 mod peer_error;
-mod received_transactions;
 mod serve;
 mod transaction_pipeline;
 mod transaction_rate;
-mod transaction_relay;
 mod wakeups;
 mod work_chain;
 mod work_proof;
@@ -31,10 +30,9 @@ mod work_proof;
 pub use admission::{SubmissionId, SubmissionResults};
 pub use backend::DagBackend;
 pub use config::{DagConfig, convert_genesis, create_gadget_genesis};
-pub use layout::BodyLayout;
 pub use message::{
     Announcement, BlockOutline, DagMessage, MAX_ACKNOWLEDGED_BLOCKS, MAX_BODIES,
-    MAX_LOCATOR_BLOCKS, MAX_MESSAGE_TRANSACTIONS, Request, Response,
+    MAX_LOCATOR_BLOCKS, MAX_MESSAGE_BATCHES, MAX_MESSAGE_PAIRINGS, Request, Response,
 };
 pub use mirror::Mirror;
 pub use serve::create_body_response;

@@ -4,25 +4,32 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{BlockId, Hash, Header};
-use pawl_chain::{Block, Transaction, mempool::MAX_PENDING_TRANSACTION_BYTES};
+use pawl_chain::{
+    Block, Transaction,
+    batch::{
+        BatchId, BatchReference, BatchedBody, BodyLayout, EncodedTransactions, split_into_batches,
+    },
+};
 use pawl_gadget::{Message, RequestId};
-use pawl_peers::{MAX_FRAME_BYTES, decode_list};
-
-use crate::BodyLayout;
+use pawl_peers::decode_list;
 
 /// Upper bound on the entries of a locator.
 pub const MAX_LOCATOR_BLOCKS: usize = 80;
 /// Upper bound on the bodies of one request or response.
-pub const MAX_BODIES: usize = 2048;
+pub const MAX_BODIES: usize = 1024;
 /// Upper bound on the blocks of one acknowledgement.
 pub const MAX_ACKNOWLEDGED_BLOCKS: usize = 64;
-/// Upper bound on the relayed transactions of one message, which must fit a frame.
-pub const MAX_MESSAGE_TRANSACTIONS: usize = 1024;
-const _: () =
-    assert!((MAX_MESSAGE_TRANSACTIONS + 1) * MAX_PENDING_TRANSACTION_BYTES <= MAX_FRAME_BYTES);
+/// Upper bound on the batches that one message carries or names.
+pub const MAX_MESSAGE_BATCHES: usize = 1024;
+/// Upper bound on the batches of one message that need pairings.
+pub const MAX_MESSAGE_PAIRINGS: usize = 16;
 
-/// A lookup and a node of the transactions root.
-pub(crate) const SHORT_ID_COST: Duration = Duration::from_nanos(200);
+/// The lookups of a batch's id.
+pub(crate) const BATCH_COST: Duration = Duration::from_nanos(400);
+/// Copying and encrypting or hashing one byte of a batch.
+pub(crate) const BYTE_COST: Duration = Duration::from_nanos(2);
+/// The decoding and check of one range of a layout.
+const RANGE_COST: Duration = Duration::from_nanos(10);
 /// A hash and the lookups of a block and its dependencies.
 const HEADER_COST: Duration = Duration::from_micros(5);
 /// The decoding and lookup of a transaction.
@@ -32,7 +39,11 @@ pub(crate) const TRANSACTION_COST: Duration = Duration::from_micros(1);
 pub enum DagMessage {
     /// A new live block.
     Announce(Arc<Announcement>),
-    Transactions(Vec<Transaction>),
+    /// Batches with at most `MAX_BATCH_LENGTH` transactions in all.
+    Batches(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_BATCHES>")]
+        Vec<EncodedTransactions>,
+    ),
     Request {
         id: RequestId,
         request: Request,
@@ -41,9 +52,9 @@ pub enum DagMessage {
         id: RequestId,
         response: Response,
     },
-    /// The short ids of transactions that the sender holds.
-    TransactionIds(
-        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")] Vec<u64>,
+    /// Batches that the sender holds.
+    BatchReferences(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_BATCHES>")] Vec<BatchReference>,
     ),
     /// The sender is a member, and has stored these blocks (rule S17).
     Acknowledge(
@@ -54,33 +65,48 @@ pub enum DagMessage {
 impl DagMessage {
     /// Returns the estimated time to look up the items of this message, without verification (rule S9).
     pub(crate) fn estimate_cost(&self) -> Duration {
-        let (item_cost, item_count) = match self {
-            Self::Announce(announcement) => (SHORT_ID_COST, announcement.layout.short_ids.len()),
-            Self::TransactionIds(ids)
-            | Self::Request { request: Request::Transactions { short_ids: ids }, .. } => {
-                (SHORT_ID_COST, ids.len())
-            }
+        let estimate_layout_cost = |layout: &Arc<BodyLayout>| {
+            BATCH_COST * layout.batches.len() as u32 + RANGE_COST * layout.ranges.len() as u32
+        };
+        let item_cost = match self {
+            Self::Announce(announcement) => estimate_layout_cost(&announcement.layout),
+            Self::BatchReferences(references) => BATCH_COST * references.len() as u32,
             Self::Response { response: Response::Headers(headers), .. } => {
-                (HEADER_COST, headers.len())
+                HEADER_COST * headers.len() as u32
             }
             Self::Response { response: Response::Layouts(layouts), .. } => {
-                (SHORT_ID_COST, layouts.iter().map(|it| it.short_ids.len()).sum())
+                layouts.iter().map(estimate_layout_cost).sum()
             }
-            _ => (TRANSACTION_COST, self.get_transaction_lists().iter().map(Vec::len).sum()),
+            Self::Response { response: Response::Bodies(_), .. } => Duration::ZERO,
+            // Each batch is hashed.
+            _ => self
+                .iter_encodings()
+                .map(|it| BATCH_COST + BYTE_COST * it.get_byte_count() as u32)
+                .sum(),
         };
-        pawl_gadget::MESSAGE_COST + item_cost * item_count as u32
+        pawl_gadget::MESSAGE_COST + item_cost
     }
 
-    /// Returns the whole transactions that this message carries.
-    pub fn get_transaction_lists(&self) -> &[Vec<Transaction>] {
-        match self {
-            Self::Transactions(list)
-            | Self::Response { response: Response::Transactions(list), .. } => {
-                std::slice::from_ref(list)
+    /// Returns the message that pushes `transactions`, without a check of its limits.
+    pub fn push_transactions(transactions: &[Transaction]) -> Self {
+        Self::Batches(split_into_batches(transactions).map(EncodedTransactions::new).collect())
+    }
+
+    /// Yields the batches or bodies that this message carries.
+    pub fn iter_encodings(&self) -> impl Iterator<Item = &EncodedTransactions> {
+        let (encodings, optional_encodings) = match self {
+            Self::Batches(list) | Self::Response { response: Response::Bodies(list), .. } => {
+                (&list[..], &[][..])
             }
-            Self::Response { response: Response::Bodies(bodies), .. } => bodies,
-            _ => &[],
-        }
+            Self::Response { response: Response::Batches(list), .. } => (&[][..], &list[..]),
+            _ => (&[][..], &[][..]),
+        };
+        encodings.iter().chain(optional_encodings.iter().flatten())
+    }
+
+    /// Returns the number of whole transactions that this message claims to carry.
+    pub fn count_transactions(&self) -> usize {
+        self.iter_encodings().map(EncodedTransactions::get_length).sum()
     }
 }
 
@@ -90,7 +116,7 @@ impl From<DagMessage> for Message<DagMessage> {
     }
 }
 
-/// A receiver that holds all the transactions of the layout needs no round trip.
+/// A receiver that holds all the batches of the layout needs no round trip.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
     pub header: Header,
@@ -125,10 +151,10 @@ pub enum Request {
         #[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")]
         hashes: Vec<Hash>,
     },
-    /// Those of these transactions that are pending or in a recent block.
-    Transactions {
-        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_TRANSACTIONS>")]
-        short_ids: Vec<u64>,
+    /// A prefix of these batches. An empty request measures the round trip.
+    Batches {
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_BATCHES>")]
+        ids: Vec<BatchId>,
     },
     /// As `Bodies`, with layouts instead of transactions.
     Layouts {
@@ -143,8 +169,12 @@ pub enum Response {
     Headers(Vec<BlockOutline>),
     /// No block of the locator is on the parent chain of the target: it forks below the checkpoint.
     NoCommonAncestor,
-    Bodies(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<Vec<Transaction>>),
-    Transactions(Vec<Transaction>),
+    Bodies(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<EncodedTransactions>),
+    /// `None` for one that the responder does not hold.
+    Batches(
+        #[borsh(deserialize_with = "decode_list::<_, _, MAX_MESSAGE_BATCHES>")]
+        Vec<Option<EncodedTransactions>>,
+    ),
     /// The responder does not hold what was asked for.
     Unavailable,
     Layouts(#[borsh(deserialize_with = "decode_list::<_, _, MAX_BODIES>")] Vec<Arc<BodyLayout>>),
@@ -152,6 +182,6 @@ pub enum Response {
 
 impl Announcement {
     pub fn new(header: Header, transactions: &[Transaction]) -> Self {
-        Self { header, layout: BodyLayout::new(transactions).into() }
+        Self { header, layout: BatchedBody::new(transactions).layout.into() }
     }
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, Hash, Header, SignatureScheme};
 use pawl_chain::{
-    Block, Genesis, HashedShortId, Parameters,
+    Block, Genesis, Parameters,
     dag::{BlockError, BlockStatus, Dag},
     ledger::{LATEST_STATE_BYTES, Ledger, ShardLoader},
     mempool::{MEMPOOL_BYTES, Mempool},
@@ -15,8 +15,7 @@ use pawl_store::{Store, StoreResult};
 
 use crate::{
     Context, DagConfig, checkpoint_capacity::CheckpointCapacity, flow_control::FlowControl,
-    load_monitor::LoadMonitor, received_transactions::ReceivedTransactions,
-    transaction_rate::TransactionRate,
+    load_monitor::LoadMonitor, transaction_rate::TransactionRate,
 };
 
 const MAX_MEMORY_FACTOR: usize = 5;
@@ -44,7 +43,6 @@ pub struct Mirror {
     pub(crate) header_times: HeaderTimes,
     /// Whether this node is catching up after a start or a pause (rule S18).
     pub(crate) is_syncing: bool,
-    pub(crate) received: ReceivedTransactions,
     pub(crate) transaction_rate: TransactionRate,
     store: Arc<dyn Store>,
     chain_id: Hash,
@@ -83,7 +81,6 @@ impl Mirror {
             verifier: Verifier::new(scheme, chain_id),
             header_times: HeaderTimes::default(),
             is_syncing: false,
-            received: ReceivedTransactions::default(),
             transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
             store,
             chain_id,
@@ -116,21 +113,9 @@ impl Mirror {
         Ok(self.dag.get_arrival_index(hash)?.is_some())
     }
 
-    /// Returns whether a body can be rebuilt with the transaction `short_id`.
-    pub(crate) fn has_transaction(&self, short_id: HashedShortId) -> bool {
-        self.mempool.has_short_id(&self.dag, short_id)
-            || self.received.find_block_transaction(short_id).is_some()
-    }
-
-    /// Yields the indexes of the `short_ids` for which [`Self::has_transaction`] fails.
-    pub(crate) fn iter_missing_indexes<'a>(
-        &'a self,
-        short_ids: &'a [u64],
-    ) -> impl Iterator<Item = usize> {
-        let found = self.mempool.iter_by_short_ids(&self.dag, short_ids).enumerate();
-        let is_missing =
-            |index: usize| self.received.find_block_transaction(short_ids[index].into()).is_none();
-        found.filter(move |(index, found)| found.is_none() && is_missing(*index)).map(|it| it.0)
+    /// Returns the factor by which the default limits on memory grow on this chain.
+    pub(crate) fn get_memory_factor(&self) -> usize {
+        compute_memory_factor(&self.parameters)
     }
 
     /// Records the arrival of a `header` with valid work, whose block is missing.

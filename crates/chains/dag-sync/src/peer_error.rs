@@ -1,10 +1,14 @@
 //! What no honest peer sends.
 
 use pawl_certificate::Hash;
-use pawl_chain::{MAX_BLOCK_TRANSACTION_BYTES, TransactionError, dag::BlockError};
+use pawl_chain::{
+    MAX_BLOCK_TRANSACTION_BYTES, TransactionError,
+    batch::{BodyLayout, MAX_BATCH_LENGTH},
+    dag::BlockError,
+};
 use pawl_peers::ConnectionId;
 
-use crate::{BodyLayout, Context, MAX_MESSAGE_TRANSACTIONS};
+use crate::{Context, MAX_MESSAGE_PAIRINGS};
 
 /// No transaction is shorter than 100 bytes.
 const MAX_BODY_LENGTH: u32 = MAX_BLOCK_TRANSACTION_BYTES as u32 / 100;
@@ -29,10 +33,14 @@ pub(crate) enum PeerError {
     UnexpectedResponse,
     #[error("a block has {0} transactions; the limit is {MAX_BODY_LENGTH}")]
     BodyLength(u32),
-    #[error("a layout has {0} short ids for {1} transactions")]
-    LayoutLength(usize, u32),
-    #[error("a message has {0} transactions; the limit is {MAX_MESSAGE_TRANSACTIONS}")]
+    #[error("the ranges or batches of a layout do not fit its {0} transactions")]
+    InconsistentLayout(u32),
+    #[error("a message pushes {0} transactions; the limit is {MAX_BATCH_LENGTH}")]
     TransactionCount(usize),
+    #[error(
+        "a message has {0} transactions with BLS signatures; the limit is {MAX_MESSAGE_PAIRINGS}"
+    )]
+    PairingCount(usize),
 }
 
 impl PeerError {
@@ -45,8 +53,8 @@ impl PeerError {
     }
 
     pub fn check_layout(layout: &BodyLayout) -> Result<(), Self> {
-        if layout.has_entries() && layout.short_ids.len() != layout.transaction_count as usize {
-            return Err(Self::LayoutLength(layout.short_ids.len(), layout.transaction_count));
+        if !layout.is_consistent() {
+            return Err(Self::InconsistentLayout(layout.transaction_count));
         }
         Self::check_body_length(layout.transaction_count)
     }

@@ -1,43 +1,31 @@
-//! The path of transactions from clients and peers into the mempool, and on to other peers.
+//! The path of transactions from clients and peers into the mempool.
 
 use std::time::Duration;
 
 use pawl_certificate::hash_value;
 use pawl_chain::{AccountKey, Action, Transaction};
 use pawl_gadget::{MESSAGE_COST, StakeAction};
-use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
-use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, Mirror, SubmissionId,
+    Context, Mirror, SubmissionId,
     admission::{AdmissionQueue, Source},
+    links::Links,
     message::TRANSACTION_COST,
-    transaction_relay::TransactionRelay,
 };
 
 /// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
 const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub(crate) struct TransactionPipeline {
     pub admission: AdmissionQueue,
-    pub relay: TransactionRelay,
     latest_updated_at: Option<Duration>,
 }
 
 impl TransactionPipeline {
-    pub fn new(config: &DagConfig, rng: ChaCha8Rng) -> Self {
-        Self {
-            admission: AdmissionQueue::default(),
-            relay: TransactionRelay::new(config, rng),
-            latest_updated_at: None,
-        }
-    }
-
     pub fn get_deadline(&self) -> Option<Duration> {
-        let batch_deadline = self.admission.has_verified_batch().then_some(Duration::ZERO);
-        let deadlines = [batch_deadline, self.relay.get_deadline()];
-        deadlines.into_iter().flatten().min()
+        self.admission.has_verified_batch().then_some(Duration::ZERO)
     }
 
     /// Makes the next admission update the latest state.
@@ -48,7 +36,7 @@ impl TransactionPipeline {
     /// Brings the latest state and the mempool to the pivot tip.
     pub fn update_latest(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<()> {
         mirror.mempool.update(&mirror.dag, &mut mirror.ledger)?;
-        self.record_update(context, mirror);
+        self.latest_updated_at = Some(context.now);
         Ok(())
     }
 
@@ -59,15 +47,8 @@ impl TransactionPipeline {
         mirror: &mut Mirror,
     ) -> StoreResult<()> {
         mirror.mempool.update_slice(&mirror.dag, &mut mirror.ledger)?;
-        self.record_update(context, mirror);
-        Ok(())
-    }
-
-    fn record_update(&mut self, context: &mut Context, mirror: &mut Mirror) {
         self.latest_updated_at = Some(context.now);
-        let restored = mirror.mempool.take_restored_transactions();
-        let short_ids = Vec::from_iter(restored.iter().map(Transaction::get_short_id));
-        self.relay.queue_transactions(context, mirror, &short_ids, None);
+        Ok(())
     }
 
     /// As [`Self::update_latest`], but at a high rate only every `MAX_LATEST_STATE_AGE`, and with at
@@ -92,13 +73,20 @@ impl TransactionPipeline {
         mirror: &mut Mirror,
         source: Source,
         transactions: Vec<Transaction>,
+        links: &Links,
     ) -> StoreResult<SubmissionId> {
         self.update_latest_for_admission(context, mirror)?;
-        // Only a peer relays again a transaction that an incomplete mempool refuses.
-        if mirror.mempool.is_recovering() && !matches!(source, Source::Peer(_)) {
+        // An incomplete mempool would refuse transactions.
+        if mirror.mempool.is_recovering() {
             self.update_latest(context, mirror)?;
         }
-        self.admission.start_batch(context, mirror, source, transactions)
+        self.admission.start_batch(
+            context,
+            mirror,
+            source,
+            transactions,
+            links.gossip.count_queued_transactions(),
+        )
     }
 
     /// Admits the oldest verified batch, unless the mempool is recovering. Returns the estimated cost.
@@ -106,31 +94,33 @@ impl TransactionPipeline {
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
+        links: &mut Links,
     ) -> StoreResult<Duration> {
         self.update_latest_for_admission(context, mirror)?;
         if mirror.mempool.is_recovering() {
             return Ok(Duration::ZERO);
         }
-        let transaction_count = self.admission.finish_batch(context, mirror, &mut self.relay)?;
+        let transaction_count = self.admission.finish_batch(context, mirror, links)?;
         Ok(MESSAGE_COST + TRANSACTION_COST * transaction_count as u32)
     }
 
-    /// Takes the `transactions` that `connection` has pushed, or delivered as gossip.
-    pub fn handle_transactions(
+    /// Admits the oldest verified batches of peers, unless the mempool is recovering. Returns the estimated cost.
+    pub fn admit_gossip(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
-        connection: ConnectionId,
-        transactions: Vec<Transaction>,
-    ) -> StoreResult<()> {
-        self.relay
-            .unqueue_transactions(connection, transactions.iter().map(Transaction::get_short_id));
-        self.start_admission(context, mirror, Source::Peer(connection), transactions).map(drop)
-    }
-
-    pub fn handle_tick(&mut self, context: &mut Context, mirror: &mut Mirror) {
-        mirror.transaction_rate.record_sample(context.now, mirror.mempool.count_insertions());
-        self.relay.rebroadcast_stale(context, mirror);
+        links: &mut Links,
+    ) -> StoreResult<Duration> {
+        self.update_latest_for_admission(context, mirror)?;
+        let Some(transactions) =
+            links.gossip.peek_admission().filter(|_| !mirror.mempool.is_recovering())
+        else {
+            return Ok(Duration::ZERO);
+        };
+        let transactions = Vec::from_iter(transactions.cloned());
+        let added_flags = mirror.mempool.admit_verified(&mirror.ledger, &transactions)?;
+        links.finish_admission(context, mirror, &added_flags);
+        Ok(MESSAGE_COST + TRANSACTION_COST * transactions.len() as u32)
     }
 
     /// The sender is derived from the action, so that repeating it yields the same transaction.
@@ -139,6 +129,7 @@ impl TransactionPipeline {
         context: &mut Context,
         mirror: &mut Mirror,
         action: StakeAction,
+        links: &Links,
     ) -> StoreResult<()> {
         let action = match action {
             StakeAction::Resume { public_key, suspended_term, proof } => {
@@ -148,6 +139,6 @@ impl TransactionPipeline {
         };
         let sender = AccountKey::from_seed(hash_value("pawl/throwaway-account", &action).0);
         let transaction = sender.sign_transaction(&context.checkpoints.get_chain_id(), 0, action);
-        self.start_admission(context, mirror, Source::Signer, vec![transaction]).map(drop)
+        self.start_admission(context, mirror, Source::Signer, vec![transaction], links).map(drop)
     }
 }

@@ -1,12 +1,11 @@
-//! Decides between sending whole transactions and sending short ids (rules S3 and S5).
+//! Decides between pushing batches and announcing them (rules S3 and S5).
 
 use std::{mem, time::Duration};
 
+use crate::gossip::BATCH_RETENTION;
+
 /// Longer than two ticks, so that one quiet second does not change the mode.
 const HIGH_RATE_RETENTION: Duration = Duration::from_secs(3);
-/// How long the transactions of a stored block can be found by short id.
-const SHORT_ID_RETENTION: Duration = Duration::from_secs(30);
-
 /// A link may be sent this many whole transactions a second, or `max_push_rate` if that is more.
 const MIN_LINK_PUSH_RATE: usize = 256;
 
@@ -51,6 +50,6 @@ impl TransactionRate {
 
     /// Returns whether this node probably holds many transactions of the blocks that it lacks.
     pub fn was_recently_high(&self) -> bool {
-        self.exceeded_at.is_some_and(|time| self.last_sample.0 < time + SHORT_ID_RETENTION)
+        self.exceeded_at.is_some_and(|time| self.last_sample.0 < time + BATCH_RETENTION)
     }
 }

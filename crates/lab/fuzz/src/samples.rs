@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use pawl_certificate::{Hash, encode};
+use pawl_chain::batch::{BatchId, BatchReference};
 use pawl_client::StreamCursor;
 use pawl_engine::{
     DagMessage, Heartbeat, HeartbeatState, HistoryMessage, HistoryRequest, HistoryResponse,
@@ -47,7 +48,7 @@ fn create_session() -> (Session, Vec<Message>) {
     ];
     messages.extend(link_messages.map(Message::Link));
     let chain_messages = [
-        DagMessage::TransactionIds(vec![1]),
+        DagMessage::BatchReferences(vec![BatchReference { id: BatchId(1), length: 1 }]),
         DagMessage::Acknowledge(vec![pawl_certificate::Hash::ZERO]),
     ];
     messages.extend(chain_messages.map(Message::Chain));

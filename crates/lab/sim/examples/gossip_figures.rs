@@ -1,4 +1,4 @@
-//! Compares pushing whole transactions with announcing their short ids.
+//! Compares pushing whole transactions with announcing their batches.
 //!
 //! Usage: `gossip_figures NODES OUTBOUND_LINKS TRANSFERS_PER_SECOND SECONDS`
 

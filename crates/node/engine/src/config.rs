@@ -36,7 +36,7 @@ pub struct EngineConfig {
     pub transaction_batch_delay: Duration,
     /// How many links get a frame when that time is over. The others wait for their next message.
     pub transaction_push_count: usize,
-    /// From this many transactions per second, they are announced by short id and requested once.
+    /// From this many transactions per second, they are announced by batch and requested once.
     /// Below it, duplicates cost less than the frames of the requests.
     pub max_transaction_push_rate: usize,
     pub voter: VoterConfig,

@@ -11,8 +11,8 @@ use std::io;
 pub use config::{EngineConfig, Resources};
 pub use engine::Engine;
 pub use pawl_dag_sync::{
-    Announcement, BlockOutline, BodyLayout, DagBackend, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS,
-    Request, Response, SubmissionId, SubmissionResults, create_body_response,
+    Announcement, BlockOutline, DagBackend, DagMessage, MAX_BODIES, MAX_LOCATOR_BLOCKS, Request,
+    Response, SubmissionId, SubmissionResults, create_body_response,
 };
 pub use pawl_finality::{leaves::LeafPage, trusted_history::CheckpointId};
 pub use pawl_gadget::{

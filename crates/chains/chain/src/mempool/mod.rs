@@ -34,10 +34,10 @@ use self::{
     recovery_queue::RecoveryQueue, sharding::Sharding, submission::SubmissionTracker,
 };
 use crate::{
-    Transaction, TransactionBody, TransactionError,
+    Transaction, TransactionBody,
     dag::{BlockTemplate, Dag},
     ledger::{LatestChanges, Ledger},
-    verifier::{UnverifiedBody, VerifiedBody},
+    verifier::VerifiedBody,
 };
 
 /// The memory that a node gives pending transactions, which count 500 bytes per transfer.
@@ -251,48 +251,16 @@ impl Mempool {
         self.submissions.complete_submission(&mut self.pool, ledger, submission)
     }
 
-    /// Checks the limits of a block's body (rule L5), and leaves for the verifier only the
-    /// transactions that are not pending, in a recent block, mined or final.
-    pub fn prepare_body(
-        &self,
-        dag: &Dag,
+    /// Admits a peer's `transactions`, which are valid in every state. Returns whether each was added.
+    pub fn admit_verified(
+        &mut self,
         ledger: &Ledger,
-        transactions: Vec<Transaction>,
-    ) -> Result<UnverifiedBody, TransactionError> {
-        let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize;
-        UnverifiedBody::new(transactions, max_bytes, |transaction| {
-            // A failed read only costs a verification; the next write reports the failure.
-            self.pool.get_pending().contains(transaction)
-                || dag.get_recent_transactions().contains(transaction)
-                || ledger.is_effective(transaction).unwrap_or(false)
-        })
-    }
-
-    /// Regards the unverified transactions of `body` as being verified, and returns their hashes for
-    /// [`Self::untrack_verification`]. Meanwhile short ids find them, and peers' copies are ignored.
-    pub fn track_verification(&mut self, body: &UnverifiedBody) -> Vec<Hash> {
-        body.unverified.iter().for_each(|it| self.submissions.verifying.insert(it, ()));
-        body.unverified.iter().map(Transaction::get_hash).collect()
-    }
-
-    pub fn untrack_verification(&mut self, hashes: &[Hash]) {
-        let verifying = &mut self.submissions.verifying;
-        for hash in hashes {
-            verifying.find_by_hash(hash).cloned().inspect(|it| verifying.remove(it));
-        }
-    }
-
-    pub fn is_verifying(&self, hash: &Hash) -> bool {
-        self.submissions.verifying.find_by_hash(hash).is_some()
-    }
-
-    /// Returns the unverified transactions of `body` that are being verified for another source.
-    pub fn list_verifying(&self, body: &UnverifiedBody) -> Vec<Hash> {
-        body.unverified
-            .iter()
-            .map(Transaction::get_hash)
-            .filter(|it| self.is_verifying(it))
-            .collect()
+        transactions: &[Transaction],
+    ) -> StoreResult<Vec<bool>> {
+        let submission =
+            self.prepare_submission(ledger, transactions, Origin::Peer, |_, _| Ok(Ok(())))?;
+        let results = self.complete_submission(ledger, submission.skip_verification())?;
+        Ok(results.iter().map(|result| *result == Ok(Admission::Added)).collect())
     }
 
     /// Takes the transactions of a block that was just stored and is not about to be finalized, so

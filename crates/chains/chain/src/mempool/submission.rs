@@ -72,6 +72,10 @@ impl Submission {
         CHECK_COST * self.check_count + estimate_cost(&self.unverified)
     }
 
+    pub(super) fn skip_verification(self) -> VerifiedSubmission {
+        VerifiedSubmission { verdicts: vec![Ok(()); self.unverified.len()], submission: self }
+    }
+
     /// An invalid transaction closes a peer's link, so no pairing follows it. The other transactions
     /// are still verified, because other peers' copies of them are being ignored.
     pub fn verify(self, verifier: &Verifier) -> VerifiedSubmission {

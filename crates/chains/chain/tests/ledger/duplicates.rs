@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use pawl_certificate::Hash;
-use pawl_chain::{mempool::*, *};
+use pawl_chain::*;
 use pawl_store::{StoreReader, Table};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -93,22 +93,14 @@ fn missing_layout_is_reported_as_corruption() {
 }
 
 #[test]
-fn body_leaves_only_distinct_unknown_transactions_for_the_verifier() {
-    let mut node = Node::new(Limits::default());
-    let transfers = sign_transfers(&node, 4);
-    let estimate_cost = |node: &Node, body: &[Transaction]| {
-        node.mempool.prepare_body(&node.dag, &node.ledger, body.to_vec()).unwrap().estimate_cost()
-    };
-    let signature_cost = estimate_cost(&node, &transfers[..1]);
-    node.extend(node.chain_id, 1, &transfers[..1]);
-    node.finalize_tip();
-    node.extend(node.dag.get_tip().hash, 1, &transfers[1..2]);
-    node.restart();
-    node.submit_batch(&transfers[2..3], Origin::Peer);
-    let conflicting = [node.sign_transfer(1, 0, 3, 1)];
-    node.extend(node.dag.get_tip().hash, 1, &conflicting);
-    assert_eq!(estimate_cost(&node, &[&transfers[..3], &conflicting].concat()), Duration::ZERO);
-    assert_eq!(estimate_cost(&node, &[&transfers[..], &transfers].concat()), signature_cost);
+fn body_leaves_only_distinct_transactions_for_the_verifier() {
+    let transfers = sign_transfers(&Node::new(Limits::default()), 4);
+    let estimate_cost =
+        |body| verifier::UnverifiedBody::new(body, usize::MAX).unwrap().estimate_cost();
+    assert_eq!(
+        estimate_cost([&transfers[..], &transfers].concat()),
+        4 * estimate_cost(transfers[..1].to_vec())
+    );
 }
 
 #[test]

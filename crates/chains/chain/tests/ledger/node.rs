@@ -246,7 +246,8 @@ impl Node {
     }
 
     pub fn verify_body(&self, body: &[Transaction]) -> Result<(), TransactionError> {
-        let body = self.mempool.prepare_body(&self.dag, &self.ledger, body.to_vec())?;
+        let max_bytes = self.dag.get_parameters().limits.max_block_transaction_bytes as usize;
+        let body = pawl_chain::verifier::UnverifiedBody::new(body.to_vec(), max_bytes)?;
         self.verifier.verify_body(body).map(drop)
     }
 

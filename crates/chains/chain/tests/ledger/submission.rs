@@ -52,7 +52,7 @@ fn body_is_valid_only_if_every_part_is_and_the_last_part_has_the_result() {
         let mut body = valid.clone();
         forged_index.inspect(|&index| body[index] = forge_signature(&valid[index]));
         let parts =
-            node.mempool.prepare_body(&node.dag, &node.ledger, body).unwrap().split_into_parts();
+            pawl_chain::verifier::UnverifiedBody::new(body, usize::MAX).unwrap().split_into_parts();
         let results =
             parts.into_iter().rev().map(|part| Some(node.verifier.verify_part(part)?.is_ok()));
         assert_eq!(Vec::from_iter(results), [None, Some(forged_index.is_none())]);

@@ -1,16 +1,18 @@
 //! Decides how the body of each missing block is obtained from each link that holds it (rule S4).
 //!
-//! A body is rebuilt from its layout. That is only a hint: whatever fails, the link is asked for the whole body.
+//! A body is rebuilt from its layout if that lacks few batches. A layout is only a hint: whatever fails, the link
+//! is asked for the whole body.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     mem,
     sync::Arc,
     time::Duration,
 };
 
 use pawl_certificate::{Hash, Header};
-use pawl_peers::ConnectionId;
+use pawl_chain::batch::{BatchId, BatchReference, BodyLayout};
+use pawl_peers::{ConnectionId, Quota};
 
 use super::{
     SyncContext, compute_layout_limit,
@@ -18,8 +20,8 @@ use super::{
     verifications::Verifications,
 };
 use crate::{
-    BodyLayout, Context,
-    fetch::{Entry, Item, TRANSFER_BYTES},
+    Context,
+    fetch::{Entry, Item, Need},
     peer_error::PeerError,
 };
 
@@ -27,11 +29,15 @@ use crate::{
 /// share of the total. Trusted links and the others have a total each.
 const MAX_LOOKAHEAD_BYTES: usize = 24 << 20;
 const TOTAL_LOOKAHEAD_BYTES: usize = 128 << 20;
+/// A body is fetched whole if the batches that it lacks have more than this many times its transactions, plus
+/// `FREE_BATCH_TRANSACTIONS`. Gossip usually brings those batches anyway, and would then repeat the body.
+const MAX_BATCH_OVERHEAD: usize = 2;
+const FREE_BATCH_TRANSACTIONS: usize = 2048;
 /// A shorter body is not worth the round trip for its layout.
 const MIN_LAYOUT_REQUEST_LENGTH: u32 = 8;
 /// The size that is expected of a layout, per transaction.
 const LAYOUT_ENTRY_BYTES: u32 = 8;
-/// A slower link may no longer find transactions by their short ids when the request arrives.
+/// A slower link may have evicted a batch when the request for it arrives.
 const MAX_REBUILD_RESPONSE_TIME: Duration = Duration::from_secs(5);
 /// How long a link's offers wait after it has failed to deliver a body.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
@@ -43,8 +49,8 @@ enum Plan {
     Undecided,
     /// The layout is in the fetch queue.
     Layout,
-    /// The first `held_count` transactions of the layout are held. The others are in the fetch queue if `is_queued`.
-    Rebuild {
+    /// The first `held_count` batches of the layout are verified. The others are in the fetch queue if `is_queued`.
+    Batches {
         layout: Arc<BodyLayout>,
         held_count: usize,
         is_queued: bool,
@@ -67,13 +73,15 @@ struct LinkPlans {
 pub(crate) struct BodySync {
     pub(super) blocks: MissingBlocks,
     pub(super) verifications: Verifications,
+    /// The layouts from which jobs are rebuilding bodies.
+    pub(super) rebuilds: Vec<(Hash, Arc<BodyLayout>)>,
     links: BTreeMap<ConnectionId, LinkPlans>,
 }
 
 impl Plan {
     fn from_layout(layout: &Arc<BodyLayout>) -> Self {
-        match layout.has_entries() {
-            true => Self::Rebuild { layout: layout.clone(), held_count: 0, is_queued: false },
+        match layout.has_batches() {
+            true => Self::Batches { layout: layout.clone(), held_count: 0, is_queued: false },
             false => Self::Whole,
         }
     }
@@ -84,10 +92,6 @@ impl LinkPlans {
         self.plans.remove(hash);
         self.layout_bytes -= self.layout_sizes.remove(hash).unwrap_or(0);
     }
-}
-
-fn create_transaction_entry(short_id: &u64) -> Entry {
-    Entry { item: Item::Transaction(*short_id), byte_count: TRANSFER_BYTES as u32 }
 }
 
 impl BodySync {
@@ -140,7 +144,7 @@ impl BodySync {
         layout: Arc<BodyLayout>,
     ) {
         let limit = compute_layout_limit(self.blocks.iter_holders().count());
-        let Some(block) = self.blocks.get_mut(&hash).filter(|_| layout.has_entries()) else {
+        let Some(block) = self.blocks.get_mut(&hash).filter(|_| layout.has_batches()) else {
             return;
         };
         let link = self.links.entry(connection).or_default();
@@ -175,47 +179,49 @@ impl BodySync {
             block.layout.get_or_insert(if is_plausible {
                 layout
             } else {
-                BodyLayout::without_entries(0).into()
+                BodyLayout::without_batches(0).into()
             });
             self.blocks.changed_links.extend(holders);
         }
     }
 
-    /// Makes the links examine their plans again, after transactions have arrived.
+    /// Makes the links examine their plans again, after a batch or a job has ended.
     pub fn wake_open_plans(&mut self) {
         let links = self.links.iter().filter(|(_, link)| !link.open_blocks.is_empty());
         self.blocks.changed_links.extend(links.map(|(connection, _)| *connection));
     }
 
-    /// Queues again the transactions that have expired or were refused, and frees the plans of removed blocks.
+    /// Queues again the batches that were evicted or invalid, and frees the plans of removed blocks.
     pub fn handle_tick(&mut self, sync: &mut SyncContext) {
         for (connection, link) in &mut self.links {
             let is_removed = |hash: &&Hash| !self.blocks.is_held_by(hash, *connection);
             for hash in Vec::from_iter(link.plans.keys().filter(is_removed).copied()) {
                 link.remove_plan(&hash);
             }
-            for plan in link.plans.values_mut() {
-                if let Plan::Rebuild { layout, held_count, is_queued } = plan
-                    && let Some(short_id) = layout.short_ids.get(*held_count)
+            for (hash, plan) in &link.plans {
+                if let Plan::Batches { layout, held_count, is_queued: true } = plan
+                    && let Some(block) = self.blocks.get(hash).filter(|it| it.body.is_none())
+                    && let Some(batch) = layout.batches.get(*held_count)
+                    && !sync.fetch_queue.has_block_entries(*connection)
+                    && !sync.fetch_queue.is_owed(&Item::Batch(batch.id))
                 {
-                    let item = Item::Transaction(*short_id);
-                    *is_queued &= sync.fetch_queue.is_owed(&item)
-                        || sync.fetch_queue.has_block_entries(*connection);
+                    sync.fetch_queue.add_entries(
+                        sync.context.now,
+                        (*connection, block.need),
+                        [batch.into()],
+                    );
                 }
             }
         }
         self.wake_open_plans();
     }
 
-    /// Asks `connection` for the whole bodies whose layouts name one of `short_ids`, which it has not delivered.
-    pub fn abandon_transactions(&mut self, connection: ConnectionId, short_ids: &HashSet<u64>) {
-        if short_ids.is_empty() {
-            return;
-        }
+    /// Asks `connection` for the whole bodies whose layouts name one of `ids`, which it has not delivered.
+    pub fn abandon_batches(&mut self, connection: ConnectionId, ids: &BTreeSet<BatchId>) {
         let plans =
             self.links.get_mut(&connection).into_iter().flat_map(|link| link.plans.values_mut());
         for plan in plans {
-            if matches!(plan, Plan::Rebuild { layout, held_count, .. } if layout.short_ids[*held_count..].iter().any(|it| short_ids.contains(it)))
+            if matches!(plan, Plan::Batches { layout, held_count, .. } if layout.batches[*held_count..].iter().any(|it| ids.contains(&it.id)))
             {
                 *plan = Plan::Whole;
                 self.blocks.changed_links.insert(connection);
@@ -224,13 +230,13 @@ impl BodySync {
     }
 
     /// Records that `layout` does not give the body of the block `hash`.
-    fn abandon_layout(&mut self, hash: &Hash, false_layout: &Arc<BodyLayout>) {
+    pub(super) fn abandon_layout(&mut self, hash: &Hash, false_layout: &Arc<BodyLayout>) {
         let Some(block) = self.blocks.get_mut(hash) else { return };
         if block.layout.as_ref() == Some(false_layout) {
-            block.layout = Some(BodyLayout::without_entries(0).into());
+            block.layout = Some(BodyLayout::without_batches(0).into());
         }
         for plan in self.links.values_mut().filter_map(|link| link.plans.get_mut(hash)) {
-            if matches!(plan, Plan::Rebuild { layout, .. } if layout == false_layout) {
+            if matches!(plan, Plan::Batches { layout, .. } if layout == false_layout) {
                 *plan = Plan::Whole;
             }
         }
@@ -282,6 +288,18 @@ impl BodySync {
         block
     }
 
+    /// Records for the other holders of the block `hash` that `source` has supplied its body.
+    pub(super) fn postpone_holders(
+        &self,
+        sync: &mut SyncContext,
+        (source, hash): (ConnectionId, Hash),
+    ) {
+        let Some(block) = self.blocks.get(&hash) else { return };
+        for connection in block.holders.iter().filter(|it| **it != source) {
+            sync.fetch_queue.postpone_link(sync.context.now, *connection, block.estimate_bytes());
+        }
+    }
+
     pub(super) fn compute_lookahead(&self, context: &Context, is_trusted: bool) -> usize {
         let holders =
             self.blocks.iter_holders().filter(|id| context.peers.is_trusted(*id) == is_trusted);
@@ -303,7 +321,7 @@ impl BodySync {
                 link.open_blocks.extend(self.blocks.get(&hash).map(|block| (block.sequence, hash)));
                 // The block may have had a lesser need before.
                 match link.plans.get_mut(&hash) {
-                    Some(Plan::Rebuild { is_queued, .. }) => *is_queued = false,
+                    Some(Plan::Batches { is_queued, .. }) => *is_queued = false,
                     Some(plan @ Plan::Layout) => *plan = Plan::Undecided,
                     _ => {}
                 }
@@ -323,7 +341,7 @@ impl BodySync {
     ) -> bool {
         let is_open = self.lacks_body(&hash) && self.blocks.is_held_by(&hash, connection);
         let Some(block) = self.blocks.get(&hash).filter(|_| is_open) else { return false };
-        let (SyncContext { context, mirror, fetch_queue }, source) =
+        let (SyncContext { context, mirror, fetch_queue, gossip, .. }, source) =
             (&mut *sync, (connection, block.need));
         let (now, link) = (context.now, self.links.entry(connection).or_default());
         let plan = link.plans.entry(hash).or_default();
@@ -343,32 +361,37 @@ impl BodySync {
             (Plan::Undecided, None) => *plan = Plan::Whole,
             _ => {}
         }
-        if let Plan::Rebuild { layout, held_count, is_queued } = plan {
-            let mut missing =
-                mirror.iter_missing_indexes(&layout.short_ids[*held_count..]).peekable();
-            let Some(&index) = missing.peek() else {
-                drop(missing);
+        if let Plan::Batches { layout, held_count, is_queued } = plan {
+            let is_held = |batch: &&BatchReference| gossip.batches.find_batch(batch.id).is_some();
+            *held_count += layout.batches[*held_count..].iter().take_while(is_held).count();
+            if *held_count == layout.batches.len() {
                 let layout = layout.clone();
-                if !self.rebuild_body(sync, (connection, hash), &layout) {
-                    self.abandon_layout(&hash, &layout);
-                    self.blocks.changed_links.insert(connection);
-                }
-                return self.lacks_body(&hash);
-            };
-            if fetch_queue.get_response_time(connection) > MAX_REBUILD_RESPONSE_TIME && !*is_queued
-            {
-                drop(missing);
-                *plan = Plan::Whole;
-                return self.advance_plan(sync, connection, hash);
-            } else if !mem::replace(is_queued, true) {
-                fetch_queue.add_entries(
-                    now,
-                    source,
-                    missing.map(|it| create_transaction_entry(&layout.short_ids[*held_count + it])),
-                );
+                self.start_rebuild(sync, (connection, hash), layout);
+                return true;
+            } else if mem::replace(is_queued, true) {
+                return true;
             }
-            *held_count += index;
-            return true;
+            let missing = layout.batches[*held_count..]
+                .iter()
+                .filter(|it| gossip.batches.is_missing(it.id, Need::Block));
+            let unrequested =
+                missing.clone().filter(|it| !fetch_queue.is_owed(&Item::Batch(it.id)));
+            let unrequested_count: usize = unrequested.map(|it| usize::from(it.length)).sum();
+            if unrequested_count
+                <= FREE_BATCH_TRANSACTIONS + MAX_BATCH_OVERHEAD * layout.transaction_count as usize
+                && (missing.clone().next().is_none()
+                    || fetch_queue.get_response_time(connection) <= MAX_REBUILD_RESPONSE_TIME
+                        && context.peers.charge_quota(
+                            now,
+                            connection,
+                            Quota::Transactions,
+                            Duration::ZERO,
+                        ))
+            {
+                fetch_queue.add_entries(now, source, missing.map(Entry::from));
+                return true;
+            }
+            *plan = Plan::Whole;
         }
         if matches!(plan, Plan::Whole) {
             let entry = Entry { item: Item::Body(hash), byte_count: block.estimate_bytes() as u32 };

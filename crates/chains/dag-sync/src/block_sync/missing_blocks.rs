@@ -9,13 +9,11 @@ use std::{
 };
 
 use pawl_certificate::{Hash, Header};
+use pawl_chain::batch::BodyLayout;
 use pawl_chain::{Transaction, compute_transactions_root};
 use pawl_peers::ConnectionId;
 
-use crate::{
-    BodyLayout,
-    fetch::{Need, TRANSFER_BYTES},
-};
+use crate::fetch::{Need, TRANSFER_BYTES};
 
 pub(super) struct MissingBlock {
     pub header: Arc<Header>,

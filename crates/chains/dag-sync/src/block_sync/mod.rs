@@ -4,12 +4,13 @@
 //! offer, cancel a download, or defer one once its link is overdue.
 
 mod bodies;
-mod body_checks;
+mod body_jobs;
 mod certified;
 mod download;
 mod headers;
 mod missing_blocks;
 mod offers;
+mod recent_layouts;
 mod shared_table;
 mod storing;
 mod verifications;
@@ -23,6 +24,7 @@ use std::{
 };
 
 pub(crate) use bodies::BodySync;
+pub(crate) use body_jobs::{DecodedBodies, REBUILD_COST, RebuiltBody};
 use certified::CatchUp;
 use download::{Download, DownloadTable, OVERLAP_HEIGHT_RANGE, Target};
 use headers::{CheckedHeaders, HeadersError, check_headers};
@@ -32,12 +34,13 @@ use pawl_gadget::{HEDGE_DELAY, RequestId};
 use pawl_peers::ConnectionId;
 use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
+use recent_layouts::RecentLayouts;
 use tracing::debug;
-use verifications::BodyVerdict;
+pub(crate) use verifications::BodyVerdict;
 
 use crate::{
-    Announcement, Context, Mirror, Response, fetch::FetchQueue, peer_error::PeerError,
-    wakeups::Wakeups,
+    Announcement, Context, Mirror, Response, fetch::FetchQueue, gossip::Gossip, jobs::LinkJobs,
+    peer_error::PeerError, wakeups::Wakeups,
 };
 
 /// Upper bounds on the layouts that one link has offered, and on those of all links in equal shares. They
@@ -63,18 +66,20 @@ pub(crate) struct SyncContext<'a> {
     pub context: &'a mut Context,
     pub mirror: &'a mut Mirror,
     pub fetch_queue: &'a mut FetchQueue,
+    pub gossip: &'a mut Gossip,
+    pub jobs: &'a mut LinkJobs,
 }
 
 #[derive(Default)]
 pub(crate) struct BlockSync {
     pub bodies: BodySync,
+    pub recent_layouts: RecentLayouts,
     offers: OfferTable,
     downloads: DownloadTable,
     /// The downloads that continue once their links hold fewer missing blocks.
     suspended_ids: BTreeMap<ConnectionId, RequestId>,
     wakeups: Wakeups,
     is_every_link_due: bool,
-    verdicts: VecDeque<BodyVerdict>,
     needed_blocks: VecDeque<NeededBlock>,
     /// While this node holds a certificate that it has not executed.
     catch_up: Option<CatchUp>,
@@ -90,7 +95,7 @@ fn compute_layout_limit(link_count: usize) -> usize {
 impl BlockSync {
     /// Returns when [`Self::run_pass`] has something to do.
     pub fn get_deadline(&self) -> Option<Duration> {
-        let is_due = self.is_every_link_due || self.bodies.has_work() || !self.verdicts.is_empty();
+        let is_due = self.is_every_link_due || self.bodies.has_work();
         let deadlines = [self.downloads.get_deadline(), self.wakeups.get_deadline()];
         is_due.then_some(Duration::ZERO).or(deadlines.into_iter().flatten().min())
     }
@@ -164,11 +169,6 @@ impl BlockSync {
             self.wakeups.wake_link(connection, Duration::ZERO);
         }
         Ok(())
-    }
-
-    /// Only the last part of a body has a `verdict`.
-    pub fn queue_verdict(&mut self, verdict: Option<BodyVerdict>) {
-        self.verdicts.extend(verdict);
     }
 
     /// Returns whether a response with `id` should be queued for [`Self::handle_headers`].
@@ -297,10 +297,6 @@ impl BlockSync {
         let now = sync.context.now;
         if self.get_deadline().is_none_or(|deadline| deadline > now) {
             return Ok(false);
-        }
-        if let Some(verdict) = self.verdicts.pop_front() {
-            self.bodies.handle_verdict(sync, verdict);
-            self.schedule_pass();
         }
         if self.store_blocks(sync)? {
             return Ok(true);

@@ -8,6 +8,7 @@ use std::{
 };
 
 use pawl_certificate::{BlockId, Hash, Header};
+use pawl_chain::batch::BodyLayout;
 use pawl_chain::dag::check_header;
 use pawl_gadget::Event;
 use pawl_peers::ConnectionId;
@@ -18,7 +19,7 @@ use super::{
     compute_layout_limit, headers::find_liveness, missing_blocks::MissingBlocks,
     shared_table::SharedTable,
 };
-use crate::{Announcement, BodyLayout, Context, Mirror, peer_error::PeerError};
+use crate::{Announcement, Context, Mirror, peer_error::PeerError};
 
 /// Per peer. An offer that is dropped is found again in the past of a later one. Those that arrive
 /// during a download must fit, or a node with a long round trip would never reach the tip.
@@ -104,8 +105,8 @@ impl OfferTable {
         let offers = self.queues.get_mut(&connection).into_iter().flatten().rev();
         for layout in offers.filter_map(|offer| offer.layout.as_mut()) {
             byte_count += layout.count_memory_bytes();
-            if byte_count > limit && layout.has_entries() {
-                *layout = Arc::new(BodyLayout::without_entries(layout.transaction_count));
+            if byte_count > limit && layout.has_batches() {
+                *layout = Arc::new(BodyLayout::without_batches(layout.transaction_count));
             }
         }
     }

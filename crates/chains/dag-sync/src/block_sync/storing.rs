@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pawl_certificate::{Hash, Header};
 use pawl_chain::{
     Block,
+    batch::BodyLayout,
     dag::{BlockError, BlockStatus},
     verifier::VerifiedBody,
 };
@@ -80,11 +81,13 @@ impl BlockSync {
         if missing.is_certified {
             return Ok(());
         }
+        let layout = missing.layout.filter(|it| it.transaction_count as usize == transaction_count);
+        let layout =
+            layout.unwrap_or_else(|| BodyLayout::without_batches(transaction_count as u32).into());
+        self.recent_layouts.insert_layout(context.now, hash, &layout);
         if is_live && missing.is_target {
-            let message = DagMessage::Announce(Arc::new(Announcement::new(
-                block.header,
-                &block.transactions,
-            )));
+            let message =
+                DagMessage::Announce(Arc::new(Announcement { header: block.header, layout }));
             // The members pass a block among themselves. Other nodes still relay it to each other, so that
             // a miner does not lag with its own members.
             let is_flooded = !context.peers.is_trusted(source);
@@ -99,8 +102,9 @@ impl BlockSync {
     }
 
     /// Announces a block that this node has mined.
-    pub fn announce_mined_block(context: &mut Context, block: &Block) {
-        let announcement = Announcement::new(block.header.clone(), &block.transactions);
+    pub fn announce_own_block(&mut self, context: &mut Context, announcement: Announcement) {
+        let hash = announcement.header.compute_hash();
+        self.recent_layouts.insert_layout(context.now, hash, &announcement.layout);
         let message = DagMessage::Announce(Arc::new(announcement)).into();
         context.peers.broadcast(&message, |_, peer| peer.carries_blocks());
     }

@@ -16,7 +16,7 @@ use pawl_chain::{
 use pawl_gadget::{Priority, Verification};
 use pawl_peers::ConnectionId;
 
-use crate::{Context, Mirror};
+use crate::{Context, Mirror, jobs::LinkVerdict};
 
 /// 1.7 MiB. A replay of more blocks takes over two hours of all hash power at 2 blocks a second.
 const MAX_REMEMBERED_VERDICTS: usize = 1 << 14;
@@ -30,8 +30,8 @@ pub(crate) struct BodyVerdict {
 
 #[derive(Default)]
 pub(super) struct Verifications {
-    /// When each verification started, and the transactions that the mempool regards as being verified.
-    pending: BTreeMap<Hash, (Duration, Vec<Hash>)>,
+    /// When each verification started.
+    pending: BTreeMap<Hash, Duration>,
     /// Whether each verified block is valid. A peer can deliver it again unless it is stored.
     verdicts: BTreeMap<Hash, bool>,
     /// The keys of `verdicts`, oldest first.
@@ -45,7 +45,7 @@ impl Verifications {
     }
 
     pub fn find_oldest_time(&self) -> Option<Duration> {
-        self.pending.values().map(|it| it.0).min()
+        self.pending.values().copied().min()
     }
 
     /// Returns whether the block `hash` is valid, if that is remembered.
@@ -66,15 +66,17 @@ impl Verifications {
     pub fn start_verification(
         &mut self,
         context: &mut Context,
-        mirror: &mut Mirror,
+        mirror: &Mirror,
         (source, hash): (ConnectionId, Hash),
         body: UnverifiedBody,
     ) {
-        self.pending.insert(hash, (context.now, mirror.mempool.track_verification(&body)));
+        self.pending.insert(hash, context.now);
         for part in body.split_into_parts() {
             let (cost, verifier) = (part.estimate_cost(), mirror.verifier.clone());
-            let verify_part =
-                move || Some(BodyVerdict { hash, source, result: verifier.verify_part(part)? });
+            let verify_part = move || {
+                let result = verifier.verify_part(part);
+                LinkVerdict::Body(result.map(|result| BodyVerdict { hash, source, result }))
+            };
             context.start_verification(Verification::new(Priority::Chain, cost, verify_part));
         }
     }
@@ -87,9 +89,8 @@ impl Verifications {
         }
     }
 
-    /// Returns the hashes that the mempool has tracked for it.
-    pub fn finish_verification(&mut self, verdict: &BodyVerdict) -> Vec<Hash> {
+    pub fn finish_verification(&mut self, verdict: &BodyVerdict) {
+        self.pending.remove(&verdict.hash);
         self.record_verdict(verdict.hash, verdict.result.is_ok());
-        self.pending.remove(&verdict.hash).expect("a verdict answers a pending block").1
     }
 }

@@ -124,7 +124,7 @@ impl Link {
             Some(it) if it.connection == connection && it.need.get_lane() == need.get_lane() => {
                 Err(())
             }
-            Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
+            Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Batch(_)) => {
                 Ok(Some(it.requested_at))
             }
             _ => Ok(None),

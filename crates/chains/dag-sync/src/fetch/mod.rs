@@ -20,13 +20,14 @@ use std::{
 
 use link::{Link, OutstandingRequest, OwedItems, RequestToken};
 use pawl_certificate::Hash;
+use pawl_chain::batch::{BatchId, BatchReference, MAX_BATCH_LENGTH};
 use pawl_gadget::{
     MAX_DEFERRAL, REQUEST_TIMEOUT, RESPONSE_TARGET_BYTES, RETRANSMIT_DELAY, RequestId,
 };
 use pawl_peers::ConnectionId;
 use window::{Lane, MIN_WINDOW_BYTES};
 
-use crate::{MAX_MESSAGE_TRANSACTIONS, Request, wakeups::Wakeups};
+use crate::{MAX_BODIES, MAX_MESSAGE_BATCHES, Request, wakeups::Wakeups};
 
 /// The size that is expected of a transaction: a transfer with a short memo.
 pub(crate) const TRANSFER_BYTES: usize = 160;
@@ -48,7 +49,7 @@ const GOSSIP_TIMEOUT: Duration = Duration::from_secs(6);
 /// responses are cheaper to verify.
 const MAX_SMALL_GOSSIP_REQUESTS: usize = 2;
 /// Per link, and in equal shares for all links: 3 and 48 MiB. Blocks bring what is dropped.
-pub(crate) const MAX_LINK_GOSSIP_ENTRIES: usize = 1 << 16;
+const MAX_LINK_GOSSIP_ENTRIES: usize = 1 << 16;
 const MAX_TOTAL_GOSSIP_ENTRIES: usize = 1 << 20;
 /// The ids of other requests of the chain count up from zero.
 const FIRST_REQUEST_ID: RequestId = 1 << (RequestId::BITS - 1);
@@ -69,15 +70,14 @@ impl Need {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Item {
-    /// By its short id.
-    Transaction(u64),
+    Batch(BatchId),
     Layout(Hash),
     Body(Hash),
 }
 
 impl Item {
-    pub fn get_short_id(&self) -> Option<u64> {
-        if let Self::Transaction(short_id) = self { Some(*short_id) } else { None }
+    pub fn get_batch_id(&self) -> Option<BatchId> {
+        if let Self::Batch(id) = self { Some(*id) } else { None }
     }
 
     pub fn get_block_hash(&self) -> Option<Hash> {
@@ -90,6 +90,13 @@ pub(crate) struct Entry {
     pub item: Item,
     /// An estimate.
     pub byte_count: u32,
+}
+
+impl From<&BatchReference> for Entry {
+    fn from(batch: &BatchReference) -> Self {
+        let length = u32::from(batch.length).clamp(1, MAX_BATCH_LENGTH as u32);
+        Self { item: Item::Batch(batch.id), byte_count: TRANSFER_BYTES as u32 * length }
+    }
 }
 
 /// What the queue asks of the node.
@@ -137,10 +144,10 @@ pub(crate) struct FetchQueue {
 }
 
 fn create_request(entries: &[Entry]) -> Request {
-    let short_ids = entries.iter().filter_map(|entry| entry.item.get_short_id()).collect();
+    let ids = entries.iter().filter_map(|entry| entry.item.get_batch_id()).collect();
     let hashes = entries.iter().filter_map(|entry| entry.item.get_block_hash()).collect();
     match entries.first().map(|entry| entry.item) {
-        None | Some(Item::Transaction(_)) => Request::Transactions { short_ids },
+        None | Some(Item::Batch(_)) => Request::Batches { ids },
         Some(Item::Layout(_)) => Request::Layouts { hashes },
         Some(Item::Body(_)) => Request::Bodies { hashes },
     }
@@ -498,7 +505,7 @@ impl FetchQueue {
         let link = self.links.get_mut(&connection).expect("the pass has found the link");
         let (mut entries, mut byte_count) = (Vec::<Entry>::new(), 0);
         let is_missing = |item: &Item, need| host.is_missing(item, need);
-        while entries.len() < MAX_MESSAGE_TRANSACTIONS
+        while entries.len() < MAX_MESSAGE_BATCHES.min(MAX_BODIES)
             && let Some(entry) = link.peek_entry(&token, &self.owed_items, &is_missing)
             && entries.first().is_none_or(|first| {
                 mem::discriminant(&first.item) == mem::discriminant(&entry.item)

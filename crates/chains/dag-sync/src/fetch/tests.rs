@@ -73,7 +73,8 @@ impl Model {
     /// Every link offers a new item.
     fn offer_item(&mut self, need: Need) -> Item {
         self.item_count += 1;
-        let entry = Entry { item: Item::Transaction(self.item_count), byte_count: self.item_bytes };
+        let entry =
+            Entry { item: Item::Batch(BatchId(self.item_count)), byte_count: self.item_bytes };
         for index in 0..self.round_trips.len() {
             self.queue.add_entries(self.now, (ConnectionId(index as u64), need), [entry]);
         }
@@ -96,8 +97,8 @@ impl Model {
         }
         self.queue.run_pass(self.now, &mut self.host);
         for (connection, id, request) in self.host.requests.drain(..) {
-            let Request::Transactions { short_ids: ids } = request else {
-                unreachable!("only transactions are offered")
+            let Request::Batches { ids } = request else {
+                unreachable!("only batches are offered")
             };
             let Some(round_trip) = self.round_trips[connection.0 as usize] else { continue };
             let byte_count = ids.len() as f64 * f64::from(self.item_bytes);

@@ -3,7 +3,10 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use pawl_certificate::{BlockId, Hash, hash_value};
-use pawl_chain::Transaction;
+use pawl_chain::{
+    Block, Transaction,
+    batch::{BatchedBody, BodyLayout, split_into_batches},
+};
 use pawl_engine::{Announcement, DagMessage, Event, Message, Output};
 
 use super::{
@@ -22,6 +25,14 @@ pub(super) struct Replay {
     pub next_time: Duration,
     pub interval: Duration,
     pub remaining_count: u32,
+}
+
+/// The wrapped engine cannot serve a new batch, so a peer would ask for it in vain.
+fn create_announcement(Block { header, transactions }: &Block) -> Announcement {
+    let BatchedBody { layout, new_count, .. } = BatchedBody::new(transactions);
+    let layout =
+        if new_count == 0 { layout } else { BodyLayout::without_batches(layout.transaction_count) };
+    Announcement { header: header.clone(), layout: layout.into() }
 }
 
 impl Context {
@@ -85,8 +96,8 @@ impl Context {
     /// Sends `transactions` to every peer, bypassing the miner's mempool.
     pub fn relay_transactions(&mut self, transactions: &[Transaction]) {
         for &connection in &self.peers {
-            for batch in transactions.chunks(TRANSACTIONS_PER_FRAME) {
-                let messages = vec![Message::Chain(DagMessage::Transactions(batch.to_vec()))];
+            for batch in transactions.chunks(TRANSACTIONS_PER_FRAME).flat_map(split_into_batches) {
+                let messages = vec![Message::Chain(DagMessage::push_transactions(batch))];
                 self.outputs.push_back(Output::Send { connection, messages });
             }
         }
@@ -142,7 +153,7 @@ impl Context {
         let announcements: Vec<Message> = blocks
             .iter()
             .filter_map(|id| self.own_blocks.get(&id.hash))
-            .map(|own| Announcement::new(own.block.header.clone(), &own.block.transactions))
+            .map(|own| create_announcement(&own.block))
             .map(|announcement| Message::Chain(DagMessage::Announce(Arc::new(announcement))))
             .collect();
         let mut recipients = Vec::from_iter(self.peers.iter().copied());

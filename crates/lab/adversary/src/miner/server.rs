@@ -63,7 +63,7 @@ impl Context {
         let subject = match request {
             Request::Epochs { target, .. } => Some(target),
             Request::Bodies { hashes } | Request::Layouts { hashes } => hashes.first(),
-            Request::Transactions { .. } => None,
+            Request::Batches { .. } => None,
         };
         let Some(hash) = subject.filter(|hash| self.get_released_block(hash).is_some()) else {
             return Ok(None);
@@ -73,7 +73,7 @@ impl Context {
         }
         Ok(match request {
             Request::Epochs { target, locator } => Some(self.answer_epochs(*target, locator)),
-            Request::Transactions { .. } => None,
+            Request::Batches { .. } => None,
             Request::Bodies { hashes } | Request::Layouts { hashes } => {
                 Some(create_body_response(request, self.list_bodies(hashes)))
             }

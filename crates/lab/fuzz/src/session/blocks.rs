@@ -76,9 +76,8 @@ impl Session {
             remember_value(&mut self.recent_blocks, parent.hash);
             if remaining_count < announced_count {
                 if choices.is_rare() {
-                    let short_ids = &mut Arc::make_mut(&mut announcement.layout).short_ids;
-                    let wrong_id = short_ids.pop().map_or(0, |id| !id);
-                    short_ids.push(wrong_id);
+                    let ranges = &mut Arc::make_mut(&mut announcement.layout).ranges;
+                    ranges.iter_mut().for_each(|range| *range = choices.vary_u32(*range));
                 }
                 self.send_message(
                     peer,

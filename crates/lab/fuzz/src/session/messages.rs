@@ -1,7 +1,10 @@
 //! The peers' messages for links, relay and sync.
 
 use pawl_certificate::{Hash, encode, hash_value};
-use pawl_chain::Transaction;
+use pawl_chain::{
+    Transaction,
+    batch::{BatchId, EncodedTransactions, split_into_batches},
+};
 use pawl_engine::*;
 use pawl_signer::SecretKey;
 
@@ -99,9 +102,14 @@ impl Session {
                     Request::Bodies { hashes }
                 }
             }
-            _ => Request::Transactions {
-                short_ids: self.get_body(&target).iter().map(Transaction::get_short_id).collect(),
-            },
+            _ => {
+                let body = self.get_body(&target);
+                Request::Batches {
+                    ids: split_into_batches(&body)
+                        .map(|it| EncodedTransactions::new(it).compute_batch_id())
+                        .collect(),
+                }
+            }
         };
         Message::Chain(DagMessage::Request { id, request })
     }
@@ -137,15 +145,14 @@ impl Session {
             _ if choices.is_rare() => Response::Unavailable,
             _ if choices.is_rare() => Response::NoCommonAncestor,
             Request::Epochs { target, .. } => Response::Headers(self.list_missing_headers(target)),
-            Request::Transactions { short_ids } => {
-                let known = self
-                    .blocks
-                    .values()
-                    .flat_map(|block| &block.transactions)
-                    .chain(&self.recent_transactions);
-                let find_transaction =
-                    |id: &u64| known.clone().find(|it| it.get_short_id() == *id).cloned();
-                Response::Transactions(short_ids.iter().filter_map(find_transaction).collect())
+            Request::Batches { ids } => {
+                let bodies =
+                    self.blocks.values().flat_map(|block| split_into_batches(&block.transactions));
+                let singles = self.recent_transactions.iter().map(std::slice::from_ref);
+                let known = Vec::from_iter(bodies.chain(singles).map(EncodedTransactions::new));
+                let find_batch =
+                    |id: &BatchId| known.iter().find(|it| it.compute_batch_id() == *id).cloned();
+                Response::Batches(ids.iter().map(find_batch).collect())
             }
             Request::Bodies { ref hashes } | Request::Layouts { ref hashes } => {
                 let bodies = hashes.iter().map(|hash| self.get_body(hash)).collect();
@@ -155,7 +162,7 @@ impl Session {
         match &mut response {
             Response::Headers(headers) => damage_list(headers, choices),
             Response::Bodies(bodies) => damage_list(bodies, choices),
-            Response::Transactions(transactions) => damage_list(transactions, choices),
+            Response::Batches(batches) => damage_list(batches, choices),
             Response::Layouts(layouts) => damage_list(layouts, choices),
             Response::NoCommonAncestor | Response::Unavailable => {}
         }

@@ -231,11 +231,12 @@ impl Session {
             28 => {
                 let transactions =
                     choices.choose_list(4, |choices| self.create_transaction(choices));
-                let short_ids = Vec::from_iter(transactions.iter().map(|it| it.get_short_id()));
-                let message = match choices.is_rare() {
-                    true => DagMessage::TransactionIds(short_ids),
-                    false => DagMessage::Transactions(transactions),
-                };
+                let mut message = DagMessage::push_transactions(&transactions);
+                if choices.is_rare() {
+                    message = DagMessage::BatchReferences(
+                        message.iter_encodings().map(|it| it.compute_reference()).collect(),
+                    );
+                }
                 self.send_message(peer, message.into());
             }
             29 | 30 => self.send_from_all_members(choices),

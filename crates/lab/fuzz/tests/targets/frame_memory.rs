@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pawl_certificate::{Amount, CommitteeRecord, Header, PublicKey, encode};
-use pawl_chain::{AccountKey, Action};
+use pawl_chain::{
+    AccountKey, Action,
+    batch::{BodyLayout, EncodedTransactions},
+};
 use pawl_engine::*;
 use pawl_fuzz::Decoder;
 
@@ -53,8 +56,8 @@ fn longest_lists_of_the_smallest_items() {
         memo: String::new(),
     };
     let transaction = sender.sign_transaction(&hash, 0, transfer);
-    let announce = |header, short_ids| {
-        let layout = BodyLayout { transaction_count: 0, short_ids }.into();
+    let announce = |header, ranges| {
+        let layout = BodyLayout { transaction_count: 0, batches: Vec::new(), ranges }.into();
         Message::Chain(DagMessage::Announce(Announcement { header, layout }.into()))
     };
     let request = |request| Message::Chain(DagMessage::Request { id: 0, request });
@@ -65,14 +68,14 @@ fn longest_lists_of_the_smallest_items() {
     };
     let members = create_long_list(record.members[0].clone());
     let messages = BTreeMap::from([
-        ("short ids", announce(header.clone(), create_long_list(0))),
+        ("ranges", announce(header.clone(), create_long_list(0))),
         (
             "references",
             announce(Header { references: create_long_list(hash), ..header.clone() }, vec![]),
         ),
         (
             "transactions",
-            Message::Chain(DagMessage::Transactions(create_long_list(transaction.clone()))),
+            Message::Chain(DagMessage::push_transactions(&create_long_list(transaction.clone()))),
         ),
         (
             "sequences",
@@ -94,8 +97,21 @@ fn longest_lists_of_the_smallest_items() {
             "seats",
             respond_with_record(CommitteeRecord { seat_holders: create_long_list(0), ..record }),
         ),
-        ("bodies", respond(Response::Bodies(vec![vec![transaction.clone()]; MAX_BODIES]))),
-        ("requested transactions", respond(Response::Transactions(create_long_list(transaction)))),
+        (
+            "bodies",
+            respond(Response::Bodies(vec![
+                EncodedTransactions::new(std::slice::from_ref(
+                    &transaction
+                ));
+                MAX_BODIES
+            ])),
+        ),
+        (
+            "batches",
+            respond(Response::Batches(vec![Some(EncodedTransactions::new(&create_long_list(
+                transaction,
+            )))])),
+        ),
     ]);
     for (name, message) in messages {
         let frame = encode_frame(&[message]);
@@ -105,10 +121,10 @@ fn longest_lists_of_the_smallest_items() {
     }
 }
 
-/// An empty body is 4 bytes on the wire and 24 in memory, so only the limits on counts bound it.
+/// An empty body is 8 bytes on the wire and 52 in memory, so only the limits on counts bound it.
 #[test]
 fn frame_of_empty_bodies_takes_less_than_a_full_frame() {
-    let response = Response::Bodies(vec![Vec::new(); MAX_BODIES]);
+    let response = Response::Bodies(vec![EncodedTransactions::new(&[]); MAX_BODIES]);
     let frame = encode_frame(&vec![
         Message::Chain(DagMessage::Response { id: 0, response });
         MAX_FRAME_MESSAGES

@@ -82,8 +82,8 @@ impl SimulatedChain for BuiltinChain {
         match message {
             DagMessage::Announce(_) => "announce",
             DagMessage::Acknowledge(_) => "acknowledge",
-            DagMessage::Transactions(_) => "transactions",
-            DagMessage::TransactionIds(_) => "transaction_ids",
+            DagMessage::Batches(_) => "batches",
+            DagMessage::BatchReferences(_) => "batch_references",
             DagMessage::Request { .. } => "request",
             DagMessage::Response { .. } => "response",
         }
@@ -102,7 +102,7 @@ impl SimulatedChain for BuiltinChain {
     ) {
         for message in &*messages {
             if let Message::Chain(message) = message {
-                let count: usize = message.get_transaction_lists().iter().map(Vec::len).sum();
+                let count = message.count_transactions();
                 simulation.outcome.messages.add_count("transaction_copies", count as u64);
             }
         }
@@ -120,8 +120,8 @@ impl SimulatedChain for BuiltinChain {
         let Input::Received { messages, .. } = input else { return };
         for message in messages {
             if let Message::Chain(message) = message {
-                let lists = message.get_transaction_lists();
-                lists.iter().for_each(|it| simulation.charge_transactions(node, it));
+                let lists = message.iter_encodings().filter_map(|it| it.decode().ok());
+                lists.for_each(|it| simulation.charge_transactions(node, &it));
             }
         }
     }

@@ -99,7 +99,7 @@ fn miner_with_10_percent_starts_no_defense_with_transactions_that_honest_miners_
         config.nodes.push(NodeConfig { block_rate, ..NodeConfig::create_observer() });
         let mut simulation = Simulation::new(config);
         simulation.set_frame_filter(Some(Box::new(move |_, _, receiver, message| {
-            let is_transaction = matches!(message, Message::Chain(DagMessage::Transactions(_)));
+            let is_transaction = matches!(message, Message::Chain(DagMessage::Batches(_)));
             (!is_transaction || receiver != honest_miner).then_some(Duration::ZERO)
         })));
         simulation.run_for(8 * DELAY);

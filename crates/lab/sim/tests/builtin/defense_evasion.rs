@@ -66,7 +66,7 @@ fn overdraft_with_the_nonce_of_a_transfer_that_honest_miners_lack_starts_no_defe
     config.traffic.deposits_per_second = 0.0;
     let mut simulation = Simulation::new(config);
     simulation.set_frame_filter(Some(Box::new(|_, _, receiver, message| match message {
-        Message::Chain(DagMessage::Transactions(_)) if receiver == 2 => None,
+        Message::Chain(DagMessage::Batches(_)) if receiver == 2 => None,
         _ => Some(Duration::ZERO),
     })));
     simulation.run_for(5 * DELAY);

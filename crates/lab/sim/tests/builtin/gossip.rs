@@ -59,7 +59,7 @@ fn peers_that_announce_and_withhold_do_not_stall_deposits() {
     simulation.set_frame_filter(Some(Box::new(|_, sender, _, message| {
         let is_response = matches!(
             message,
-            Message::Chain(DagMessage::Response { response: Response::Transactions(_), .. })
+            Message::Chain(DagMessage::Response { response: Response::Batches(_), .. })
         );
         (sender < 8 || !is_response).then_some(Duration::ZERO)
     })));

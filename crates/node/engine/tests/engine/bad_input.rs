@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use pawl_certificate::{Hash, Signature};
-use pawl_chain::{Transaction, has_valid_work};
+use pawl_chain::{Transaction, batch::EncodedTransactions, has_valid_work};
 use pawl_engine::*;
 use pawl_signer::SecretKey;
 
-use crate::{network::*, raw_peers::create_headers};
+use crate::{network::*, raw_peers::*};
 
 /// Returns a network whose node 1 has followed node 0 and is now cut off, with a scripted peer.
 fn create_isolated_node() -> Network {
@@ -70,7 +70,7 @@ fn wrong_height_is_refused() {
 #[test]
 fn forged_transaction_is_refused() {
     let mut network = create_isolated_node();
-    let message = Message::Chain(DagMessage::Transactions(vec![forge_transfer(&network)]));
+    let message = Message::Chain(DagMessage::push_transactions(&[forge_transfer(&network)]));
     assert_refused(&mut network, "invalid transaction", |network| network.send_message(1, message));
 }
 
@@ -80,7 +80,7 @@ fn one_forged_signature_among_valid_ones_costs_the_link() {
     let mut transfers = Vec::from_iter((0..100).map(|nonce| network.create_transfer(nonce, 1)));
     transfers[50] =
         Transaction::new(transfers[50].get_body().clone(), *transfers[0].get_signature());
-    network.send_message(1, Message::Chain(DagMessage::Transactions(transfers)));
+    network.send_message(1, Message::Chain(DagMessage::push_transactions(&transfers)));
     assert!(network.disconnect_reason.is_some_and(|reason| reason.contains("signature")));
 }
 
@@ -91,7 +91,7 @@ fn block_with_forged_transaction_is_refused() {
         create_block(network.engines[1].get_dag().get_tip(), &[], vec![forge_transfer(&network)]);
     assert_refused(&mut network, "invalid transaction", |network| {
         network.send_message(1, create_announcement(&block));
-        network.answer_request(1, Response::Transactions(block.transactions.clone()));
+        network.answer_request(1, create_batches(&block.transactions));
     });
 }
 
@@ -106,8 +106,8 @@ fn body_that_differs_from_its_header_is_refused() {
     let other_body = vec![network.create_transfer(0, 6)];
     assert_refused(&mut network, "does not match its header", |network| {
         network.send_message(1, create_announcement(&block));
-        network.answer_request(1, Response::Transactions(other_body.clone()));
-        network.answer_request(1, Response::Bodies(vec![other_body]));
+        network.answer_request(1, Response::Batches(vec![None]));
+        network.answer_request(1, Response::Bodies(vec![EncodedTransactions::new(&other_body)]));
     });
 }
 

@@ -23,7 +23,7 @@ struct Member {
 /// `members` offer blocks of `body_length` transfers to a node that has just started. Returns the full
 /// responses that the node stores per round trip to the last member, and how often it receives each byte.
 ///
-/// With `has_latency_increase`, the node fetches by short ids, and its first request is answered at once.
+/// With `has_latency_increase`, the node asks for layouts, and its first request is answered at once.
 fn measure_download(
     members: &[Member],
     body_length: usize,

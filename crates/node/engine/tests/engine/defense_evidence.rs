@@ -67,7 +67,7 @@ fn find_defense_start(
         let parent = BlockId { height, hash: dag.get_pivot_hash(height).unwrap().unwrap() };
         let block = create_block(parent, &[], transactions.clone());
         network.attach_peer(0, network.create_hello());
-        network.send_message(0, DagMessage::Transactions(transactions).into());
+        network.send_message(0, DagMessage::push_transactions(&transactions).into());
         network.send_message(0, create_announcement(&block));
         let block_hash = get_block_id(&block).hash;
         assert!(network.engines[0].get_dag().get_arrival_index(&block_hash).unwrap().is_some());

@@ -103,7 +103,7 @@ fn measure_signer_lag(seed: u8, is_dialed: bool, slow_link_count: usize, is_mini
         for (link, amount) in links.into_iter().zip(1..) {
             let nonces = step_index * 30..(step_index + 1) * 30;
             let transfers = Vec::from_iter(nonces.map(|it| network.create_transfer(it, amount)));
-            link.send_message(&mut network, DagMessage::Transactions(transfers));
+            link.send_message(&mut network, DagMessage::push_transactions(&transfers));
         }
         if is_mining && step_index % 5 == 0 {
             let dag = network.engines[0].get_dag();

@@ -1,8 +1,9 @@
 //! Unstaked peers must not keep a signer from fetching the blocks of an unstaked miner (rules S4 and S7).
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::{BlockId, Hash};
+use pawl_chain::batch::EncodedTransactions;
 use pawl_engine::*;
 
 use crate::{network::*, raw_peers::*};
@@ -72,32 +73,30 @@ fn signer_fetches_missed_blocks_beside_41_links_with_open_offers() {
 }
 
 /// Every 200 ms, two new links announce a child of the signer's tip with a false height: near that
-/// tip, and near the miner's. They send a wrong body, and do not answer the next request.
+/// tip, and near the miner's. Their layouts give a wrong body, and they do not answer the next request.
 #[test]
 fn silent_peers_do_not_defer_an_honest_offer_forever() {
     let mut network = create_network();
     let mut peers = RawPeers::new(&mut network);
     let (mut links, mut step_index) = (VecDeque::new(), 0);
     let transfer = network.create_transfer(1000, 1);
+    let batch_id = EncodedTransactions::new(std::slice::from_ref(&transfer)).compute_batch_id();
     expect_finality_after_frame_loss(&mut network, |network| {
         let tips = [0, MINER].map(|index| network.engines[index].get_dag().get_tip());
         for (tip, offset) in tips.iter().zip([0, 4]) {
             let parent = BlockId { height: tip.height / 16 * 16 + 20, hash: tips[0].hash };
             let body = vec![network.create_transfer(offset + step_index % 4, 1)];
             let header = create_block(parent, &[], body).header;
-            let layout =
-                BodyLayout { transaction_count: 1, short_ids: vec![8 * step_index + offset] };
-            let announcement = Announcement { header, layout: layout.into() };
             let link = peers.open_link(network, 0, None);
-            link.send_message(network, DagMessage::Announce(Arc::new(announcement)));
+            link.send_message(network, announce_false_layout(header, batch_id));
             links.push_back(link);
             for (link, message) in collect_messages(network, 0.0) {
                 if let Message::Chain(DagMessage::Request {
                     id,
-                    request: Request::Transactions { .. },
+                    request: Request::Batches { .. },
                 }) = message
                 {
-                    let response = Response::Transactions(vec![transfer.clone()]);
+                    let response = create_batches(std::slice::from_ref(&transfer));
                     link.send_message(network, DagMessage::Response { id, response });
                     network.run_for(0.0);
                 }

@@ -22,7 +22,7 @@ const LINK_AGE: Duration = Duration::from_millis(500);
 enum Attack {
     /// 10,000 accounts of one unit give the miner one transfer each.
     SmallAccounts,
-    /// 3,000 of them do. The signer gets 300 transfers a second, and so relays short ids only.
+    /// 3,000 of them do. The signer gets 300 transfers a second, and so only announces batches.
     Backlog,
     /// 16 accounts that outrank the depositor give the miner 256 transfers each.
     RichAccounts,
@@ -39,7 +39,7 @@ fn sign_transfer(network: &Network, key: &AccountKey, nonce: u64) -> Transaction
 /// Returns transfers of the depositor that differ for each `batch_index`. Their signatures do not decode, which
 /// spares this test the time that `FORGERY_COST_FACTOR` stands for.
 fn forge_batch(deposit: &Transaction, batch_index: u64) -> DagMessage {
-    DagMessage::Transactions(Vec::from_iter((0..BATCH_LENGTH).map(|index| {
+    DagMessage::push_transactions(&Vec::from_iter((0..BATCH_LENGTH).map(|index| {
         let mut body = deposit.get_body().clone();
         body.nonce = 1 + batch_index * BATCH_LENGTH + index;
         Transaction::new(body, [0xff; 64])
@@ -82,7 +82,7 @@ fn measure_deposit_wait(step_count: u64, attack: Attack) -> Result<Duration, boo
         let nonces = (3 * step_index..3 * (step_index + 1)).filter(|_| has_load);
         let mut transfers = Vec::from_iter(nonces.map(|it| sign_transfer(&network, &busy_key, it)));
         transfers.extend((step_index == DEPOSIT_STEP_INDEX).then(|| deposit.clone()));
-        entry_link.send_message(&mut network, DagMessage::Transactions(transfers));
+        entry_link.send_message(&mut network, DagMessage::push_transactions(&transfers));
         if attack == Attack::OpenDownload && step_index % 100 == 0 {
             let tip = BlockId { height: 1 << 20, hash: Hash([1; 32]) };
             let status = LinkMessage::Status(PeerStatus { tip, ..peers.hello.status });
@@ -95,7 +95,7 @@ fn measure_deposit_wait(step_count: u64, attack: Attack) -> Result<Duration, boo
             let is_due = step_index >= DEPOSIT_STEP_INDEX / 3;
             let message = match is_due.then(|| key_batches.next()).flatten() {
                 Some(keys) => {
-                    DagMessage::Transactions(Vec::from_iter(keys.iter().flat_map(|key| {
+                    DagMessage::push_transactions(&Vec::from_iter(keys.iter().flat_map(|key| {
                         (0..nonce_count).map(|it| sign_transfer(&network, key, it))
                     })))
                 }
@@ -111,7 +111,7 @@ fn measure_deposit_wait(step_count: u64, attack: Attack) -> Result<Duration, boo
         }
     }
     let mirror = &network.engines[MINER].get_backend().mirror;
-    Err(mirror.mempool.has_short_id(&mirror.dag, deposit.get_short_id().into()))
+    Err(mirror.mempool.find_transaction(&mirror.dag, &deposit.get_hash()).is_some())
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn measure_block_lag(message_count: usize) -> u64 {
         for (link, amount) in entry_links.into_iter().zip(1..) {
             let nonces = step_index * TRANSFERS_PER_STEP..(step_index + 1) * TRANSFERS_PER_STEP;
             let transfers = Vec::from_iter(nonces.map(|it| network.create_transfer(it, amount)));
-            link.send_message(&mut network, DagMessage::Transactions(transfers));
+            link.send_message(&mut network, DagMessage::push_transactions(&transfers));
         }
         if step_index % 50 == 0 {
             let link = links.pop().unwrap();

@@ -4,7 +4,7 @@ use pawl_certificate::BlockId;
 use pawl_chain::{Block, dag::BlockStatus};
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::create_headers};
+use crate::{network::*, raw_peers::*};
 
 const SECOND_LINK: ConnectionId = ConnectionId(999);
 
@@ -28,16 +28,6 @@ fn create_fork(network: &Network, mut parent: BlockId, length: u64) -> Vec<Block
 
 fn get_genesis_id(network: &Network) -> BlockId {
     BlockId { height: 0, hash: network.genesis.compute_chain_id() }
-}
-
-/// Returns an announcement whose body must be fetched whole.
-fn announce_header(block: &Block) -> Message {
-    let layout = BodyLayout::without_entries(block.transactions.len() as u32).into();
-    DagMessage::Announce(Announcement { header: block.header.clone(), layout }.into()).into()
-}
-
-fn create_bodies(blocks: &[Block]) -> Response {
-    Response::Bodies(blocks.iter().map(|block| block.transactions.clone()).collect())
 }
 
 #[test]
@@ -186,12 +176,9 @@ fn certificate_that_arrives_during_the_import_of_a_heavier_fork_wins() {
         let parent = get_block_id(fork.last().unwrap());
         fork.push(create_block(parent, &[], vec![network.create_transfer(nonce, 5)]));
     }
-    let list_bodies = |blocks: &[pawl_chain::Block]| {
-        Response::Bodies(blocks.iter().map(|block| block.transactions.clone()).collect())
-    };
     network.send_message(1, announce_header(&fork[59]));
     network.answer_request(1, create_headers(&fork));
-    network.answer_request(1, list_bodies(&fork[..30]));
+    network.answer_request(1, create_bodies(&fork[..30]));
     assert_eq!(network.engines[1].get_dag().get_tip(), get_block_id(&fork[29]));
     let [(id, _)] = network.take_requests().try_into().unwrap();
 
@@ -199,7 +186,7 @@ fn certificate_that_arrives_during_the_import_of_a_heavier_fork_wins() {
     network.run_for(4.0);
     network.send_message(
         1,
-        Message::Chain(DagMessage::Response { id, response: list_bodies(&fork[30..]) }),
+        Message::Chain(DagMessage::Response { id, response: create_bodies(&fork[30..]) }),
     );
     network.run_for(4.0);
     let (expected, actual) = (network.get_status(0), network.get_status(1));
@@ -223,12 +210,12 @@ fn deep_fork_does_not_wait_for_the_transactions_of_another_block_from_its_peer()
     let live_fork = create_fork(&network, network.engines[1].get_dag().get_tip(), 1);
     network.send_message(1, create_announcement(&live_fork[0]));
     let [(id, request)] = network.take_requests().try_into().unwrap();
-    assert!(matches!(request, Request::Transactions { .. }));
+    assert!(matches!(request, Request::Batches { .. }));
     let dead_fork = create_fork(&network, get_genesis_id(&network), 200);
     network.send_message(1, create_announcement(&dead_fork[199]));
     network.answer_request(1, Response::NoCommonAncestor);
     assert_eq!(list_refused_heights(&mut network), [200]);
-    let response = Response::Transactions(live_fork[0].transactions.clone());
+    let response = create_batches(&live_fork[0].transactions);
     network.send_message(1, DagMessage::Response { id, response }.into());
     assert_eq!(network.get_status(1).tip_hash, get_block_id(&live_fork[0]).hash);
 }

@@ -66,7 +66,7 @@ fn one_block_and_a_flood_of_funded_transfers_start_no_defense() {
     let body = Vec::from([1, 0].map(|nonce| create_transfer(&network, [POOR, POOR], nonce, 1)));
     let block = create_block(network.engines[0].get_dag().get_tip(), &[], body.clone());
     network.attach_peer(0, network.create_hello());
-    network.send_message(0, DagMessage::Transactions(body).into());
+    network.send_message(0, DagMessage::push_transactions(&body).into());
     network.send_message(0, create_announcement(&block));
     assert_eq!(network.engines[0].get_dag().get_tip(), get_block_id(&block));
 

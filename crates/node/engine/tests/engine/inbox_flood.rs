@@ -49,7 +49,7 @@ fn expect_finality_beside_bursts(link_count: u64) {
         }
         for batch in batches.iter().filter(|_| burst_index == step_index) {
             let link = peers.open_link(&mut network, 0, None);
-            link.send_message(&mut network, DagMessage::Transactions(batch.clone()));
+            link.send_message(&mut network, DagMessage::push_transactions(batch));
         }
         collect_messages(&mut network, 0.01);
         if step_index % 6 == (burst_index + 5) % 6 {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pawl_engine::*;
 
-use crate::network::*;
+use crate::{network::*, raw_peers::create_batches};
 
 fn count_events(network: &Network, index: usize, is_counted: fn(&Event) -> bool) -> usize {
     network.events.iter().filter(|(node, event)| *node == index && is_counted(event)).count()
@@ -49,7 +49,7 @@ fn signer_certifies_while_no_transaction_or_body_is_verified() {
     network.engines[0].defer_jobs(is_chain_verification);
     for nonce in 0..50 {
         let transactions = vec![network.create_transfer(nonce, 1)];
-        network.send_message(0, DagMessage::Transactions(transactions).into());
+        network.send_message(0, DagMessage::push_transactions(&transactions).into());
     }
     let first_height = network.get_status(0).checkpoint_height;
     network.run_for(10.0);
@@ -70,7 +70,7 @@ fn block_is_stored_only_after_the_verdict_on_its_body() {
     let parent = network.engines[0].get_dag().get_tip();
     let block = create_block(parent, &[], vec![network.create_transfer(0, 1)]);
     network.send_message(0, create_announcement(&block));
-    network.answer_request(0, Response::Transactions(block.transactions.clone()));
+    network.answer_request(0, create_batches(&block.transactions));
     network.run_for(5.0);
     assert_eq!(network.engines[0].get_dag().get_tip(), parent);
     assert_eq!((network.take_requests(), network.engines[0].count_deferred_jobs()), (vec![], 1));

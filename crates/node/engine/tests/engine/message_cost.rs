@@ -17,7 +17,7 @@ fn create_network() -> Network {
 fn is_admitted(network: &mut Network, nonce: u64) -> bool {
     network.send_message(
         0,
-        Message::Chain(DagMessage::Transactions(vec![network.create_transfer(nonce, 1)])),
+        Message::Chain(DagMessage::push_transactions(&[network.create_transfer(nonce, 1)])),
     );
     let sender = AccountKey::derive_test_key(0).get_address();
     network.engines[0].get_mempool().get_next_nonce(network.engines[0].get_ledger(), &sender)
@@ -29,7 +29,7 @@ fn oversized_transaction_message_closes_the_link() {
     let mut network = create_network();
     network.send_message(
         0,
-        Message::Chain(DagMessage::Transactions(vec![network.create_transfer(0, 1); 1025])),
+        Message::Chain(DagMessage::push_transactions(&vec![network.create_transfer(0, 1); 1025])),
     );
     assert!(network.disconnect_reason.unwrap().contains("1025 transactions"));
 }
@@ -39,8 +39,8 @@ fn repeated_transactions_exhaust_only_the_transaction_quota() {
     let mut network = create_network();
     assert!(is_admitted(&mut network, 0));
     let message =
-        Message::Chain(DagMessage::Transactions(vec![network.create_transfer(0, 1); 1024]));
-    (0..200).for_each(|_| network.send_message(0, message.clone()));
+        Message::Chain(DagMessage::push_transactions(&vec![network.create_transfer(0, 1); 1024]));
+    (0..1000).for_each(|_| network.send_message(0, message.clone()));
     assert!(!is_admitted(&mut network, 1));
 
     network.send_message(0, Message::GetCertificates { id: 7, height: 1 });
@@ -73,7 +73,9 @@ fn backlog_is_announced_whole_on_an_inbound_link() {
     network.attach_peer(0, network.create_hello());
     network.run_for(3.5);
     let count_ids = |message: &Message| match message {
-        Message::Chain(DagMessage::TransactionIds(short_ids)) => short_ids.len(),
+        Message::Chain(DagMessage::BatchReferences(references)) => {
+            references.iter().map(|it| usize::from(it.length)).sum()
+        }
         _ => 0,
     };
     assert_eq!(network.scripted_inbox.iter().map(count_ids).sum::<usize>(), transfers.len());

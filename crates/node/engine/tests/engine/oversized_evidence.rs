@@ -1,11 +1,11 @@
 //! Valid evidence of any size neither exceeds a frame nor blocks other evidence. Rules L14 and S3.
 
 use pawl_certificate::{Checkpoint, DoubleSignEvidence, Hash, StakeUpdate, StakeUpdateKind};
-use pawl_chain::{AccountKey, Action, Transaction};
+use pawl_chain::{AccountKey, Action, Transaction, batch::EncodedTransactions};
 use pawl_engine::*;
 use pawl_signer::SecretKey;
 
-use crate::network::*;
+use crate::{network::*, raw_peers::*};
 
 /// Returns evidence against the genesis key, whose checkpoints each have `update_count` stake updates.
 fn create_evidence(network: &Network, update_count: usize) -> Transaction {
@@ -39,12 +39,15 @@ fn create_network() -> Network {
 #[test]
 fn oversized_evidence_is_refused_and_other_evidence_for_its_key_is_admitted() {
     let mut network = create_network();
+    // No honest peer relays a transaction that no mempool holds.
     for (update_count, expected_count) in [(22_000, 0), (50, 0), (16, 1)] {
         let evidence = create_evidence(&network, update_count);
-        network.send_message(1, DagMessage::Transactions(vec![evidence]).into());
+        network.send_message(1, DagMessage::push_transactions(&[evidence]).into());
         network.run_for(0.2);
         assert_eq!(network.get_status(1).pending_transaction_count, expected_count);
-        assert_eq!(network.disconnect_reason, None);
+        assert_eq!(network.disconnect_reason.is_none(), expected_count == 1);
+        network.detach_peer(1);
+        network.attach_peer(1, network.create_hello());
     }
 }
 
@@ -53,18 +56,13 @@ fn oversized_evidence_is_valid_in_a_block_and_is_not_relayed_from_it() {
     let mut network = create_network();
     let evidence = create_evidence(&network, 50);
     let block = create_block(network.engines[1].get_dag().get_tip(), &[], vec![evidence.clone()]);
-    network.send_message(1, create_announcement(&block));
-    network.answer_request(1, Response::Transactions(block.transactions.clone()));
+    network.send_message(1, announce_header(&block));
+    network.answer_request(1, create_bodies(std::slice::from_ref(&block)));
     assert_eq!(network.engines[1].get_dag().get_tip(), get_block_id(&block));
 
-    let request = Request::Transactions { short_ids: vec![evidence.get_short_id(); 1024] };
-    network.send_message(1, DagMessage::Request { id: 0, request }.into());
-    let response_length = network.scripted_inbox.iter().find_map(|message| match message {
-        Message::Chain(DagMessage::Response {
-            response: Response::Transactions(transactions),
-            ..
-        }) => Some(transactions.len()),
-        _ => None,
-    });
-    assert_eq!(response_length, Some(0));
+    let ids = vec![EncodedTransactions::new(&[evidence]).compute_batch_id(); 1024];
+    network
+        .send_message(1, DagMessage::Request { id: 0, request: Request::Batches { ids } }.into());
+    let response = DagMessage::Response { id: 0, response: Response::Batches(vec![None; 1024]) };
+    assert!(network.scripted_inbox.contains(&response.into()));
 }

@@ -100,10 +100,14 @@ impl Flood {
     fn publish_block(&mut self, parent: BlockId, transactions: Vec<Transaction>) -> BlockId {
         let block = create_block(parent, &[], transactions);
         self.link.send_message(&mut self.network, create_announcement(&block));
-        for (_, message) in collect_messages(&mut self.network, 0.0) {
-            if let Message::Chain(DagMessage::Request { id, request }) = message {
-                let response = create_response(&request, std::slice::from_ref(&block));
-                self.link.send_message(&mut self.network, DagMessage::Response { id, response });
+        // The body is requested whole if its layout names a batch of another node.
+        for _ in 0..2 {
+            for (_, message) in collect_messages(&mut self.network, 0.0) {
+                if let Message::Chain(DagMessage::Request { id, request }) = message {
+                    let response = create_response(&request, std::slice::from_ref(&block));
+                    self.link
+                        .send_message(&mut self.network, DagMessage::Response { id, response });
+                }
             }
         }
         self.network.run_for(0.0);

@@ -3,10 +3,10 @@
 //! Node 0 signs. Node 1 mines, has no stake, and connects during the attack. Node 2 joins last, with an
 //! empty store. The attacker reads their stores, holds 99 seats, and its links have no delay.
 
-use std::{collections::BTreeMap, env, mem, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, env, mem, ops::Range, time::Duration};
 
 use pawl_certificate::{Amount, BlockId, Hash};
-use pawl_chain::{AccountKey, Action, Block, Transaction};
+use pawl_chain::{AccountKey, Action, Block, Transaction, batch::BatchId};
 use pawl_engine::*;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -28,7 +28,7 @@ const MAX_SYNC_TIME: Duration = Duration::from_secs(25);
 enum Claim {
     /// The miner's newest block, before the miner's own announcement arrives.
     Forward,
-    /// The same with other short ids.
+    /// The same with a false layout.
     ForwardWrongIds,
     /// The miner's tip and height, in a status.
     TrueStatus,
@@ -150,9 +150,7 @@ impl Attacker {
                 create_announcement(&Block { header, transactions })
             }
             (Claim::ForwardWrongIds, Some(header)) => {
-                let layout =
-                    BodyLayout { transaction_count: 1, short_ids: vec![self.rng.random()] }.into();
-                DagMessage::Announce(Arc::new(Announcement { header, layout })).into()
+                announce_false_layout(header, BatchId(self.rng.random()))
             }
             (Claim::Orphan, _) => create_announcement(&create_block(random_block, &[], Vec::new())),
             (Claim::OwnBlock, _) => {
@@ -185,21 +183,7 @@ impl Attacker {
         let hashes = match request {
             Request::Epochs { target, .. } => std::slice::from_ref(target),
             Request::Bodies { hashes } | Request::Layouts { hashes } => hashes,
-            Request::Transactions { short_ids } => {
-                let Response::Transactions(mut found) =
-                    create_response(request, &self.epochs.concat())
-                else {
-                    unreachable!()
-                };
-                let mirror = &network.engines[source_index].get_backend().mirror;
-                found.extend(
-                    short_ids
-                        .iter()
-                        .filter_map(|id| mirror.mempool.find_by_short_id(&mirror.dag, *id)),
-                );
-                found.truncate(short_ids.len());
-                return Response::Transactions(found);
-            }
+            Request::Batches { .. } => return create_response(request, &self.epochs.concat()),
         };
         let holds_block = |epoch: &&Vec<Block>| {
             epoch.iter().any(|it| Some(&get_block_id(it).hash) == hashes.first())
@@ -249,8 +233,8 @@ impl Attacker {
             }
             (_, response @ Response::Headers(_)) => response,
             (Answer::HeadersOnly, _) => return None,
-            (Answer::Invalid, Response::Transactions(_)) => {
-                Response::Transactions(vec![create_unfunded_transfer(Hash::ZERO, 0)])
+            (Answer::Invalid, Response::Batches(_)) => {
+                create_batches(&[create_unfunded_transfer(Hash::ZERO, 0)])
             }
             (Answer::Invalid, _) => {
                 create_body_response(&request, vec![vec![create_unfunded_transfer(Hash::ZERO, 0)]])

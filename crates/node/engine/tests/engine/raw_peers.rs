@@ -2,8 +2,8 @@
 
 use std::{collections::HashMap, mem, net::SocketAddr, time::Duration};
 
-use pawl_certificate::{BlockId, hash_value};
-use pawl_chain::Block;
+use pawl_certificate::{BlockId, Header, hash_value};
+use pawl_chain::{Block, Transaction, batch::*};
 use pawl_engine::*;
 use pawl_gadget::{RESPONSE_TARGET_BYTES, count_bytes};
 
@@ -77,6 +77,31 @@ pub fn collect_messages(network: &mut Network, seconds: f64) -> Vec<(RawLink, Me
     received
 }
 
+/// Returns an announcement whose body must be fetched whole.
+pub fn announce_header(block: &Block) -> Message {
+    let layout = BodyLayout::without_batches(block.transactions.len() as u32).into();
+    DagMessage::Announce(Announcement { header: block.header.clone(), layout }.into()).into()
+}
+
+/// Returns an announcement of `header` whose layout names the one transaction of the batch `id`.
+pub fn announce_false_layout(header: Header, id: BatchId) -> Message {
+    let batches = vec![BatchReference { id, length: 1 }];
+    let layout = BodyLayout { transaction_count: 1, batches, ranges: vec![0] }.into();
+    DagMessage::Announce(Announcement { header, layout }.into()).into()
+}
+
+pub fn create_bodies(blocks: &[Block]) -> Response {
+    Response::Bodies(
+        blocks.iter().map(|block| EncodedTransactions::new(&block.transactions)).collect(),
+    )
+}
+
+pub fn create_batches(transactions: &[Transaction]) -> Response {
+    Response::Batches(
+        split_into_batches(transactions).map(|it| Some(EncodedTransactions::new(it))).collect(),
+    )
+}
+
 pub fn create_headers(blocks: &[Block]) -> Response {
     Response::Headers(blocks.iter().map(BlockOutline::from).collect())
 }
@@ -85,16 +110,13 @@ pub fn create_headers(blocks: &[Block]) -> Response {
 pub fn create_response(request: &Request, epoch: &[Block]) -> Response {
     match request {
         Request::Epochs { .. } => create_headers(epoch),
-        Request::Transactions { short_ids } => {
-            let transactions = epoch
-                .iter()
-                .flat_map(|block| &block.transactions)
-                .filter(|_| !short_ids.is_empty());
-            let by_short_id =
-                HashMap::<_, _>::from_iter(transactions.map(|it| (it.get_short_id(), it)));
-            Response::Transactions(
-                short_ids.iter().filter_map(|id| by_short_id.get(id).copied().cloned()).collect(),
-            )
+        Request::Batches { ids } => {
+            let blocks = epoch.iter().filter(|_| !ids.is_empty());
+            let batches = blocks
+                .flat_map(|block| split_into_batches(&block.transactions))
+                .map(EncodedTransactions::new);
+            let by_id = HashMap::<_, _>::from_iter(batches.map(|it| (it.compute_batch_id(), it)));
+            Response::Batches(ids.iter().map(|id| by_id.get(id).cloned()).collect())
         }
         Request::Bodies { hashes } | Request::Layouts { hashes } => {
             let find_block = |hash: &_| epoch.iter().find(|it| get_block_id(it).hash == *hash);

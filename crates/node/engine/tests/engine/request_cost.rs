@@ -30,9 +30,9 @@ fn count_responses(network: &mut Network, request: &Request, request_count: u32)
 }
 
 #[test]
-fn layout_of_a_block_costs_the_whole_body() {
+fn body_costs_its_bytes() {
     let (mut network, hash) = create_node_with_block(200);
-    let request = Request::Layouts { hashes: vec![hash] };
+    let request = Request::Bodies { hashes: vec![hash] };
     let response_count = count_responses(&mut network, &request, 6000);
     assert!((1..5000).contains(&response_count), "{response_count} responses");
 }

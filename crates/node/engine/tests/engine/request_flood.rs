@@ -49,7 +49,7 @@ fn measure_block_lag(member_count: usize) -> u64 {
             publish_epoch(&mut network, miner_link, &[block]);
         }
         for link in requesters.by_ref().take(10) {
-            let request = Request::Layouts { hashes: hashes.clone() };
+            let request = Request::Bodies { hashes: hashes.clone() };
             link.send_message(&mut network, DagMessage::Request { id, request });
         }
         collect_messages(&mut network, STEP_SECONDS);

@@ -3,7 +3,10 @@
 use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::{Amount, BlockId, MAX_MEMO_BYTES};
-use pawl_chain::{AccountKey, Action, Transaction};
+use pawl_chain::{
+    AccountKey, Action,
+    batch::{BatchReference, EncodedTransactions},
+};
 use pawl_engine::*;
 
 use crate::{fetch_starvation::create_network, network::*, raw_peers::*};
@@ -14,8 +17,8 @@ struct Load {
 }
 
 impl Load {
-    /// Returns their short ids.
-    fn submit_transfers(&mut self, network: &mut Network, count: u64) -> Vec<u64> {
+    /// Returns a reference to their batch.
+    fn submit_transfers(&mut self, network: &mut Network, count: u64) -> BatchReference {
         let (sender, chain_id) =
             (AccountKey::derive_test_key(0), network.genesis.compute_chain_id());
         let transfers = Vec::from_iter((self.next_nonce..self.next_nonce + count).map(|nonce| {
@@ -29,7 +32,7 @@ impl Load {
         let results = network.engines[0].submit_transactions(network.now, &transfers);
         self.next_nonce +=
             results.unwrap().iter().take_while(|result| result.is_ok()).count() as u64;
-        transfers.iter().map(Transaction::get_short_id).collect()
+        EncodedTransactions::new(&transfers).compute_reference()
     }
 }
 
@@ -206,8 +209,8 @@ fn subscriber_stays_current_beside_members_that_announce_first_and_send_nothing(
     let links = Vec::from_iter((1..100).map(|it| peers.open_link(&mut network, 1, Some(it))));
     let (mut load, mut refusals, mut max_lag) = (Load { next_nonce: 0 }, VecDeque::new(), 0);
     for step_index in 0..1800 {
-        let short_ids = load.submit_transfers(&mut network, 15);
-        let mut messages = vec![DagMessage::TransactionIds(short_ids).into()];
+        let reference = load.submit_transfers(&mut network, 15);
+        let mut messages = vec![DagMessage::BatchReferences(vec![reference]).into()];
         for (_, event) in std::mem::take(&mut network.events) {
             if let Event::BlockMined { hash, header, .. } = event {
                 let body = network.engines[0].get_dag().get_transactions(&hash).unwrap().unwrap();

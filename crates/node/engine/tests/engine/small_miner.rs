@@ -66,7 +66,7 @@ fn reversed_chain_of_funded_transfers_starts_no_defense() {
         Vec::from_iter((0..300).map(|it| create_transfer(&network, [it, it + 1], 0, 1000)));
     publish_on_tip(&mut network, link, transfers.iter().rev().cloned().collect());
     for transfer in transfers {
-        link.send_message(&mut network, DagMessage::Transactions(vec![transfer]));
+        link.send_message(&mut network, DagMessage::push_transactions(&[transfer]));
     }
     expect_no_defense(&mut network, link, 400);
     assert_eq!(get_final_nonce(&network, 299), 1);

@@ -1,12 +1,13 @@
 //! Limits of the frame decoder.
 
+use pawl_chain::batch::EncodedTransactions;
 use pawl_engine::*;
 use proptest::prelude::*;
 
 #[test]
 fn lists_above_their_limit_are_refused() {
     let create_frame = |body_count| {
-        let response = Response::Bodies(vec![Vec::new(); body_count]);
+        let response = Response::Bodies(vec![EncodedTransactions::new(&[]); body_count]);
         encode_frame(&[Message::Chain(DagMessage::Response { id: 0, response })])
     };
     assert!(decode_frame(&create_frame(MAX_BODIES)).is_ok());

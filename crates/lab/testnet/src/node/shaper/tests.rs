@@ -85,7 +85,7 @@ fn one_way_partition_drops_only_what_its_target_sends() {
             let output = Output::Send { connection: CONNECTION, messages: Vec::new() };
             shaper.push_output(Duration::from_secs(time_s), output);
         }
-        receive_frame(&mut shaper, 16, vec![Message::Chain(DagMessage::Transactions(Vec::new()))]);
+        receive_frame(&mut shaper, 16, vec![Message::Chain(DagMessage::Batches(Vec::new()))]);
         assert_eq!(drain_release_times(&mut shaper), expected);
         assert_eq!(shaper.take_counts(), BTreeMap::from([((0, DROPPED_FRAMES), 1)]));
     }
@@ -101,7 +101,7 @@ fn lag_delays_only_its_class_and_keeps_that_class_in_order() {
     receive_frame(
         &mut shaper,
         39,
-        vec![block_message.clone(), Message::Chain(DagMessage::Transactions(Vec::new()))],
+        vec![block_message.clone(), Message::Chain(DagMessage::Batches(Vec::new()))],
     );
     receive_frame(&mut shaper, 41, vec![block_message.clone()]);
     receive_frame(&mut shaper, 43, vec![block_message]);
@@ -111,7 +111,7 @@ fn lag_delays_only_its_class_and_keeps_that_class_in_order() {
 #[test]
 fn lag_from_other_nodes_spares_the_remaining_links() {
     let mut shaper = create_shaper(0);
-    let messages = vec![Message::Chain(DagMessage::Transactions(Vec::new()))];
+    let messages = vec![Message::Chain(DagMessage::Batches(Vec::new()))];
     receive_frame(&mut shaper, 51, messages.clone());
     assert_eq!(drain_release_times(&mut shaper), [54_000]);
     shaper.links.get_mut(&CONNECTION).unwrap().peer_index = Some(0);
