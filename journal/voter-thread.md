@@ -35,6 +35,19 @@ A reviewer (a model) found that the spare 1 MiB was already in use: a response a
 
 One run on processes checked the three changes together: 5 nodes in 4 sites on 7 shared cores, a debug build, the largest limits, 15,000 offered a second for 30 s. All 453,000 transfers became final, with a p99 wait of 3.7 s. It compares nothing.
 
+## Capacity fell
+
+The capacity benchmark on an idle machine with 32 cores: five nodes in four sites, offered 100,000 skewed transfers a second, on processes. The builds alternated.
+647f1413 has the changes above, the [queue of missing data](fetch-queue.md), rule S19 and the new load generator.
+
+| Build | Final per second | Longest gap, s | A node's µs per final transfer | Clients' µs |
+|---|---|---|---|---|
+| 635643d5 | 48,121; 59,540; 59,311 | 6.7; 4.4; 2.4 | 33 to 45 | 86 to 116 |
+| 647f1413 | 45,678; 52,185; 50,148 | 2.2; 2.7; 2.4 | 38 to 47 | 15 to 16 |
+
+The median fell by 15%, and no run isolates the cause. Nodes accept 80,000 to 98,000 a second in both builds, and the voter's thread is 60 to 80% busy. So much of its time goes to transfers that do not become final in the run.
+Candidates: the queue's extra 1 µs per transfer, S19's estimate of the rate, and a generator that now keeps more requests in flight.
+
 ## Designed, not built
 
 The ledger and the mempool become one value that moves into a job, one at a time, and returns with the results. The DAG stays on the voter's thread.
