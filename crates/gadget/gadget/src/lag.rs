@@ -16,14 +16,15 @@ pub(crate) const TOLERATED_LAG_HEIGHTS: u64 = 2;
 pub(crate) struct LagMonitor {
     /// Since when there has been a certificate that is not executed.
     unexecuted_since: Option<Duration>,
-    /// When a certificate last proved the lag. `None` once the node has reached its trusted peers.
+    /// When a certificate last proved the lag, or could not have because the history had expired.
+    /// `None` once the node has reached its trusted peers.
     proven_at: Option<Duration>,
 }
 
 impl LagMonitor {
-    /// Must be called after each change of the proven or the executed height.
+    /// Must be called after each input, which may have been a certificate, and after each execution.
     pub fn observe_heights<M: BorshSerialize + Clone>(&mut self, context: &Context<M>) {
-        if self.is_lag_proven(context) {
+        if self.is_lag_proven(context) || context.checkpoints.certificates.get_expiry().is_some() {
             self.proven_at = Some(context.now);
         } else if self.find_target_height(context).is_none() {
             self.proven_at = None;
@@ -35,7 +36,8 @@ impl LagMonitor {
     /// Returns the height that the node must execute, if it is behind.
     ///
     /// A certificate proves a lag only within one term. Between two such proofs the claims of trusted
-    /// peers count, for at most `LEASE_DURATION`: a false lease would otherwise hold at each handoff.
+    /// peers count, for at most `LEASE_DURATION`: a false lease would otherwise hold at each handoff,
+    /// and after a correction of the wall clock that ends an expiry.
     pub fn find_target_height<M: BorshSerialize + Clone>(
         &self,
         context: &Context<M>,

@@ -13,8 +13,8 @@ const STEP_SECONDS: f64 = 0.02;
 const TRANSACTION_COUNT: usize = 13_000;
 
 /// Returns the greatest staleness at which node 1 is current in 60 s of full blocks. Node 0 signs, and is its
-/// only honest peer. One member sends node 1 false leases, and `flooder_count` others, on two links each,
-/// announce a block that it holds.
+/// only source of certificates, but also sends it false leases. `flooder_count` other members, on two
+/// links each, announce a block that it holds.
 fn measure_staleness(flooder_count: usize) -> Duration {
     let mut network = Network::with_fake_signatures();
     network.genesis.parameters.term_length = 3600;
@@ -25,7 +25,7 @@ fn measure_staleness(flooder_count: usize) -> Duration {
     network.run_for(2.0);
     let mut peers = RawPeers::new(&mut network);
     let miner_link = peers.open_link(&mut network, 0, None);
-    let member_links = Vec::from_iter((3..4 + 2 * flooder_count).map(|index| {
+    let member_links = Vec::from_iter((4..4 + 2 * flooder_count).map(|index| {
         peers.hello.instance_id = index as u64;
         peers.hello.advertised_address.set_port(index as u16);
         peers.open_link(&mut network, 1, Some(index / 2))
@@ -40,14 +40,13 @@ fn measure_staleness(flooder_count: usize) -> Duration {
         block.header.clone(),
         &block.transactions,
     )));
-    let (mut flooders, mut certified_times) = (member_links[1..].iter().cycle(), VecDeque::new());
+    let (mut flooders, mut certified_times) = (member_links.iter().cycle(), VecDeque::new());
     let mut max_staleness = Duration::ZERO;
     for step_index in 0..3000 {
         if step_index % 25 == 0 {
             publish_epoch(&mut network, miner_link, std::slice::from_ref(&block));
             block = create_block(get_block_id(&block), &[], block.transactions);
-            let lease = create_lease_message(network.now, 0);
-            member_links[0].send_message(&mut network, lease);
+            network.send_false_lease(1);
         }
         for link in flooders.by_ref().take(8).filter(|_| step_index > 100) {
             link.send_message(&mut network, flood.clone());

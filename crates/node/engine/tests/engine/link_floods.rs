@@ -90,8 +90,8 @@ fn reconnecting_silent_peers_at_most_double_the_sync_time() {
 }
 
 /// Returns the time in which a new node syncs 2,400 s of history, within 1,200 s, and for how long it is
-/// current meanwhile. `member_count` members claim the greatest height, send false leases, answer no
-/// request, and reconnect 1 s after each.
+/// current meanwhile. `member_count` members claim the greatest height, answer no request, and
+/// reconnect 1 s after each. Node 0 sends false leases.
 fn measure_sync_beside_members(
     member_count: usize,
     term_length: u64,
@@ -132,8 +132,7 @@ fn measure_sync_beside_members(
         {
             stale_time += Duration::from_millis(100);
         }
-        let lease = create_lease_message(network.now, 0);
-        links.iter().take(1).for_each(|link| link.send_message(&mut network, lease.clone()));
+        network.send_false_lease(1);
     }
     (None, stale_time)
 }

@@ -14,7 +14,7 @@ enum EarlyMessages {
     Nothing,
     /// Checkpoint 1 and its blocks.
     FirstCheckpoint,
-    /// Also a lease for that height, as a member with three seats.
+    /// Also a lease for that height, with the key of node 0.
     FirstCheckpointAndLease,
 }
 
@@ -40,7 +40,7 @@ fn expect_new_node_to_sync(early_messages: EarlyMessages, retention: Duration) {
     network.link_delay = Duration::from_millis(50);
     network.add_node(|config| config.retention = Some(retention));
     if early_messages != EarlyMessages::Nothing {
-        let key_index = (early_messages == EarlyMessages::FirstCheckpointAndLease).then_some(1);
+        let key_index = (early_messages == EarlyMessages::FirstCheckpointAndLease).then_some(0);
         let link = RawPeers::new(&mut network).open_link(&mut network, 1, key_index);
         blocks.iter().for_each(|block| link.send_message(&mut network, create_announcement(block)));
         link.send_message(&mut network, Message::Certificate(Arc::new(certificate)));
@@ -150,7 +150,7 @@ fn expect_no_stale_answer_while_waiting_for_a_manifest(drops_frames: bool) {
     assert_eq!(network.get_status(0).checkpoint_height, 1);
     network.add_node(|config| config.retention = Some(Duration::from_secs(86_400)));
     peers.hello.status.checkpoint_height = u64::MAX;
-    let link = peers.open_link(&mut network, 1, Some(1));
+    let link = peers.open_link(&mut network, 1, Some(0));
     for step_index in 0..200 {
         // The handshake ends after 100 ms, and the answer to the subscription would follow.
         network.drops_frames = drops_frames && (1..5).contains(&step_index);
@@ -182,8 +182,8 @@ fn node_that_waits_for_a_manifest_is_not_current_by_a_false_lease() {
 }
 
 /// Node 1 starts from a snapshot, and is the only honest peer of node 2, which is at the genesis.
-/// A member gives node 2 false leases.
-fn expect_snapshot_peer_to_override_false_lease(has_trusted_checkpoint: bool) {
+/// A peer with the key `key_index` attests falsely to node 2. Key 0 has 297 seats, and key 1 has 3.
+fn expect_no_stale_answer_beside_snapshot_peer(has_trusted_checkpoint: bool, key_index: usize) {
     let mut network = Network::with_fake_signatures();
     network.stake_keys(2);
     network.genesis.stakes[0].amount.0 *= 99;
@@ -201,7 +201,7 @@ fn expect_snapshot_peer_to_override_false_lease(has_trusted_checkpoint: bool) {
     assert!(network.events.iter().any(|it| matches!(it, (1, Event::SnapshotInstalled { .. }))));
 
     network.add_node(|config| config.bootstrap_addresses = vec![get_address(1)]);
-    let link = RawPeers::new(&mut network).open_link(&mut network, 2, Some(1));
+    let link = RawPeers::new(&mut network).open_link(&mut network, 2, Some(key_index));
     for _ in 0..40 {
         let lease = create_lease_message(network.now, 0);
         link.send_message(&mut network, lease);
@@ -218,10 +218,11 @@ fn expect_snapshot_peer_to_override_false_lease(has_trusted_checkpoint: bool) {
 
 #[test]
 fn peer_that_started_from_a_snapshot_overrides_a_false_lease() {
-    expect_snapshot_peer_to_override_false_lease(false);
+    expect_no_stale_answer_beside_snapshot_peer(false, 0);
 }
 
+/// Such a peer has no certificate that node 2 can verify.
 #[test]
-fn peer_that_started_from_a_trusted_checkpoint_overrides_a_false_lease() {
-    expect_snapshot_peer_to_override_false_lease(true);
+fn small_member_makes_no_node_current_beside_a_peer_that_started_from_a_trusted_checkpoint() {
+    expect_no_stale_answer_beside_snapshot_peer(true, 1);
 }

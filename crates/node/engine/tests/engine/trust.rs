@@ -279,6 +279,27 @@ fn checkpoint_age_follows_a_correction_of_the_wall_clock() {
     assert_eq!(actual.checkpoint_age_ms, expected.checkpoint_age_ms);
 }
 
+/// An expired node drops the certificates that would override a false lease.
+#[test]
+fn node_is_not_current_by_a_false_lease_once_a_step_of_its_clock_is_undone() {
+    let mut network = create_timed_history(0, 1.0);
+    open_timed_node(&mut network, MemoryStore::default(), None, Duration::ZERO).unwrap();
+    network.run_for(10.0);
+    network.engines[1].set_unix_time_origin(GENESIS_TIME + Duration::from_secs(3600));
+    network.run_for(10.0);
+    network.send_false_lease(1);
+    network.run_for(0.001);
+
+    network.engines[1].set_unix_time_origin(GENESIS_TIME);
+    let [expected, status] = [0, 1].map(|index| network.get_status(index));
+    assert!(status.checkpoint_height + 2 < expected.checkpoint_height);
+    assert!(status.staleness_ms.is_some_and(|age| age < 10), "no false lease: {status:?}");
+    assert_eq!(status.finality, FinalityState::Syncing);
+    network.run_for(3.0);
+    let status = network.get_status(1);
+    assert!(status.is_current() && status.checkpoint_height >= expected.checkpoint_height);
+}
+
 #[test]
 fn expiry_names_the_clocks_and_a_node_resumes_once_the_signers_have_corrected_theirs() {
     let mut network = create_timed_history(0, 1.0);
