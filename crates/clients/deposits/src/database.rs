@@ -17,7 +17,7 @@ pub(crate) const TRANSFER_TABLES: [&str; 2] = [CREDITS_TABLE, INTERNAL_TRANSFERS
 
 /// The columns of a table of transfers.
 pub(crate) const INSERTED_COLUMNS: &str = "id, transaction_hash, checkpoint_height, receipt_index, \
-    sender, recipient, amount, memo, output_index, certified_at";
+    sender, recipient, amount, memo, output_index, certified_at, label, derivation_index";
 
 /// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
 pub type TransferKey = (Hash, u32);
@@ -82,7 +82,7 @@ pub(crate) trait Database {
     /// Returns the rows of `query` for each of `keys` as `$1`, by one lookup in an index for each.
     fn query_each(&mut self, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>>;
 
-    /// Inserts `rows` into the `columns` of `table`. No text has a backslash or a control character.
+    /// Inserts `rows` into the `columns` of `table`. No text has a control character.
     /// The transaction can continue after an error with the context [`DuplicateKey`].
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()>;
 

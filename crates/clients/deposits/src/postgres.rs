@@ -198,6 +198,7 @@ impl Database for PostgresDatabase {
             Value::Null => r"\N".into(),
             Value::Integer(number) => number.to_string(),
             Value::Real(number) => number.to_string(),
+            Value::Text(text) if text.contains('\\') => text.replace('\\', r"\\"),
             Value::Text(text) => text,
             Value::Blob(bytes) => format!(r"\\x{}", const_hex::encode(bytes)),
         };

@@ -3,7 +3,7 @@
 //! Every entry is read from the log's index within the caller's transaction. No instance has a copy that a
 //! restore or another instance could outdate, and neither a start nor a registration waits for the whole log.
 
-use std::{collections::HashMap, fmt, str::FromStr, thread, time::Duration};
+use std::{collections::HashMap, fmt, mem, str::FromStr, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use pawl_certificate::Address;
@@ -57,22 +57,36 @@ impl FromStr for Role {
     }
 }
 
+/// The origin of an address in a descriptor.
 #[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Derivation {
+    pub descriptor_id: i64,
+    pub index: u32,
+}
+
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Entry {
     pub role: Role,
     /// An earlier transfer to the address gets no row.
     pub first_position: Position,
     /// Whether `set-role` has chosen `role`, so that no file changes it.
     pub is_explicit: bool,
+    /// Copied to the rows of transfers. The crediting rule reads neither it nor `derivation`.
+    pub label: Option<String>,
+    pub derivation: Option<Derivation>,
 }
 
 impl Entry {
     pub fn new(role: Role, first_position: Position) -> Self {
-        Self { role, first_position, is_explicit: false }
+        Self { role, first_position, is_explicit: false, label: None, derivation: None }
+    }
+
+    pub fn get_derivation_index(&self) -> Option<u32> {
+        self.derivation.map(|it| it.index)
     }
 
     /// Returns the first position at which a transfer to the address gets a row.
-    fn get_first_covered(self) -> Position {
+    fn get_first_covered(&self) -> Position {
         if self.role == Role::Foreign { Position::MAX } else { self.first_position }
     }
 }
@@ -88,15 +102,25 @@ pub(crate) fn load_entries(
     }
     let query = "
         SELECT address, CAST(id AS text), action, role, coalesce(CAST(first_chain_index AS text), ''),
-            CAST(first_height AS text)
+            CAST(first_height AS text), coalesce(label, ''), coalesce(CAST(descriptor_id AS text), ''),
+            coalesce(CAST(derivation_index AS text), '')
         FROM pawl_address_changes WHERE address = $1";
-    let parse_row = |row: Vec<String>| {
+    let parse_row = |mut row: Vec<String>| {
         let first_position = match &row[4][..] {
             "" => Position::MIN,
             chain_index => Position::new(chain_index.parse()?, row[5].parse()?),
         };
-        let entry =
-            Entry { role: row[3].parse()?, first_position, is_explicit: row[2] == "set-role" };
+        let derivation = match &row[7][..] {
+            "" => None,
+            id => Some(Derivation { descriptor_id: id.parse()?, index: row[8].parse()? }),
+        };
+        let entry = Entry {
+            role: row[3].parse()?,
+            first_position,
+            is_explicit: row[2] == "set-role",
+            label: Some(mem::take(&mut row[6])).filter(|it| !it.is_empty()),
+            derivation,
+        };
         // Releases before 0.4.0 removed addresses.
         Ok((row[1].parse::<i64>()?, parse_address(&row[0])?, (row[2] != "remove").then_some(entry)))
     };
@@ -140,12 +164,13 @@ pub(crate) fn update_entries(
     // The addresses that lose the role `deposit`, and those that gain it.
     let mut changed_addresses = [Vec::new(), Vec::new()];
     for listed @ (address, _) in addresses {
-        let old = old_entries.get(address).copied();
-        let entry @ Entry { role, first_position, is_explicit } = select_entry(listed, old)?;
-        if old == Some(entry) {
+        let old = old_entries.get(address).cloned();
+        let entry @ Entry { role, first_position, is_explicit, .. } =
+            select_entry(listed, old.clone())?;
+        if old.as_ref() == Some(&entry) {
             continue;
         }
-        if old.is_some_and(|it| it.role == Role::Foreign) && role != Role::Foreign {
+        if old.as_ref().is_some_and(|it| it.role == Role::Foreign) && role != Role::Foreign {
             state.add_unscanned(first_position..Position::MAX);
         }
         let old = old.unwrap_or(Entry::new(Role::Foreign, Position::MAX));
@@ -166,10 +191,13 @@ pub(crate) fn update_entries(
             role.to_string().into(),
             position.map(|it| it.chain_index).into(),
             position.map_or(1, |it| it.height as i64).into(),
+            entry.label.into(),
+            entry.derivation.map(|it| it.descriptor_id).into(),
+            entry.derivation.map(|it| it.index).into(),
         ]);
     }
     state.address_changes.row_count += rows.len() as u64;
-    let columns = "address, action, role, first_chain_index, first_height";
+    let columns = "address, action, role, first_chain_index, first_height, label, descriptor_id, derivation_index";
     store
         .call_database(|it| it.insert_rows("pawl_address_changes", columns, &mut rows.drain(..)))?;
     [state.address_changes.last_id] = store.find_last_ids(["pawl_address_changes"])?;

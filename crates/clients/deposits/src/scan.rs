@@ -18,7 +18,7 @@ use pawl_certificate::{BlockId, Hash};
 use crate::{
     CheckpointName, Role,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
-    registry::{load_entries, load_texts},
+    registry::{Entry, load_entries, load_texts},
     state::State,
     store::Store,
 };
@@ -35,6 +35,12 @@ pub struct Credit {
     /// The recipient as it was registered, if that is in the format of a Bitcoin-family chain.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
+    /// The label of the recipient, or of its descriptor.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
+    /// The index of the recipient in its descriptor.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub derivation_index: Option<u32>,
 }
 
 /// The verified transfers of consecutive checkpoints.
@@ -109,9 +115,13 @@ pub(crate) fn scan_batch(
     }
 
     let is_newest = end == state.get_next_position();
-    for Deposit { receipt, .. } in
-        store.insert_transfers(INTERNAL_TRANSFERS_TABLE, internal_transfers, is_newest, state)?
-    {
+    for Deposit { receipt, .. } in store.insert_transfers(
+        INTERNAL_TRANSFERS_TABLE,
+        internal_transfers,
+        &recipients,
+        is_newest,
+        state,
+    )? {
         if recipients[&receipt.recipient].role == Role::Deposit {
             state.held_count += 1;
             tracing::warn!(
@@ -120,12 +130,17 @@ pub(crate) fn scan_batch(
             );
         }
     }
-    let credits = store.insert_transfers(CREDITS_TABLE, credits, is_newest, state)?;
+    let credits = store.insert_transfers(CREDITS_TABLE, credits, &recipients, is_newest, state)?;
     let outputs = credits.iter().filter(|it| it.receipt.output_index.is_some());
     let texts = load_texts(store, outputs.map(|it| it.receipt.recipient))?;
-    let create_credit = |deposit: Deposit| Credit {
-        address: texts.get(&deposit.receipt.recipient).cloned(),
-        deposit,
+    let create_credit = |deposit: Deposit| {
+        let entry = recipients.get(&deposit.receipt.recipient);
+        Credit {
+            address: texts.get(&deposit.receipt.recipient).cloned(),
+            label: entry.and_then(|it| it.label.clone()),
+            derivation_index: entry.and_then(Entry::get_derivation_index),
+            deposit,
+        }
     };
     Ok(credits.into_iter().map(create_credit).collect())
 }

@@ -33,13 +33,18 @@ const ADDRESS_CHANGE_COLUMNS: &str = "
 const CONFLICT_COLUMNS: &str =
     "reason text NOT NULL, certificate text NOT NULL, detected_at timestamptz NOT NULL";
 
-pub(crate) const TABLES: [(&str, &str); 6] = [
+/// `id` is a digest of the URL. `claim` identifies the delivery in progress, and is empty without one.
+const WEBHOOK_COLUMNS: &str =
+    "id text PRIMARY KEY, last_credit_id bigint NOT NULL, claim text NOT NULL";
+
+pub(crate) const TABLES: &[(&str, &str)] = &[
     ("pawl_cursor", CURSOR_COLUMNS),
     (CREDITS_TABLE, TRANSFER_COLUMNS),
     (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
     ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
     ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
     ("pawl_conflicts", CONFLICT_COLUMNS),
+    ("pawl_webhooks", WEBHOOK_COLUMNS),
 ];
 
 /// The definition of `pawl_address_roles`. An address's newest row applies.
@@ -51,13 +56,14 @@ pub(crate) const ROLES_QUERY: &str = "
 
 /// `INSERTED_COLUMNS`, with their types in PostgreSQL.
 const TYPED_TRANSFER_COLUMNS: &str = "id bigint, transaction_hash text, checkpoint_height bigint, receipt_index bigint, \
-    sender text, recipient text, amount numeric, memo bytea, output_index bigint, certified_at timestamptz";
+    sender text, recipient text, amount numeric, memo bytea, output_index bigint, certified_at timestamptz, \
+    label text, derivation_index bigint";
 
 /// The value of `is_reviewed` for a transfer that a recovery has lost.
 pub(crate) const LOST_REVIEW_VALUE: u64 = 2;
 
 /// The table, name and type of each column that schema versions 3 and 5 add, in new and in migrated tables.
-const ADDED_COLUMNS: [[&str; 3]; 7] = [
+const ADDED_COLUMNS: &[[&str; 3]] = &[
     [CREDITS_TABLE, "output_index", "bigint NOT NULL DEFAULT 0"],
     [CREDITS_TABLE, "certified_at", "timestamptz"],
     [INTERNAL_TRANSFERS_TABLE, "output_index", "bigint NOT NULL DEFAULT 0"],
@@ -65,6 +71,13 @@ const ADDED_COLUMNS: [[&str; 3]; 7] = [
     [INTERNAL_TRANSFERS_TABLE, "is_reviewed", "integer NOT NULL DEFAULT 0"],
     ["pawl_address_changes", "role", "text NOT NULL DEFAULT 'deposit'"],
     ["pawl_address_changes", "first_chain_index", "integer"],
+    ["pawl_address_changes", "label", "text"],
+    ["pawl_address_changes", "descriptor_id", "bigint"],
+    ["pawl_address_changes", "derivation_index", "bigint"],
+    [CREDITS_TABLE, "label", "text"],
+    [CREDITS_TABLE, "derivation_index", "bigint"],
+    [INTERNAL_TRANSFERS_TABLE, "label", "text"],
+    [INTERNAL_TRANSFERS_TABLE, "derivation_index", "bigint"],
 ];
 
 /// Returns the definition of `pawl_held_transfers`. The service reads no view, so that its role needs
@@ -95,7 +108,7 @@ pub(crate) fn complete_schema(database: &mut dyn Database, has_indexes: bool) ->
     for (table, columns) in TABLES {
         create_relation(database, "TABLE", table, &format!("({columns})"))?;
     }
-    for [table, name, definition] in ADDED_COLUMNS {
+    for &[table, name, definition] in ADDED_COLUMNS {
         if !database.has_column(table, name)? {
             if name == "output_index" {
                 database.drop_hash_constraint(table)?;
@@ -105,8 +118,8 @@ pub(crate) fn complete_schema(database: &mut dyn Database, has_indexes: bool) ->
     }
     database.set_replica_identity("pawl_conflicts")?;
     // The index has every column, so that a lookup reads one leaf page.
-    let index =
-        "ON pawl_address_changes (address, id, action, role, first_chain_index, first_height)";
+    let index = "ON pawl_address_changes
+        (address, id, action, role, first_chain_index, first_height, label, descriptor_id, derivation_index)";
     create_relation(database, "INDEX", "pawl_address_changes_address", index)?;
     let invalid_query = format!(
         "SELECT {INSERTED_COLUMNS} FROM pawl_credits

@@ -1,7 +1,7 @@
 //! Transactions and typed operations on the tables, in SQL that both database systems accept.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     mem,
     time::{Duration, UNIX_EPOCH},
 };
@@ -17,6 +17,7 @@ use crate::{
         INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey, Value, get_transfer_key,
         open_database,
     },
+    registry::Entry,
     row_audit::check_last_rows,
     schema::complete_schema,
     state::{SCHEMA_VERSION, State, TableSummary},
@@ -261,6 +262,7 @@ impl Store {
         &mut self,
         table: &str,
         mut transfers: Vec<Deposit>,
+        recipients: &HashMap<Address, Entry>,
         mut are_likely_new: bool,
         state: &mut State,
     ) -> Result<Vec<Deposit>> {
@@ -275,7 +277,9 @@ impl Store {
         let mut index = 0;
         while let Some(chunk) = transfers[index..].chunks(CHUNK_ROW_COUNT).next() {
             let first_id = select_next_id(summary);
-            let mut rows = (first_id..).zip(chunk).map(|(id, transfer)| create_row(id, transfer));
+            let mut rows = (first_id..).zip(chunk).map(|(id, transfer)| {
+                create_row(id, transfer, recipients.get(&transfer.receipt.recipient))
+            });
             let count =
                 match self.call_database(|it| it.insert_rows(table, INSERTED_COLUMNS, &mut rows)) {
                     Ok(()) => chunk.len(),
@@ -316,7 +320,7 @@ impl Store {
 }
 
 /// Returns the values of `INSERTED_COLUMNS`.
-fn create_row(id: i64, transfer: &Deposit) -> Vec<Value> {
+fn create_row(id: i64, transfer: &Deposit, recipient: Option<&Entry>) -> Vec<Value> {
     /// The end of the year 9999, above which formatting panics.
     const MAX_TIME_MS: u64 = 253_402_300_799_999;
     let Deposit { receipt, checkpoint_height, index, certified_time_ms, .. } = transfer;
@@ -332,6 +336,8 @@ fn create_row(id: i64, transfer: &Deposit) -> Vec<Value> {
         receipt.memo.as_bytes().to_vec().into(),
         get_transfer_key(transfer).1.into(),
         time.map(|time| humantime::format_rfc3339_millis(time).to_string()).into(),
+        recipient.and_then(|it| it.label.clone()).into(),
+        recipient.and_then(Entry::get_derivation_index).into(),
     ]
 }
 
