@@ -319,6 +319,20 @@ test("the page of a node with a long confirmation delay", TEST_OPTIONS, async (c
     await saveScreenshot(page, "unfinalized-transfers");
   });
 
+  await context.test(
+    "claims no complete list if the click precedes the answer for the shorter one",
+    async (subtest) => {
+      await readLookup(page, RECIPIENT);
+      const texts = [];
+      await createAnswerRewriter(page, url)(subtest, "pawl_getUnfinalizedTransfers", async () => {
+        texts.push(await result.textContent());
+        if (texts.length === 1) await result.getByText("Show more unfinalized transfers").click();
+      });
+      await result.locator("td .badge").nth(39).waitFor();
+      for (const text of texts) assert.doesNotMatch(text, /Unfinalized transfers found/);
+    },
+  );
+
   await context.test("predicts a credit by the node's clock", async () => {
     const hash = await sendTransfer(url, 1, "mined", "--nonce", 46);
     await page.clock.setFixedTime(Date.now() + 2 * 3_600_000);

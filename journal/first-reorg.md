@@ -90,4 +90,4 @@ It can evade the contest by starving a fork of blocks, and the earlier bound of 
 ## The parameter
 
 `tolerated_reorg_count` shares four bytes with `min_confirmation_count`. A further byte changed the id of every version 5 chain, and with it every simulated run.
-Under those other ids `standby_replaces_the_active_node_within_the_documented_time` failed for seed 0, with either value of the parameter. I did not trace that.
+Under those other ids `standby_replaces_the_active_node_within_the_documented_time` failed for seed 0, with either value of the parameter. [The simulator caused that](bugs/three-intermittent-tests.md).

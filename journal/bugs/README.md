@@ -74,6 +74,7 @@ The [journal](../README.md) has the design decisions.
 - [A replacement was acknowledged although the mempool save failed](failed-mempool-save-was-acknowledged.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A node without its enforcing node took and kept the signer](failover-to-node-without-enforcing-node.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)
+- [Three intermittent tests, and their causes](three-intermittent-tests.md)
 - [A peer without old handoffs cannot override a false lease (open)](false-lease-beside-a-snapshot-peer.md) (partly replaced by [Signed leases](../signed-leases.md))
 - [A fast node hid a recovery, or blocked crediting](fast-node-decides-for-deposits.md)
 - [One node could hide a recovery from the TypeScript feed](feed-asked-one-node-for-recovery.md) (replaced by [A new feed hashes the genesis to the chain id](../chain-id-preimage.md))

@@ -91,9 +91,8 @@ async function describeDeposits(search) {
 }
 
 /** `transfers` precede the final deposits of `search`, so some of them can be among those. */
-function describeUnfinalized(search, transfers) {
+function describeUnfinalized(search, transfers, limit) {
   const finalHashes = new Set(search.deposits.map((deposit) => deposit.transaction_hash));
-  const limit = search.limits.unfinalized;
   const rows = transfers.slice(0, limit).filter((transfer) => !finalHashes.has(transfer.transaction_hash));
   const table = createTransferTable("Unconfirmed amount", rows);
   if (transfers.length > limit) return [...table, createMoreButton("unfinalized", "Show more unfinalized transfers")];
@@ -103,7 +102,9 @@ function describeUnfinalized(search, transfers) {
 
 /** Advances `search`, and returns the elements that show it. */
 export async function describeAddress(status, address, search) {
-  const limit = Math.min(search.limits.unfinalized + 1, MAX_UNFINALIZED_COUNT);
+  // A click can raise `search.limits` before the node answers.
+  const rowLimit = search.limits.unfinalized;
+  const limit = Math.min(rowLimit + 1, MAX_UNFINALIZED_COUNT);
   const transfers = await callRpc("pawl_getUnfinalizedTransfers", { address, limit });
   await addNewDeposits(search, address);
   await addOldDeposits(search, address, status);
@@ -112,7 +113,7 @@ export async function describeAddress(status, address, search) {
     : `As an address, its final balance is ${formatAmount((await callRpc("pawl_getAccount", { address })).balance)}.`;
   return [
     createParagraph(introduction),
-    ...describeUnfinalized(search, transfers),
+    ...describeUnfinalized(search, transfers, rowLimit),
     ...(await describeDeposits(search)),
     await describeCoverage(search, status),
   ];

@@ -79,7 +79,7 @@ impl<C: SimulatedChain> Simulator<C> {
                 }
             }
         }
-        self.remote_guard.remove_client(node, is_power_loss);
+        self.remove_guard_client(node, is_power_loss);
         let machine = &mut self.nodes[node];
         machine.incarnation += 1;
         (machine.paused_until, machine.timer_at, machine.has_power) = (None, None, !is_power_loss);

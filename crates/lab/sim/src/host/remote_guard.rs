@@ -21,6 +21,7 @@ pub(super) enum GuardTask {
     Tick,
     Call { node: usize, connection: u64, frame: Vec<u8> },
     Reply { node: usize, connection: u64, reply: Result<Vec<u8>, String> },
+    Close { connection: u64 },
 }
 
 struct Client {
@@ -59,16 +60,6 @@ impl RemoteGuard {
         Ok(())
     }
 
-    /// A kill closes the connection. After a power loss the server waits for the lease to end.
-    pub fn remove_client(&mut self, node: usize, is_power_loss: bool) {
-        if let Some((client, server)) = self.clients.remove(&node).zip(self.server.as_mut())
-            && !is_power_loss
-            && !self.cut_nodes.contains(&node)
-        {
-            server.release_connection(client.connection);
-        }
-    }
-
     fn allocate_connection(&mut self) -> u64 {
         self.connection_count += 1;
         self.connection_count
@@ -101,6 +92,17 @@ impl<C: SimulatedChain> Simulator<C> {
         }
     }
 
+    /// A kill closes the connection, after the call in transit. After a power loss the server waits for
+    /// the lease to end.
+    pub(super) fn remove_guard_client(&mut self, node: usize, is_power_loss: bool) {
+        if let Some(Client { connection, .. }) = self.remote_guard.clients.remove(&node)
+            && !is_power_loss
+            && !self.remote_guard.cut_nodes.contains(&node)
+        {
+            self.push_guard_task(LINK_DELAY, GuardTask::Close { connection });
+        }
+    }
+
     pub(super) fn submit_guard_request(&mut self, node: usize, request: SignRequest) {
         let gadget = self.nodes[node].get_gadget().expect("the process is running");
         let committee = gadget.get_checkpoints().get_committee().clone();
@@ -116,6 +118,11 @@ impl<C: SimulatedChain> Simulator<C> {
                     if self.nodes[node].is_responsive() {
                         self.start_guard_call(node);
                     }
+                }
+            }
+            GuardTask::Close { connection } => {
+                if let Some(server) = &mut self.remote_guard.server {
+                    server.release_connection(connection);
                 }
             }
             GuardTask::Call { node, connection, frame } => {

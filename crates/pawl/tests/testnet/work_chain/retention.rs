@@ -290,10 +290,18 @@ fn acknowledged_transaction_survives_a_kill_of_both_processes() {
     finalize_payment_after_restart(&cluster, tip_hash, json!(sent.transaction_hash));
 }
 
+/// Repeats the request after error 1001, which a node gives until it has connected to its enforcing node.
 pub fn send_through_pawl(cluster: &Cluster, transaction: &str) -> Value {
-    let request = SendRawTransaction { transaction: transaction.into() };
-    let hash = call_pawl(cluster.get_rpc_url(0), request).unwrap().transaction_hash;
-    json!(NodeHash(hash))
+    let mut hash = None;
+    wait_until("pawl has reached its enforcing node", || {
+        let request = SendRawTransaction { transaction: transaction.into() };
+        match call_pawl(cluster.get_rpc_url(0), request) {
+            Err(error) if error.has_code(ErrorCode::Syncing) => {}
+            result => hash = Some(NodeHash(result.unwrap().transaction_hash)),
+        }
+        hash.is_some()
+    });
+    json!(hash)
 }
 
 pub fn is_in_mempool(node: &WorkNode, hash: &Value) -> bool {
