@@ -28,7 +28,7 @@ The position is recorded when a transaction first returns, and not when it is mi
 - **The rule on transient transactions stays** (I1). The invariant no longer needs it, but it finds a censor within the grace. Without it the deposit must first reach the oldest eighth.
   A censor can slow that rotation to one eighth of a body per 15 s, by including the oldest transfers just in time: twice 77 steps, or about 40 minutes with a full mempool (calculated).
 - **A flood that fills the mempool** still evicts by rank, and the miners' mempools refuse the deposit. Capacity that ignores rank would go to whoever has the most accounts, so this needs fees.
-  `open_defect_transfer_is_mined_beside_a_flood_that_fills_the_mempool` shows it.
+  That conclusion was wrong: [a draw](bugs/flood-filled-the-mempool.md) needs no fees.
 
 ## Tests that changed
 

@@ -85,6 +85,7 @@ The [journal](../README.md) has the design decisions.
 - [A crash of the final-only node repeated credits](final-only-ready-during-its-refill.md)
 - [The final-only node counted as ready in a conflict](final-only-ready-in-a-conflict.md)
 - [The first start paid an abandoned payment](first-start-paid-an-abandoned-payment.md)
+- [A flood of a better rank kept a deposit out of the mempool](flood-filled-the-mempool.md)
 - [Floods fail their fixed limits on a contended core](floods-on-a-contended-core.md)
 - [Former ancestors used the clients' capacity](former-ancestors-used-the-clients-capacity.md)
 - [A full origin evicted an acknowledged payment's ancestor](full-origin-evicted-an-acknowledged-ancestor.md)

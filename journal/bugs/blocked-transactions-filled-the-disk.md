@@ -29,3 +29,25 @@ The limit above missed ready transfers that a block strands later, and one accou
 A second hole was found by reading: a transaction that a peer had sent first was stored without any check when a client repeated it.
 
 **Tests.** `transfers_that_become_blocked_have_bounded_storage`, `stranded_transfers_of_any_number_of_accounts_are_bounded_and_never_lost`, `one_account_leaves_the_storage_for_blocked_transfers_to_the_others`. Two older tests filled the table from one account, which is no longer possible.
+
+## Third round: two accounts limited everyone
+
+Two accounts filled the shared rows with transfers behind a gap. A new sender then got 1012 beyond 16 transfers, also on an idle node. That weakened two promises.
+
+Three properties exclude each other: a bounded disk, no loss of an acknowledged transfer, and acknowledging any number of ready ones. Accounts are free, and a conflicting transfer strands all of a sender's ready ones.
+So the aim is that the cheap attack, a gap, gains nothing, and that the other needs many accounts and hurts in proportion to them.
+
+**Fix.** One allowance per sender replaces the three tiers. It halves with each fixed number of rows, so `k` accounts lower it to about `c / k`, where a share of the free space falls exponentially in `k`.
+It has the weight of the rank, so cheap accounts cannot close it for a funded one. For ready transfers it starts to fall only beyond the rows that blocked ones can reach.
+The rule that a client's nonce behind a gap needs half of the last evicted rank is deleted, since the allowance bounds the same disk.
+
+| Option | Why not |
+|---|---|
+| Expire blocked transfers when the table is full | It loses acknowledged transfers, and the attacker refills the table each hour. |
+| A transfer without funds uses its nonce, in version 5 | Nothing without a gap could be stranded. But a miner could cancel any payment that follows its funding, by swapping the two. |
+| Beyond the allowance, relay the transfer and answer only once it is mined | The only option that keeps all three, by giving up a prompt answer. The calls of one group share an answer, so an attacker would delay the others, and it fails while no block is mined. Not built. |
+
+**Cost.** Twelve accounts that each strand 59 transfers now take 4.6 units of rows, where they took 2.7. The ceiling of 8 units is the same.
+
+**Tests.** `blocked_transfers_of_any_number_of_accounts_leave_the_storage_to_ready_ones`, `transfers_that_double_spends_have_stranded_leave_the_storage_to_ready_ones`.
+They replace the test of the window that grew with a sender's used nonces.

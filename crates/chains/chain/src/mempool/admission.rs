@@ -8,7 +8,7 @@ use pawl_store::StoreResult;
 use super::{
     eviction::Priority,
     pending_set::PendingSet,
-    sender_queue::{SenderQueue, compute_rank},
+    sender_queue::{SenderQueue, compute_rank, is_next_transfer},
 };
 use crate::{
     Action, Transaction, TransactionBody, TransactionError,
@@ -128,7 +128,7 @@ impl<'a> Sender<'a> {
         Priority {
             rank: if uses_nonce { compute_rank(account, body.nonce) } else { 0 },
             is_ready: (is_next || !uses_nonce) && Executor::new(ledger).compute_stake(body).is_ok(),
-            follows_gap,
+            is_next_transfer: is_next_transfer(account, body),
             needs_pairing: body.action.needs_pairing(),
             is_retained,
         }
@@ -197,7 +197,7 @@ pub(super) fn check_admission(
         Some(other) if !ledger.can_take_effect(transaction)? => {
             refuse(format!("transaction {} has the same nonce", other.get_hash()))
         }
-        None if !pending.has_capacity(priority) => {
+        None if !pending.has_capacity(transaction, priority) => {
             Ok(Decision::Refuse(TransactionError::MempoolFull))
         }
         _ => Ok(Decision::Admit(Placement { account, priority, replaced: conflicting.cloned() })),

@@ -13,23 +13,24 @@ use crate::Transaction;
 
 /// The oldest transfers get one part in this many of a body.
 const AGE_SHARE_DIVISOR: usize = 8;
+/// The oldest ones with a reservation get another part, which sets the rate at which others win one.
+const RESERVED_SHARE_DIVISOR: usize = 16;
 /// A generation of [`DisplacedSequences`] ends at this many entries, 4 MiB, or after this time.
 const MAX_GENERATION_LENGTH: usize = 1 << 17;
 const GENERATION_DURATION: Duration = Duration::from_secs(3600);
 
-/// Returns the sender's next transaction, if it is a funded transfer.
-fn get_next_transfer(queue: &SenderQueue) -> Option<&Entry> {
-    queue.get_entry(queue.account.nonce).filter(|entry| {
-        let action = &entry.transaction.get_body().action;
-        action.is_transfer() && action.get_debit() <= queue.account.balance
-    })
-}
-
 /// The order of the transactions in one body.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct AgePriority {
     /// A sender's next transfer has priority if its sequence number is below this.
     end_sequence: u64,
+    /// The same for one with a reservation (rule L14).
+    reserved_end_sequence: u64,
+}
+
+/// Returns the number below which `count` of `sequences` are, or `max_sequence` if all are.
+fn find_end_sequence(mut sequences: Vec<u64>, count: usize, max_sequence: u64) -> u64 {
+    if sequences.len() > count { *sequences.select_nth_unstable(count).1 } else { max_sequence }
 }
 
 impl AgePriority {
@@ -37,25 +38,34 @@ impl AgePriority {
     pub fn new(pending: &PendingSet, capacity: usize, overdue_sequence: u64) -> Self {
         let count = capacity.div_ceil(AGE_SHARE_DIVISOR);
         if pending.count_transactions() <= count {
-            return Self { end_sequence: 0 };
+            return Self::default();
         }
         let is_overdue = |queue: &&SenderQueue| {
             queue.get_entry(queue.account.nonce).is_some_and(|it| it.sequence < overdue_sequence)
         };
-        let queues = pending.iter_queues().map(|(_, queue)| queue).filter(is_overdue);
-        let mut sequences =
-            Vec::from_iter(queues.filter_map(get_next_transfer).map(|entry| entry.sequence));
-        let end_sequence = match sequences.len() > count {
-            true => *sequences.select_nth_unstable(count).1,
-            false => overdue_sequence,
-        };
-        Self { end_sequence }
+        let (mut sequences, mut reserved_sequences) = (Vec::new(), Vec::new());
+        for queue in pending.iter_queues().map(|(_, queue)| queue).filter(is_overdue) {
+            let sequence = queue.get_next_transfer().map(|entry| entry.sequence);
+            sequences.extend(sequence);
+            reserved_sequences.extend(sequence.filter(|_| queue.has_reservation()));
+        }
+        let reserved_count = capacity.div_ceil(RESERVED_SHARE_DIVISOR);
+        Self {
+            end_sequence: find_end_sequence(sequences, count, overdue_sequence),
+            reserved_end_sequence: find_end_sequence(
+                reserved_sequences,
+                reserved_count,
+                overdue_sequence,
+            ),
+        }
     }
 
     /// Returns 0 if `entry` of `queue` has priority, and otherwise its rank (rule L14).
     pub fn compute_rank(&self, queue: &SenderQueue, entry: &Entry) -> u64 {
-        let has_priority = entry.sequence < self.end_sequence
-            && get_next_transfer(queue).is_some_and(|next| next.nonce == entry.nonce);
+        let is_old = entry.sequence < self.end_sequence
+            || queue.has_reservation() && entry.sequence < self.reserved_end_sequence;
+        let has_priority =
+            is_old && queue.get_next_transfer().is_some_and(|next| next.nonce == entry.nonce);
         if has_priority { 0 } else { compute_rank(queue.account, entry.nonce) }
     }
 }

@@ -16,13 +16,21 @@ pub(super) struct Priority {
     /// 0 only for a transaction that uses no nonce.
     pub rank: u64,
     pub is_ready: bool,
-    pub follows_gap: bool,
+    /// Whether it can win a reservation.
+    pub is_next_transfer: bool,
     pub needs_pairing: bool,
     /// Whether this node would have to keep it after an eviction.
     pub is_retained: bool,
 }
 
-/// The last transaction of a sender.
+impl Priority {
+    /// Returns the priority that evicts any transaction without a reservation.
+    pub fn to_highest(self) -> Self {
+        Self { rank: 0, ..self }
+    }
+}
+
+/// The last transaction of a sender, unless that has a reservation.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Victim {
     pub rank: u64,
@@ -33,7 +41,8 @@ pub(super) struct Victim {
 impl Victim {
     fn new(sender: Address, queue: &SenderQueue) -> Option<Self> {
         let rank = compute_rank(queue.account, queue.get_last_entry()?.nonce);
-        Some(Self { rank, sender, is_blocked: queue.count_blocked_entries() > 0 })
+        let is_reserved = queue.count_entries() == 1 && queue.has_reservation();
+        (!is_reserved).then(|| Self { rank, sender, is_blocked: queue.count_blocked_entries() > 0 })
     }
 }
 

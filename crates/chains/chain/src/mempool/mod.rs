@@ -15,6 +15,7 @@ mod query;
 mod rebroadcast;
 mod recipient_index;
 mod recovery_queue;
+mod reservation;
 mod selection;
 mod sender_queue;
 mod sharding;
@@ -205,7 +206,7 @@ impl Mempool {
         self.undone_count = undone_count.saturating_sub(changes.effective_count);
         let queue = self.recovery_queue.get_or_insert_default();
         queue.has_new_checkpoint |= changes.has_new_checkpoint;
-        queue.is_expiry_due |= self.pool.set_tip_height(dag.get_time(), dag.get_tip().height);
+        queue.is_expiry_due |= self.pool.set_tip(dag.get_time(), dag.get_tip());
         self.pool.remove_inapplicable_transactions(ledger, changes.get_addresses(), removed)?;
         let mut blocks = Vec::new();
         for hash in changes.undone_blocks.iter().rev() {

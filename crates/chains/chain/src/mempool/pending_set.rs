@@ -8,14 +8,15 @@ use std::{
     collections::BTreeMap,
 };
 
-use pawl_certificate::{Address, PublicKey};
+use pawl_certificate::{Address, Hash, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{
     client_queue::WaitingTransaction,
     eviction::{EvictionIndex, Priority, Victim},
     recipient_index::RecipientIndex,
-    sender_queue::{Entry, SenderQueue},
+    reservation::Reservations,
+    sender_queue::{Entry, SenderQueue, is_next_transfer},
 };
 use crate::{
     Action, Transaction,
@@ -73,15 +74,14 @@ pub(super) struct PendingSet {
     recipient_index_age: Cell<u32>,
     /// Exists from when the mempool is full until it is less than half full.
     eviction_index: Option<EvictionIndex>,
-    /// The best rank of the blocked transactions that were evicted lately.
-    evicted_rank: u64,
+    reservations: Reservations,
     /// A decaying maximum of the number of transactions, for which the hash tables keep capacity.
     peak_count: usize,
 }
 
 impl PendingSet {
     pub fn new(byte_limit: usize) -> Self {
-        Self { byte_limit, evicted_rank: u64::MAX, ..Self::default() }
+        Self { byte_limit, ..Self::default() }
     }
 
     pub fn count_transactions(&self) -> usize {
@@ -232,41 +232,80 @@ impl PendingSet {
         self.pairing_count >= MAX_PAIRING_TRANSACTIONS
     }
 
-    /// Returns whether a transaction with `priority` fits, if necessary after an eviction.
-    pub fn has_capacity(&self, priority: Priority) -> bool {
+    /// Returns whether `transaction` fits, if necessary after an eviction.
+    pub fn has_capacity(&self, transaction: &Transaction, priority: Priority) -> bool {
         let pairing_limit = MAX_PAIRING_TRANSACTIONS / if priority.is_ready { 1 } else { 2 }
             + if priority.rank == 0 { RESERVED_NONCELESS_TRANSACTIONS } else { 0 };
-        // Without this bound, a client's descending nonces would each evict another to the store.
-        let is_distant = priority.is_retained
-            && priority.follows_gap
-            && self.evicted_rank < u64::MAX
-            && priority.rank > self.evicted_rank / 2;
-        if is_distant || (priority.needs_pairing && self.pairing_count >= pairing_limit) {
+        if priority.needs_pairing && self.pairing_count >= pairing_limit {
             return false;
         }
-        !self.is_full() || self.find_victim(priority).is_some()
+        !self.is_outranked(priority)
+            || priority.is_next_transfer
+                && self.is_winner(transaction)
+                && !self.is_outranked(priority.to_highest())
+    }
+
+    /// Returns whether the mempool is full, and `priority` evicts nothing.
+    fn is_outranked(&self, priority: Priority) -> bool {
+        self.is_full() && self.find_victim(priority).is_none()
     }
 
     fn find_victim(&self, priority: Priority) -> Option<Victim> {
         self.eviction_index.as_ref()?.find_victim(priority, self.count_transactions())
     }
 
-    /// Removes the entry that a transaction with `priority` displaces, if the mempool is full.
-    pub fn evict_entry(&mut self, priority: Priority) -> Option<Entry> {
-        let victim = self.is_full().then(|| self.find_victim(priority))??;
-        if victim.is_blocked {
-            self.evicted_rank = self.evicted_rank.min(victim.rank);
-        }
-        let last = self.get_queue(&victim.sender.into())?.get_last_entry()?.transaction.clone();
-        self.remove(&last)
+    fn is_winner(&self, transfer: &Transaction) -> bool {
+        self.reservations.is_winner(transfer, self.get_max_entry_count())
     }
 
-    /// Lifts the restrictions of an overload that has ended, and frees unused memory. Called once
-    /// for each pivot tip.
-    pub fn adapt_to_load(&mut self) {
-        if 4 * self.byte_count < 3 * self.byte_limit {
-            self.evicted_rank = self.evicted_rank.saturating_mul(2);
+    /// Starts the draw of reservations for the pivot tip `tip_hash`.
+    pub fn start_draw(&mut self, tip_hash: &Hash) {
+        self.reservations.start_draw(tip_hash);
+    }
+
+    /// Protects `transfer`, which is pending and its sender's next, from eviction.
+    fn reserve_transfer(&mut self, transfer: &Transaction) {
+        self.reservations.record_winner(transfer);
+        let nonce = transfer.get_body().nonce;
+        self.update_queue((transfer.get_sender(), None), |queue| queue.reserved_nonce = nonce);
+    }
+
+    /// Adds a transaction for which [`Self::has_capacity`] holds, or that replaces a removed one. Its
+    /// nonce, if used, is at least that of `account`. Returns the entries that it evicts.
+    pub fn insert_with_eviction(
+        &mut self,
+        waiting: WaitingTransaction,
+        account: Account,
+        mut priority: Priority,
+    ) -> Vec<Entry> {
+        let transaction = &waiting.transaction;
+        let is_reserved =
+            priority.is_next_transfer && self.is_outranked(priority) && self.is_winner(transaction);
+        let reserved = is_reserved.then(|| transaction.clone());
+        if is_reserved {
+            priority = priority.to_highest();
         }
+        let mut evicted = Vec::new();
+        while self.is_full()
+            && let Some(victim) = self.find_victim(priority)
+        {
+            let queue = self.get_queue(&victim.sender.into()).expect("a victim has a queue");
+            let last = queue.get_last_entry().expect("no queue is empty").transaction.clone();
+            if is_next_transfer(queue.account, last.get_body()) && self.is_winner(&last) {
+                self.reserve_transfer(&last);
+                // The new transaction is admitted already, so it needs another victim of any rank.
+                priority = priority.to_highest();
+            } else {
+                evicted.extend(self.remove(&last));
+            }
+        }
+        self.insert(waiting, account, priority.is_retained);
+        reserved.inspect(|transfer| self.reserve_transfer(transfer));
+        evicted
+    }
+
+    /// Frees unused memory. Called once for each pivot tip.
+    pub fn adapt_to_load(&mut self) {
         if 2 * self.byte_count < self.byte_limit {
             self.eviction_index = None;
         }
@@ -299,7 +338,9 @@ impl PendingSet {
         }
         self.mined_count -= queue.mined_count;
         self.ready_count -= queue.count_ready_entries();
+        self.reservations.count -= u64::from(queue.has_reservation());
         let result = update(queue);
+        self.reservations.count += u64::from(queue.has_reservation());
         self.mined_count += queue.mined_count;
         self.ready_count += queue.count_ready_entries();
         if queue.get_last_entry().is_none() {
@@ -310,8 +351,7 @@ impl PendingSet {
         Some(result)
     }
 
-    /// Adds a transaction that conflicts with none and whose nonce, if used, is at least that of `account`.
-    pub fn insert(&mut self, waiting: WaitingTransaction, account: Account, is_retained: bool) {
+    fn insert(&mut self, waiting: WaitingTransaction, account: Account, is_retained: bool) {
         let transaction = waiting.transaction.clone();
         let body = transaction.get_body();
         let entry = Entry::new(waiting, self.next_sequence, is_retained);

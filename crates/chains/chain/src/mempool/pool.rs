@@ -6,7 +6,7 @@
 
 use std::{cell::RefCell, mem, sync::Arc, time::Duration};
 
-use pawl_certificate::{Address, Hash, PublicKey};
+use pawl_certificate::{Address, BlockId, Hash, PublicKey};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
@@ -166,12 +166,13 @@ impl Pool {
         let (body, queue) =
             (transaction.get_body(), self.pending.get_queue(&transaction.get_sender()));
         let usage = StorageUsage {
-            shared_row_limit: self.pending.get_max_entry_count(),
+            memory_row_count: self.pending.get_max_entry_count(),
             row_count: self.overflow_table.count_client_rows(),
             sender_count: self.overflow_table.count_client_rows_of(&body.sender)
                 + queue.map_or(0, |queue| queue.count_entries() as u64),
         };
-        usage.has_capacity(body, account)
+        let is_ready = queue.is_some_and(|queue| queue.is_ready_with(body));
+        usage.has_capacity(body, account, is_ready)
     }
 
     /// Returns `error`, unless it would tell a client that this node lacks a transaction that the
@@ -346,7 +347,7 @@ impl Pool {
         }
         let sender = Sender::load(&self.pending, ledger, &transaction.get_sender(), Some(account))?;
         let priority = sender.compute_priority(ledger, body, 0, true);
-        if conflicting.is_some() || self.pending.has_capacity(priority) {
+        if conflicting.is_some() || self.pending.has_capacity(transaction, priority) {
             self.insert_pending(waiting.clone(), account, priority)?;
             return Ok(Recovery::Inserted);
         }
@@ -362,12 +363,11 @@ impl Pool {
         account: Account,
         priority: Priority,
     ) -> StoreResult<()> {
-        while let Some(entry) = self.pending.evict_entry(priority) {
+        for entry in self.pending.insert_with_eviction(waiting, account, priority) {
             if entry.is_retained {
                 self.push_overflow(&entry.to_waiting())?;
             }
         }
-        self.pending.insert(waiting, account, priority.is_retained);
         Ok(())
     }
 
@@ -422,10 +422,10 @@ impl Pool {
         self.write_batch(batch)
     }
 
-    /// Records the height of the pivot tip, and returns whether a search for expired transactions
-    /// is due.
-    pub fn set_tip_height(&mut self, now: Duration, tip_height: u64) -> bool {
-        self.expiry.set_tip_height(now, tip_height)
+    /// Records the pivot tip, and returns whether a search for expired transactions is due.
+    pub fn set_tip(&mut self, now: Duration, tip: BlockId) -> bool {
+        self.pending.start_draw(&tip.hash);
+        self.expiry.set_tip_height(now, tip.height)
     }
 
     /// Moves transactions between memory and the overflow table. Called for each new pivot tip.

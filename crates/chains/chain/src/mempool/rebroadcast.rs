@@ -44,6 +44,10 @@ impl RebroadcastCursor {
             let stale = queue.iter_entries().enumerate().filter(|it| it.1.sequence < end_sequence);
             entries.extend(stale.map(|(index, entry)| {
                 let key = match index < ready_count {
+                    // No flood of a better rank keeps these from the draws of other nodes (rule L14).
+                    true if index == 0 && (entry.is_stored || queue.has_reservation()) => {
+                        (false, 0, entry.sequence)
+                    }
                     true => (false, compute_rank(queue.account, entry.nonce), entry.sequence),
                     false => (true, 0, entry.sequence.wrapping_sub(self.blocked_sequence)),
                 };

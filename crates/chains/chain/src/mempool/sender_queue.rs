@@ -3,18 +3,29 @@
 use std::cmp::Ordering;
 
 use super::{client_queue::WaitingTransaction, gap_buffer::GapBuffer};
-use crate::{Transaction, ledger::Account};
+use crate::{Transaction, TransactionBody, ledger::Account};
 
 /// A rank is a fixed-point number with this denominator.
 const RANK_SCALE: u64 = 1 << 24;
 
+/// Returns the weight of a sender, from 1 to 4,096. It grows with the balance, so that many cheap
+/// accounts do not outrank a funded one, but slowly, so that a rich account does not outrank all others.
+pub(super) fn compute_weight(account: Account) -> u64 {
+    u64::from(account.balance.0.max(1).ilog2() + 1).pow(2)
+}
+
 /// Returns the rank of a sender's transaction with `nonce`. A lower rank is mined first and evicted
-/// last. The weight grows with the balance, so that many cheap accounts do not outrank a funded
-/// one, but slowly, so that a rich account does not outrank all others. Rule L14.
+/// last. Rule L14.
 pub(super) fn compute_rank(account: Account, nonce: u64) -> u64 {
-    let bit_count = u64::from(account.balance.0.max(1).ilog2() + 1);
     let depth = nonce.saturating_sub(account.nonce).saturating_add(1);
-    depth.saturating_mul(RANK_SCALE) / bit_count.pow(2)
+    depth.saturating_mul(RANK_SCALE) / compute_weight(account)
+}
+
+/// Returns whether `body` is a transfer that takes effect if it is executed on `account`.
+pub(super) fn is_next_transfer(account: Account, body: &TransactionBody) -> bool {
+    body.nonce == account.nonce
+        && body.action.is_transfer()
+        && body.action.get_debit() <= account.balance
 }
 
 pub(super) struct Entry {
@@ -71,6 +82,8 @@ pub(super) struct SenderQueue {
     /// The number of entries that lock or unlock stake.
     pub stake_count: usize,
     pub mined_count: usize,
+    /// The nonce of the sender's last transfer that has won a reservation, or `u64::MAX`.
+    pub reserved_nonce: u64,
 }
 
 impl SenderQueue {
@@ -83,6 +96,7 @@ impl SenderQueue {
             total_debit: 0,
             stake_count: 0,
             mined_count: 0,
+            reserved_nonce: u64::MAX,
         }
     }
 
@@ -96,6 +110,16 @@ impl SenderQueue {
 
     pub fn get_last_entry(&self) -> Option<&Entry> {
         self.entries.get(self.entries.len().checked_sub(1)?)
+    }
+
+    /// Returns the sender's next transaction, if it is a funded transfer.
+    pub fn get_next_transfer(&self) -> Option<&Entry> {
+        self.entries.get(0).filter(|it| is_next_transfer(self.account, it.transaction.get_body()))
+    }
+
+    /// Returns whether the sender's next transfer has a reservation, and so is never evicted.
+    pub fn has_reservation(&self) -> bool {
+        self.reserved_nonce == self.account.nonce && self.get_next_transfer().is_some()
     }
 
     fn get_nonce_at(&self, index: usize) -> u64 {
@@ -164,6 +188,15 @@ impl SenderQueue {
             0 => consecutive_count,
             _ => consecutive_count.min(1),
         }
+    }
+
+    /// Returns whether `body` is certain to take effect after the entries below its nonce.
+    pub fn is_ready_with(&self, body: &TransactionBody) -> bool {
+        let debit = if body.nonce < self.next_nonce { 0 } else { body.action.get_debit().0 };
+        body.nonce <= self.next_nonce
+            && self.stake_count == 0
+            && body.action.is_transfer()
+            && self.total_debit + u128::from(debit) <= self.account.balance.0.into()
     }
 
     /// If there are any, the last entry is one of them.

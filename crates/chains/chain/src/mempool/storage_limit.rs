@@ -1,22 +1,27 @@
 //! Bounds the disk that clients' transactions take. Rule L14.
 //!
-//! An acknowledged transaction never expires, and one that is ready can become blocked for good if
-//! another node admits a conflicting one. So the limit counts both kinds, at admission.
+//! An acknowledged transaction never expires, and a ready one becomes blocked for good if a conflicting
+//! one takes its funds. So each sender has an allowance, which halves as the overflow table grows. Only
+//! ready transactions can grow the table to where the allowance for ready ones starts to fall.
 
+use super::sender_queue::compute_weight;
 use crate::{TransactionBody, ledger::Account};
 
-/// One sender leaves one part in this many of the shared rows to the others. The rest exceeds what
-/// memory holds, so a sender alone can fill that.
-const RESERVE_DIVISOR: u64 = 4;
-/// Beyond the shared rows, a funded sender may use this many next nonces, and one more per used nonce,
-/// up to that reserve.
-const MIN_NONCE_WINDOW: u64 = 16;
-/// Those windows close at this multiple of the shared rows.
-const MAX_ROW_FACTOR: u64 = 8;
+/// The allowance for a kind of transaction. The unit of rows is [`StorageUsage::memory_row_count`].
+struct Schedule {
+    /// The rows from which the allowance falls.
+    start: u64,
+    halvings_per_unit: u64,
+}
+
+/// With the default limit, an allowance is 0 after at most 30 halvings. Blocked transactions thus reach
+/// less than 2 units, and memory holds less than one more.
+const BLOCKED_SCHEDULE: Schedule = Schedule { start: 0, halvings_per_unit: 16 };
+const READY_SCHEDULE: Schedule = Schedule { start: 3, halvings_per_unit: 6 };
 
 pub(super) struct StorageUsage {
-    /// The rows that any sender may use.
-    pub shared_row_limit: u64,
+    /// An upper bound on the transactions in memory.
+    pub memory_row_count: u64,
     /// The rows of the overflow table that hold clients' transactions.
     pub row_count: u64,
     /// The sender's transactions in those rows and in memory.
@@ -25,17 +30,22 @@ pub(super) struct StorageUsage {
 
 impl StorageUsage {
     /// Returns whether a client's `body`, whose sender has `account` in the latest state, may be stored.
-    pub fn has_capacity(&self, body: &TransactionBody, account: Account) -> bool {
+    pub fn has_capacity(&self, body: &TransactionBody, account: Account, is_ready: bool) -> bool {
         // Such a transaction takes effect or fails, because only its own nonce can take its funds.
         let is_next = body.nonce == account.nonce && body.action.get_debit() <= account.balance;
-        let reserve = self.shared_row_limit / RESERVE_DIVISOR;
-        let window = MIN_NONCE_WINDOW + account.nonce.min(reserve);
-        let is_in_window = account.balance.0 > 0 && body.nonce < account.nonce + window;
+        let schedule = if is_ready { READY_SCHEDULE } else { BLOCKED_SCHEDULE };
         !body.action.uses_nonce()
             || body.nonce < account.nonce
             || is_next
-            || (self.row_count < self.shared_row_limit
-                && self.sender_count < self.shared_row_limit - reserve)
-            || (is_in_window && self.row_count < MAX_ROW_FACTOR * self.shared_row_limit)
+            || self.sender_count < self.compute_allowance(schedule, account)
+    }
+
+    fn compute_allowance(&self, schedule: Schedule, account: Account) -> u64 {
+        let unit = self.memory_row_count.max(1);
+        // It exceeds the transfers that memory holds, so one sender can fill that.
+        let max_allowance = unit - unit / 4;
+        let excess_count = self.row_count.saturating_sub(schedule.start * unit);
+        let halving_count = (excess_count * schedule.halvings_per_unit / unit).min(63);
+        max_allowance.min((max_allowance * compute_weight(account)) >> halving_count)
     }
 }

@@ -1,5 +1,7 @@
 //! An acknowledged transaction that can take effect is mined, by whichever path it returns.
 
+use std::ops::Range;
+
 use pawl_chain::{Transaction, mempool::*};
 use pawl_store::Table;
 
@@ -121,7 +123,10 @@ fn catching_up_expires_no_transaction() {
 /// Returns the node and the evicted transfers of that account, with the nonces 0 to 2.
 fn create_node_with_evictions() -> (Node, Vec<Transaction>) {
     let mut node = Node::new(SMALL_LIMITS);
-    node.extend(node.chain_id, 1, &[node.sign_transfer(0, 0, 50, 15)]);
+    let funding = [node.sign_transfer(0, 0, 50, 15), node.sign_transfer(0, 1, 51, 1)];
+    node.extend(node.chain_id, 1, &funding);
+    // This transfer has the worst rank, and so gets the only reservation.
+    node.submit_batch(&[node.sign_transfer(51, 0, 0, 1)], Origin::Peer);
     let evicted = Vec::from_iter((0..3).map(|nonce| node.sign_transfer(50, nonce, 0, 1)));
     node.submit_batch(&evicted, Origin::Client);
     let others = (0..8).map(|index| node.sign_transfer(1 + index % 4, index / 4, 0, 1));
@@ -233,10 +238,10 @@ fn transfers_that_become_blocked_have_bounded_storage() {
         node.finalize_tip();
     }
     let row_count = node.count_rows(Table::OverflowTransactions);
-    assert!(row_count <= 40_000 / 350 + 12 * 16, "{row_count} stored rows exceed the limit");
+    assert!(row_count <= 5 * 114, "{row_count} stored rows exceed the limit");
 }
 
-/// Gives the overflow table 114 shared rows, of which one sender may hold 86.
+/// The unit of the overflow table's limits is 114 rows, and one sender may have 86 transactions.
 const STORAGE_LIMITS: Limits = Limits { mempool_bytes: 40_000, ..SMALL_LIMITS };
 
 /// Passes the balance of account 1 through `sender_count` new accounts. Before a block takes the funds
@@ -273,8 +278,7 @@ fn stranded_transfers_of_any_number_of_accounts_are_bounded_and_never_lost() {
         let mut node = Node::new(STORAGE_LIMITS);
         let mut stranded = strand_transfers(&mut node, 120, is_relayed_first);
         stranded.retain(|transfer| transfer.get_body().nonce > 0);
-        // The limit of the overflow table, and the transfers that were in memory when it was reached.
-        assert!((8 * 114..=9 * 114).contains(&stranded.len()), "{} transfers", stranded.len());
+        assert!((3 * 114..=8 * 114).contains(&stranded.len()), "{} transfers", stranded.len());
         let payment = node.sign_transfer(2, 0, 3, 1);
         assert_eq!(node.submit(&payment), Ok(Admission::Added));
         assert_eq!(node.mine(), [payment]);
@@ -299,17 +303,44 @@ fn one_account_leaves_the_storage_for_blocked_transfers_to_the_others() {
     assert_eq!(node.mine(), transfers);
 }
 
-#[test]
-fn window_of_a_sender_grows_with_its_used_nonces_while_the_shared_rows_are_full() {
-    let mut node = Node::new(STORAGE_LIMITS);
-    strand_transfers(&mut node, 20, false);
-    let mut first_nonce = 0;
-    for expected_count in [16, 32, 44, 44] {
-        let nonces = first_nonce..first_nonce + 50;
-        let transfers = Vec::from_iter(nonces.map(|nonce| node.sign_transfer(2, nonce, 3, 1)));
-        let results = node.submit_batch(&transfers, Origin::Client);
-        assert_eq!(results.iter().filter(|it| it.is_ok()).count(), expected_count);
-        first_nonce += expected_count as u64;
-        while !node.mine().is_empty() {}
+/// Submits transfers behind a gap from each of `senders`, in rounds of nonces that evict the previous ones.
+fn submit_blocked_flood(node: &mut Node, senders: Range<u64>) {
+    let nonce = node.get_next_nonce(1);
+    let funding = (nonce..).zip(senders.clone()).map(|(n, to)| node.sign_transfer(1, n, to, 8));
+    node.extend(node.dag.get_tip().hash, 1, &Vec::from_iter(funding));
+    for (sender, round) in
+        senders.flat_map(|sender| [(sender, 2 * sender), (sender, 2 * sender + 1)])
+    {
+        let nonces = (0..60).map(|offset| 1_000_000 - 100 * round + offset);
+        let transfers = Vec::from_iter(nonces.map(|nonce| node.sign_transfer(sender, nonce, 3, 0)));
+        node.submit_batch(&transfers, Origin::Client);
     }
+}
+
+/// Returns how many of the first 60 transfers of account 2 are acknowledged, and checks that they are mined.
+fn count_ready_admissions(node: &mut Node) -> usize {
+    let transfers = Vec::from_iter((0..60).map(|nonce| node.sign_transfer(2, nonce, 3, 1)));
+    let results = node.submit_batch(&transfers, Origin::Client);
+    let count = results.iter().filter(|it| it.is_ok()).count();
+    assert_eq!(Vec::from_iter((0..4).flat_map(|_| node.mine())), transfers[..count]);
+    count
+}
+
+#[test]
+fn blocked_transfers_of_any_number_of_accounts_leave_the_storage_to_ready_ones() {
+    for sender_count in [2, 100] {
+        let mut node = Node::new(STORAGE_LIMITS);
+        submit_blocked_flood(&mut node, 100..100 + sender_count);
+        node.restart();
+        let row_count = node.count_rows(Table::OverflowTransactions);
+        assert!((40..2 * 114).contains(&row_count), "{row_count} rows");
+        assert_eq!(count_ready_admissions(&mut node), 60, "{sender_count} senders");
+    }
+}
+
+#[test]
+fn transfers_that_double_spends_have_stranded_leave_the_storage_to_ready_ones() {
+    let mut node = Node::new(STORAGE_LIMITS);
+    assert_eq!(strand_transfers(&mut node, 20, false).len(), 400);
+    assert_eq!(count_ready_admissions(&mut node), 60);
 }

@@ -47,7 +47,9 @@ fn flood_neither_refuses_nor_evicts_the_transfers_of_a_funded_sender() {
     for flood in floods {
         for origin in [Origin::Client, Origin::Peer] {
             let mut node = create_node();
-            assert_eq!(submit_all(&mut node, &flood, origin).len() as u64, CAPACITY);
+            // The winners of reservations replace others.
+            let added_count = submit_all(&mut node, &flood, origin).len() as u64;
+            assert!((CAPACITY..CAPACITY + CAPACITY / 8).contains(&added_count), "{added_count}");
             let transfers = sign_transfers(&node, 1, [1, 0].into_iter().chain(2..10));
             assert_eq!(submit_all(&mut node, &transfers, origin), transfers);
             submit_all(&mut node, &flood, origin);
