@@ -18,6 +18,10 @@ const FRAME: Duration = Duration::from_micros(10);
 const FRAME_BYTE: Duration = Duration::from_nanos(10);
 /// A client's transaction in the RPC server.
 pub(crate) const SUBMISSION: Duration = Duration::from_micros(8);
+/// The same for one of hundreds in a call.
+pub(crate) const BATCHED_SUBMISSION: Duration = Duration::from_nanos(2000);
+/// The engine's check of a client's transaction against its limits.
+pub(crate) const LOAD_CHECK: Duration = Duration::from_nanos(500);
 /// A new transaction's admission, selection and execution. Its `Verification` states its own cost.
 pub(crate) const TRANSACTION: Duration = Duration::from_micros(10);
 /// One transaction or block that the inclusion rules visit in a step, with its share of the mempool's scan.

@@ -40,6 +40,7 @@ mod scenario;
 mod shared_bls;
 mod signer_faults;
 mod simulation;
+mod sustained_flood;
 mod vote_loss;
 
 pub use action::{Action, DiskFault, DiskFaultKind, Medium, Trigger};
@@ -52,5 +53,6 @@ pub use outcome::{Counters, Outcome};
 pub use overload::{Overload, OverloadResult};
 pub use scenario::{Scale, Scenario};
 pub use signer_faults::{Outage, SignerFaults};
-pub use simulation::{BuiltinChain, Simulation};
+pub use simulation::{BuiltinChain, Flood, Simulation};
+pub use sustained_flood::{SustainedFlood, SustainedFloodResult};
 pub use vote_loss::{VoteLoss, VoteStep};

@@ -17,13 +17,13 @@ use pawl_signer::create_registration;
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Simulation, Task, setup::get_stake_account};
+use super::{Simulation, Task, flood::FIRST_FLOOD_REQUEST, setup::get_stake_account};
 use crate::{Role, Trigger, cost, input_queue::Turn};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The error holds the node's retry hint, if it gave one.
-type Answer = Result<(), Option<Duration>>;
+pub(super) type Answer = Result<(), Option<Duration>>;
 
 pub(super) struct Request {
     pub transaction: Transaction,
@@ -38,7 +38,7 @@ pub(super) struct Request {
 }
 
 pub(super) struct Clients {
-    accounts: Vec<AccountKey>,
+    pub accounts: Vec<AccountKey>,
     nonces: Vec<u64>,
     pub requests: Vec<Request>,
     /// The `lock_stake` requests that are not final.
@@ -197,6 +197,7 @@ impl Simulation {
 
     /// Fails the unanswered requests of a process that has ended.
     pub(super) fn fail_requests(&mut self, node: usize, queued_requests: Vec<usize>) {
+        self.chain.flood.handle_stop(node);
         let submitted =
             mem::take(&mut self.chain.clients.submissions[node]).into_values().flatten();
         for request in submitted.chain(queued_requests) {
@@ -205,10 +206,17 @@ impl Simulation {
     }
 
     pub(super) fn deliver_requests(&mut self, node: usize, requests: &[usize]) {
-        let transactions =
-            Vec::from_iter(requests.iter().map(|&index| self.chain.clients.get_transaction(index)));
-        self.nodes[node].meter.add_cost(cost::SUBMISSION, transactions.len());
-        self.charge_transactions(node, &transactions);
+        let mut transactions = Vec::with_capacity(requests.len());
+        for &index in requests {
+            if index >= FIRST_FLOOD_REQUEST {
+                transactions.push(self.chain.flood.get_transaction(index));
+                self.nodes[node].meter.add_cost(cost::LOAD_CHECK, 1);
+            } else {
+                transactions.push(self.chain.clients.get_transaction(index));
+                self.nodes[node].meter.add_cost(cost::SUBMISSION, 1);
+                self.charge_transactions(node, &transactions[transactions.len() - 1..]);
+            }
+        }
         let reading = self.nodes[node].read_clock(self.now);
         let engine = self.nodes[node].get_engine().expect("only a running process has turns");
         let result = engine.submit_transactions(reading, &transactions);
@@ -243,6 +251,9 @@ impl Simulation {
 
     /// Records the answer of `node`, or its failure to answer, and schedules the retry.
     pub(super) fn finish_request(&mut self, index: usize, node: usize, answer: Answer) {
+        if index >= FIRST_FLOOD_REQUEST {
+            return self.finish_flood_request(index, node, answer);
+        }
         let is_accepted = answer.is_ok();
         if is_accepted {
             self.nodes[node].disk.lock_state().count_trigger(Trigger::Acceptance);

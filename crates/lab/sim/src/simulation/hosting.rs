@@ -61,6 +61,7 @@ impl SimulatedChain for BuiltinChain {
         match task {
             Task::CreateDeposit { generation } => simulation.continue_traffic(generation),
             Task::Submit { request } => simulation.submit_request(request),
+            Task::ContinueFlood => simulation.continue_flood(),
         }
     }
 

@@ -6,6 +6,7 @@ mod clients;
 mod consumers;
 mod corruption;
 mod faults;
+mod flood;
 mod freshness;
 mod healing;
 mod hosting;
@@ -16,6 +17,7 @@ mod stake_checks;
 
 use std::{io::Write, sync::Arc, time::Duration};
 
+pub use flood::Flood;
 use pawl_chain::Genesis;
 use pawl_engine::Engine;
 use pawl_observer::NodeObserver;
@@ -34,6 +36,7 @@ pub enum Task {
     Submit {
         request: usize,
     },
+    ContinueFlood,
 }
 
 /// The clients, the budget of faulty seats and the checkers of a [`Simulation`].
@@ -42,6 +45,7 @@ pub struct BuiltinChain {
     /// One for each node.
     observers: Vec<NodeObserver>,
     clients: clients::Clients,
+    flood: flood::FloodState,
     consumers: Vec<consumers::Consumer>,
     budget: budget::Budget,
     recorder: Recorder,

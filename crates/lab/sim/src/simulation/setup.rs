@@ -80,6 +80,7 @@ impl Simulation {
             let chain = BuiltinChain {
                 observers: nodes.iter().enumerate().map(create_observer).collect(),
                 clients: Clients::new(accounts, nodes.len(), ChaCha8Rng::from_rng(rng)),
+                flood: Default::default(),
                 consumers: config
                     .traffic
                     .consumer_nodes
