@@ -1,6 +1,6 @@
 //! The `pawl` command line. Each subcommand has one module in `commands`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 use pawl_client::SecretUrl;
@@ -18,6 +18,10 @@ mod work_chain;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    /// The Bitcoin-family chain, if it is not built in: its profile, or a genesis file that has one
+    #[arg(long, global = true, value_name = "FILE", env = "PAWL_PROFILE")]
+    #[arg(help_heading = "Other chains")]
+    profile: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -45,6 +49,8 @@ enum Command {
     Stake(commands::stake::Arguments),
     /// Build the genesis file of a network from public data
     Genesis(commands::genesis::Arguments),
+    /// Print and check the profile that describes a Bitcoin-family chain
+    Profile(commands::profile::Arguments),
     /// Describe a change of the protocol version or the parameters, for signers to approve
     Change(commands::change::Arguments),
     /// Create, run, load and attack test networks
@@ -82,7 +88,8 @@ fn main() -> ExitCode {
         }
         Err(help) => help.exit(),
     };
-    let result = match arguments.command {
+    let selection = arguments.profile.as_deref().map_or(Ok(()), commands::profile::select_network);
+    let result = selection.and_then(|()| match arguments.command {
         #[cfg(feature = "lab")]
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Node(arguments) => commands::node::run(arguments),
@@ -95,12 +102,13 @@ fn main() -> ExitCode {
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Stake(arguments) => commands::stake::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
+        Command::Profile(arguments) => commands::profile::run(arguments),
         Command::Change(arguments) => commands::change::run(arguments),
         #[cfg(feature = "lab")]
         Command::Testnet(arguments) => commands::testnet::run(arguments),
         #[cfg(feature = "lab")]
         Command::Simulate(arguments) => commands::simulate::run(arguments),
-    };
+    });
     let exit_code = result.unwrap_or_else(|error| {
         report_error(&error);
         account::Failure::get_exit_code(&error)

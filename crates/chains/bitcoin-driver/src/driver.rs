@@ -368,6 +368,15 @@ impl NodeLink {
             PeerConnection::begin_handshake(peer_address, self.network, &self.user_agent).await;
         result.map_err(|error| {
             CallError::Misconfigured(match error.kind() {
+                BrokenPipe | ConnectionReset | UnexpectedEof
+                    if matches!(self.network, Network::Custom(_)) =>
+                {
+                    format!(
+                        "{client} closes pawl's connection to peer_address {peer_address}; check node.magic and \
+                         node.peer_protocol_version of the profile with `pawl profile check`, raise the node's \
+                         -maxconnections, and set -whitelist=noban@"
+                    )
+                }
                 BrokenPipe | ConnectionReset | UnexpectedEof => format!(
                     "{client} closes pawl's connection to peer_address {peer_address}; it has no free inbound \
                      slot, or has banned pawl; raise its -maxconnections, and set -whitelist=noban@"

@@ -8,6 +8,7 @@ mod large_blocks;
 mod mempool;
 mod node_check;
 mod peer_connection;
+mod profile_check;
 mod requests;
 mod rpc_client;
 mod rpc_methods;
@@ -15,8 +16,8 @@ mod supervision;
 mod wallets;
 
 pub use driver::{Driver, NodeEndpoint, SetupError};
-pub use node_check::identify_network;
 pub use peer_connection::{Announcement, PeerConnection};
+pub use profile_check::{check_peer_fields, check_profile, identify_network};
 pub use requests::{NodeHash, execute_request, get_template_rules, get_tip, has_active_block};
 pub use rpc_client::{CallError, Credentials, RpcClient};
 pub use rpc_methods::{RPC_METHODS, WALLET_RPC_METHODS, iter_rpc_methods};

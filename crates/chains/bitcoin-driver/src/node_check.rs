@@ -12,12 +12,12 @@ use serde::{Deserialize, de::IgnoredAny};
 use tokio::time::sleep;
 
 use crate::{
-    CallError, NodeHash, RpcClient, requests::HexBytes, rpc_methods::list_forbidden_methods,
+    CallError, NodeHash, RpcClient,
+    profile_check::{check_chain_fields, identify_built_in_network},
+    requests::HexBytes,
+    rpc_methods::list_forbidden_methods,
 };
 
-/// 0.21.5.6. The block hash does not cover all of an MWEB input, and 0.21.2 hangs for good on a copy of a block
-/// in which one is altered. Only the node has the state that tells such a copy from the original.
-const MIN_LITECOIN_VERSION: u32 = 210_506;
 /// A node sends its `verack` just before it records the peer's user agent.
 const PEER_LOOKUP_ATTEMPT_COUNT: u32 = 40;
 const PEER_LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
@@ -135,24 +135,17 @@ impl CheckedNode<'_> {
     }
 }
 
-fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), CallError> {
+pub(crate) fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), CallError> {
     if condition { Ok(()) } else { Err(CallError::Misconfigured(describe())) }
-}
-
-/// Returns the network whose genesis block the node has.
-pub async fn identify_network(client: &RpcClient) -> Result<Network, CallError> {
-    let NodeHash(hash) = client.call("getblockhash", [0]).await?;
-    Network::ALL.into_iter().find(|network| network.get_genesis_hash() == hash).ok_or_else(|| {
-        CallError::Misconfigured(format!(
-            "{client} is on an unsupported network, whose block 0 is {hash}"
-        ))
-    })
 }
 
 async fn check_network(
     &CheckedNode { client, network, .. }: &CheckedNode<'_>,
 ) -> Result<(), CallError> {
-    let actual = identify_network(client).await?;
+    if matches!(network, Network::Custom(_)) {
+        return check_chain_fields(client, network.get_profile()).await;
+    }
+    let actual = identify_built_in_network(client).await?;
     require(actual == network, || {
         format!("{client} is on the network {actual}, but genesis_file is for {network}")
     })
@@ -174,18 +167,16 @@ async fn check_version(
     &CheckedNode { client, network, .. }: &CheckedNode<'_>,
 ) -> Result<(), CallError> {
     let NetworkInfo { version, .. } = client.call("getnetworkinfo", ()).await?;
-    require(is_version_supported(network, version), || {
-        format!(
+    let min_version = network.get_profile().node.min_version;
+    require(version >= min_version, || match network {
+        Network::Custom(_) => format!(
+            "{client} has version {version}, but node.min_version of the profile {network} is {min_version}"
+        ),
+        _ => format!(
             "{client} has version {version}, which an altered MWEB block or an invalidation can stall; on \
-             {network}, upgrade it to Litecoin Core 0.21.5.6 ({MIN_LITECOIN_VERSION}) or later"
-        )
+             {network}, upgrade it to Litecoin Core 0.21.5.6 ({min_version}) or later"
+        ),
     })
-}
-
-/// A regtest chain accepts any version, such as Debian's.
-fn is_version_supported(network: Network, version: u32) -> bool {
-    !matches!(network, Network::Litecoin | Network::LitecoinTestnet)
-        || version >= MIN_LITECOIN_VERSION
 }
 
 /// Fails while the node reindexes. It would write a submitted block over those that it has yet to read.
@@ -267,8 +258,7 @@ async fn check_isolation(
 async fn check_public_peers(
     &CheckedNode { client, network, user_agent, .. }: &CheckedNode<'_>,
 ) -> Result<(), CallError> {
-    let is_regtest = matches!(network, Network::LitecoinRegtest | Network::BitcoinRegtest);
-    require(is_regtest || !list_other_peers(client, user_agent).await?.is_empty(), || {
+    require(network.is_regtest() || !list_other_peers(client, user_agent).await?.is_empty(), || {
         format!(
             "{client} has no peer but pawl, so it does not follow the public network; remove -connect=0"
         )
@@ -329,17 +319,4 @@ pub(crate) async fn find_own_peer(
         sleep(PEER_LOOKUP_INTERVAL).await;
     }
     Err(CallError::Misconfigured(format!("peer_address belongs to another node than {client}")))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn public_litecoin_network_needs_the_minimum_version() {
-        for (version, expected) in [(MIN_LITECOIN_VERSION - 1, false), (MIN_LITECOIN_VERSION, true)]
-        {
-            assert_eq!(is_version_supported(Network::Litecoin, version), expected);
-        }
-    }
 }

@@ -26,8 +26,6 @@ use tokio::{
 use crate::supervision::{Activity, CHECK_INTERVAL};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Predates compact blocks, so the node announces each block with an `inv`.
-const PEER_PROTOCOL_VERSION: u32 = 70012;
 const HEADER_BYTES: usize = 24;
 const COMMAND_RANGE: std::ops::Range<usize> = 4..16;
 const LENGTH_RANGE: std::ops::Range<usize> = 16..20;
@@ -57,16 +55,6 @@ pub struct PeerConnection {
     is_pinging: bool,
     /// Records each received message.
     pub(crate) activity: Activity,
-}
-
-fn get_magic(network: Network) -> Magic {
-    match network {
-        Network::Litecoin => Magic::from_bytes([0xfb, 0xc0, 0xb6, 0xdb]),
-        Network::LitecoinTestnet => Magic::from_bytes([0xfd, 0xd2, 0xc8, 0xf1]),
-        Network::Bitcoin => Magic::BITCOIN,
-        Network::BitcoinTestnet4 => Magic::TESTNET4,
-        Network::LitecoinRegtest | Network::BitcoinRegtest => Magic::REGTEST,
-    }
 }
 
 impl PeerConnection {
@@ -99,10 +87,11 @@ impl PeerConnection {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             stream.set_nodelay(true)?;
-            let mut connection = Self::new(stream, get_magic(network));
+            let profile = &network.get_profile().node;
+            let mut connection = Self::new(stream, Magic::from_bytes(profile.magic));
             let endpoint = Address::new(&address, ServiceFlags::NONE);
             let version = VersionMessage {
-                version: PEER_PROTOCOL_VERSION,
+                version: profile.peer_protocol_version,
                 // The node requests no block from a peer that offers no service.
                 services: ServiceFlags::NONE,
                 timestamp: std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64,

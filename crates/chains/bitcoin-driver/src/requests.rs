@@ -15,6 +15,7 @@ use crate::{
     invalidation::invalidate_descendants,
     mempool::{admit_transactions, list_mempool, verify_submissions},
     node_check::check_block_size,
+    profile_check::find_template_rules_error,
 };
 
 /// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block.
@@ -58,8 +59,8 @@ impl From<HexBytes> for Arc<[u8]> {
 }
 
 /// Returns the `rules` that `getblocktemplate` requires.
-pub fn get_template_rules(network: Network) -> &'static [&'static str] {
-    if network.is_litecoin() { &["segwit", "mweb"] } else { &["segwit"] }
+pub fn get_template_rules(network: Network) -> &'static [String] {
+    &network.get_profile().node.template_rules
 }
 
 /// The part of the result of [`TIP_METHOD`] that names the tip.
@@ -368,6 +369,9 @@ async fn get_template(client: &RpcClient, network: Network) -> Result<Option<Tem
     }
     let request = json!({ "rules": get_template_rules(network) });
     let mut template: BlockTemplate = match client.call("getblocktemplate", [request]).await {
+        Err(error @ CallError::Refused { .. }) if matches!(network, Network::Custom(_)) => {
+            return find_template_rules_error(client, &error).map_or(Ok(None), Err);
+        }
         Err(CallError::Refused { .. }) => return Ok(None),
         result => result?,
     };

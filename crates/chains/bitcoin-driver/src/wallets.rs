@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pawl_bitcoin::Network;
+use pawl_bitcoin::{ExtendedKeyPrefix, Network};
 use pawl_certificate::Hash;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -87,9 +87,9 @@ impl WalletState {
         let Some((hash, _)) = self.lost_counts.iter().find(|(_, count)| is_due(**count)) else {
             return Ok(());
         };
-        let descriptor = match network {
-            Network::Litecoin | Network::Bitcoin => MAINNET_DESCRIPTOR,
-            _ => TESTNET_DESCRIPTOR,
+        let descriptor = match network.get_profile().node.extended_key_prefix {
+            ExtendedKeyPrefix::Xpub => MAINNET_DESCRIPTOR,
+            ExtendedKeyPrefix::Tpub => TESTNET_DESCRIPTOR,
         };
         let requests = json!([{ "desc": descriptor, "timestamp": "now" }]);
         let refusal = match wallet.call::<Value>("importmulti", [requests]).await {

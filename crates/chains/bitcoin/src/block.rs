@@ -9,7 +9,7 @@ use bitcoin::{
     hashes::{Hash as _, sha256d},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_bitcoin_types::{Network, convert_hash};
+use pawl_bitcoin_types::{Network, WorkHash, convert_hash};
 use pawl_certificate::Hash;
 
 use crate::mweb::{list_block_inputs, list_kernel_hashes};
@@ -38,15 +38,24 @@ impl RawHeader {
         convert_hash(sha256d::Hash::from_slice(&self.0[4..36]).expect("a hash has 32 bytes"))
     }
 
-    /// Returns the hash that the proof of work of `network` compares with the target.
-    pub fn compute_work_hash(&self, network: Network) -> BlockHash {
-        if !network.is_litecoin() {
-            return self.decode().block_hash();
+    /// Returns the hash that the proof of work of `network` compares with the target, if pawl has that function.
+    pub fn compute_work_hash(&self, network: Network) -> Option<BlockHash> {
+        match network.get_profile().work_hash {
+            WorkHash::Sha256d => Some(self.decode().block_hash()),
+            WorkHash::Scrypt => {
+                let parameters = scrypt::Params::new(10, 1, 1).expect("the parameters are valid");
+                let mut digest = [0; 32];
+                scrypt::scrypt(&self.0, &self.0, &parameters, &mut digest)
+                    .expect("the length is valid");
+                Some(BlockHash::from_byte_array(digest))
+            }
+            WorkHash::Other => None,
         }
-        let parameters = scrypt::Params::new(10, 1, 1).expect("Litecoin's parameters are valid");
-        let mut digest = [0; 32];
-        scrypt::scrypt(&self.0, &self.0, &parameters, &mut digest).expect("the length is valid");
-        BlockHash::from_byte_array(digest)
+    }
+
+    /// Returns whether pawl can verify the header's proof of work, and it meets the header's own target.
+    pub fn has_verified_work(&self, network: Network) -> bool {
+        self.compute_work_hash(network).is_some_and(|hash| self.decode().target().is_met_by(hash))
     }
 
     pub fn decode(&self) -> bitcoin::block::Header {

@@ -8,8 +8,8 @@ use std::{
 
 use borsh::BorshSerialize;
 use pawl_certificate::{
-    Amount, BlockId, Hash, PROTOCOL_VERSION, Parameters, Receipt, SignatureScheme, StakeEntry,
-    StakeRegistration, StakeTable, hash_value,
+    Amount, BlockId, Hash, PROTOCOL_VERSION, Parameters, ProtocolVersion, Receipt, SignatureScheme,
+    StakeEntry, StakeRegistration, StakeTable, hash_value,
 };
 use pawl_gadget::{EngineError, GadgetGenesis};
 use serde::{Deserialize, Serialize};
@@ -112,6 +112,12 @@ impl BitcoinGenesis {
                 format!("{version} is outside the range {MIN_VERSION} to {PROTOCOL_VERSION}");
             return Err(create_error("version", reason));
         }
+        if matches!(self.work_chain, Network::Custom(_))
+            && !ProtocolVersion(*version).has_chain_profiles()
+        {
+            let reason = format!("a profile needs version 5, not {version}");
+            return Err(create_error("work_chain", reason));
+        }
         if name.trim() != name
             || name.chars().any(char::is_control)
             || !(1..=MAX_NAME_BYTES).contains(&name.len())
@@ -213,6 +219,26 @@ pub(crate) mod tests {
             Vec::from_iter(entries.iter().map(|it| it.amount.0)),
             [2 * genesis.stakes[0].amount.0]
         );
+    }
+
+    #[test]
+    fn chain_id_covers_the_profile_which_needs_version_5() {
+        let profile =
+            crate::Profile { name: "fork".into(), ..Network::Litecoin.get_profile().clone() };
+        let work_chain = Network::from_profile(profile).unwrap();
+        let (built_in, mut fork) =
+            (create_genesis(), BitcoinGenesis { work_chain, ..create_genesis() });
+        assert_eq!(fork.validate(), Ok(()));
+        for genesis in [&built_in, &fork] {
+            let network =
+                Network::from_chain_id_preimage(&genesis.encode_chain_id_preimage()).unwrap();
+            assert_eq!(
+                pawl_certificate::encode(&network),
+                pawl_certificate::encode(&genesis.work_chain)
+            );
+        }
+        fork.version = 4;
+        assert!(fork.validate().unwrap_err().to_string().contains("work_chain"));
     }
 
     #[test]

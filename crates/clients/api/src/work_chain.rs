@@ -69,6 +69,14 @@ define_methods! {
 pub struct WorkChainInfo {
     /// Such as `litecoin` or `bitcoin-regtest`.
     pub network: String,
+    /// Identifies the profile of a network that is not built in.
+    #[serde(default)]
+    pub profile_hash: Option<Hash>,
+    /// The symbol of 10^8 of the smallest unit, such as `LTC`.
+    #[serde(default)]
+    pub unit: String,
+    #[serde(default)]
+    pub has_mweb: bool,
     pub anchor_hash: Hash,
     pub anchor_height: u64,
     /// The height of each node's tip. Null unless that node is configured and connected.

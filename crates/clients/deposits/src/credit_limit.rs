@@ -120,7 +120,7 @@ impl CreditLimit {
         if *self != Self::Undecided {
             return Ok(());
         }
-        let mut public_networks = Network::ALL.into_iter().filter(|it| !it.is_regtest());
+        let mut public_networks = Network::list_known().iter().filter(|it| !it.is_regtest());
         if let Some(network) = public_networks.find(|it| network_names.contains(&it.to_string())) {
             bail!(
                 "a new database on {network} needs --max-unconfirmed-amount: how much it may credit that a \

@@ -13,7 +13,7 @@ pub(crate) const BUILT_IN_NETWORK_NAME: &str = "built-in";
 pub(crate) struct UnconfirmedNetwork;
 
 pub(crate) fn find_network(name: &str) -> Option<Network> {
-    Network::ALL.into_iter().find(|it| it.to_string() == name)
+    Network::find_by_name(name)
 }
 
 /// Fails unless the text of each of `addresses` is of the network `name`.

@@ -7,6 +7,7 @@ use pawl_api::{
     methods::{GetCheckpoints, GetStatus, Method},
     work_chain::GetWorkChain,
 };
+use pawl_bitcoin_types::Network;
 use pawl_certificate::{Bls, Certificate, Committee, HandoffProof, Hash};
 use pawl_client::{
     ChainOrigin, Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_chain_origin,
@@ -19,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-use crate::network_check::{BUILT_IN_NETWORK_NAME, find_network};
+use crate::network_check::BUILT_IN_NETWORK_NAME;
 
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the other nodes may take once one has answered.
@@ -108,8 +109,10 @@ impl Nodes {
             let mut reason = "the calls timed out".to_owned();
             while let Ok(Some(Ok(result))) = timeout_at(deadline, calls.join_next()).await {
                 match result {
-                    Ok(info) if find_network(&info.network).is_some() => names.push(info.network),
-                    Ok(_) => reason = "it reports an unknown network".into(),
+                    Ok(info) => match Network::find_reported(&info.network, info.profile_hash) {
+                        Ok(_) => names.push(info.network),
+                        Err(error) => reason = error.to_string(),
+                    },
                     Err(ClientError::Rpc(error)) if error.code == METHOD_NOT_FOUND_CODE => {
                         names.push(BUILT_IN_NETWORK_NAME.into())
                     }

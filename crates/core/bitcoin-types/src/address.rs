@@ -22,31 +22,14 @@ pub enum AddressError {
     Malformed,
     #[error("it is not an address of {0}")]
     WrongNetwork(Network),
-}
-
-struct AddressFormat {
-    bech32_prefix: &'static str,
-    key_hash_version: u8,
-    /// The first is the one that a node displays.
-    script_hash_versions: &'static [u8],
+    #[error("it is not an address of a built-in network; name another chain with --profile")]
+    UnknownNetwork,
 }
 
 impl Network {
-    fn get_address_format(self) -> AddressFormat {
-        let (bech32_prefix, key_hash_version, script_hash_versions): (_, _, &[u8]) = match self {
-            Self::Litecoin => ("ltc", 0x30, &[0x32, 0x05]),
-            Self::LitecoinTestnet => ("tltc", 0x6f, &[0x3a, 0xc4]),
-            Self::LitecoinRegtest => ("rltc", 0x6f, &[0x3a, 0xc4]),
-            Self::Bitcoin => ("bc", 0x00, &[0x05]),
-            Self::BitcoinTestnet4 => ("tb", 0x6f, &[0xc4]),
-            Self::BitcoinRegtest => ("bcrt", 0x6f, &[0xc4]),
-        };
-        AddressFormat { bech32_prefix, key_hash_version, script_hash_versions }
-    }
-
     /// Returns the output script that the address `text` stands for.
     pub fn parse_address(self, text: &str) -> Result<ScriptBuf, AddressError> {
-        let format = self.get_address_format();
+        let format = &self.get_profile().address;
         if MWEB_PREFIXES.iter().any(|prefix| text.to_ascii_lowercase().starts_with(prefix)) {
             return Err(AddressError::Mweb);
         }
@@ -73,7 +56,7 @@ impl Network {
 
     /// Returns `None` if `script` has no address.
     pub fn format_address(self, script: &Script) -> Option<String> {
-        let (format, bytes) = (self.get_address_format(), script.as_bytes());
+        let (format, bytes) = (&self.get_profile().address, script.as_bytes());
         let encode_digest =
             |version, digest: &[u8]| base58::encode_check(&[&[version], digest].concat());
         if script.is_p2pkh() {
@@ -81,17 +64,19 @@ impl Network {
         } else if script.is_p2sh() {
             Some(encode_digest(format.script_hash_versions[0], &bytes[2..22]))
         } else {
-            let prefix = Hrp::parse_unchecked(format.bech32_prefix);
+            let prefix = Hrp::parse_unchecked(&format.bech32_prefix);
             segwit::encode(prefix, script.witness_version()?.into(), &bytes[2..]).ok()
         }
     }
 }
 
-/// Returns the `recipient` of the receipts that pay `text`, an address of any supported network.
+/// Returns the `recipient` of the receipts that pay `text`, an address of any known network.
 pub fn parse_recipient(text: &str) -> Result<Address, AddressError> {
-    let mut results = Network::ALL.into_iter().map(|network| network.parse_address(text));
+    let mut results = Network::list_known().iter().map(|network| network.parse_address(text));
     let result = results.find(|result| !matches!(result, Err(AddressError::WrongNetwork(_))));
-    Ok(map_script(&result.unwrap_or(Err(AddressError::Malformed))?))
+    let error =
+        Network::get_selected().map_or(AddressError::UnknownNetwork, AddressError::WrongNetwork);
+    Ok(map_script(&result.unwrap_or(Err(error))?))
 }
 
 #[cfg(test)]

@@ -74,5 +74,7 @@ define_predicates! {
         has_scored_seed,
         /// The stake behind the committee falls only at a limited rate (rule C21).
         has_stake_floor,
+        /// A genesis can describe its Bitcoin-family chain by a profile (rule B31).
+        has_chain_profiles,
     }
 }

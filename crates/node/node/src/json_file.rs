@@ -15,7 +15,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
 /// Reads a text file of at most [`MAX_FILE_BYTES`].
-pub(crate) fn read_text_file(path: &Path) -> io::Result<String> {
+pub fn read_text_file(path: &Path) -> io::Result<String> {
     let text = io::read_to_string(open_text_file(path)?.take(MAX_FILE_BYTES + 1))?;
     if text.len() as u64 > MAX_FILE_BYTES {
         return Err(io::Error::other(format!("the file exceeds {MAX_FILE_BYTES} bytes")));

@@ -35,7 +35,9 @@ pub use bitcoin_node::{NodeMonitor, run_monitored_node};
 pub use bootstrap::BootstrapAddress;
 pub use change_file::{ApprovedChange, read_change_file};
 pub use config::NodeConfig;
-pub use json_file::{AnyGenesis, read_any_genesis_file, read_genesis_file, read_json_file};
+pub use json_file::{
+    AnyGenesis, read_any_genesis_file, read_genesis_file, read_json_file, read_text_file,
+};
 pub use line_writer::{EXIT_FLUSH_TIMEOUT, LineWriter, STANDARD_ERROR};
 pub use logging::{format_state, initialize_logging};
 pub use remote_signer::run_signer;

@@ -12,11 +12,13 @@ history.replaceState(null, "");
 let chainId = null;
 /** Such as `litecoin-regtest`. Null on the built-in chain. */
 export let network = null;
+export let hasMweb = false;
+let unit = null;
 
 /** Returns false if `status` is of another chain than the earlier ones. The page then reloads. */
 export async function checkChain(status) {
   if (chainId === null) {
-    network = status.work_chain && (await callRpc("pawl_getWorkChain")).network;
+    if (status.work_chain) ({ network, unit, has_mweb: hasMweb } = await callRpc("pawl_getWorkChain"));
     chainId = status.chain_id;
   }
   if (status.chain_id === chainId) return true;
@@ -29,6 +31,5 @@ export async function checkChain(status) {
 export function formatAmount(amount) {
   if (!network) return formatInteger(amount);
   const fraction = (BigInt(amount) % UNITS_PER_COIN).toString().padStart(COIN_DECIMAL_COUNT, "0");
-  const unit = network.startsWith("litecoin") ? "LTC" : "BTC";
   return `${formatInteger(BigInt(amount) / UNITS_PER_COIN)}.${fraction} ${unit}`;
 }

@@ -1,5 +1,5 @@
 // Describes a transaction. Only what has a receipt in a certified checkpoint is shown as final.
-import { formatAmount, network } from "./chain.js";
+import { formatAmount, hasMweb, network } from "./chain.js";
 import { describeCreditTime } from "./credit-time.js";
 import {
   createBadge,
@@ -106,7 +106,7 @@ async function describeUnfinalized(status, transaction) {
       "Conflicts with": conflictHash && [createCode(conflictHash), ", which is final and may make the same payment"],
       ...(state !== "failed" && describeExpectation(predictFinality(status, block), payments, content?.is_coinbase)),
     }),
-    ...(network?.startsWith("litecoin") && state !== "failed" ? [createNote(MWEB_TEXT)] : []),
+    ...(hasMweb && state !== "failed" ? [createNote(MWEB_TEXT)] : []),
   ];
 }
 

@@ -4,8 +4,8 @@ use std::{io, sync::Arc, time::Duration};
 
 use pawl_api::{limits::*, methods::*, work_chain::*, *};
 use pawl_bitcoin::{
-    BitcoinBackend, BitcoinGenesis, FinalBlockReader, NodeRole, StakeOutput, create_receipts,
-    read_body,
+    BitcoinBackend, BitcoinGenesis, FinalBlockReader, Network, NodeRole, StakeOutput,
+    create_receipts, read_body,
 };
 use pawl_certificate::{Address, Amount, BitcoinHeader, BlockId, RawHeader};
 use pawl_gadget::{CheckpointChain, EngineError, Gadget};
@@ -67,7 +67,7 @@ impl RpcServer<BitcoinGadget> {
         let node = Arc::new(transaction_methods);
         let register_methods = move |builder: &mut RegistryBuilder| {
             add_lookup(builder, LookupKind::Point, move |gadget, status, _: GetWorkChain| {
-                describe_work_chain(gadget, status, network.to_string(), anchor)
+                describe_work_chain(gadget, status, network, anchor)
             });
             add_lookup(builder, LookupKind::Point, get_block);
             add_lookup(builder, LookupKind::Scan, move |gadget, status, parameters| {
@@ -116,7 +116,7 @@ fn add_node_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + 
 fn describe_work_chain(
     gadget: &BitcoinGadget,
     status: &Status,
-    network: String,
+    network: Network,
     anchor: BlockId,
 ) -> QueryResult<WorkChainInfo> {
     let get_height = |role| gadget.get_backend().get_node_tip(role).map(|tip| tip.height);
@@ -128,7 +128,10 @@ fn describe_work_chain(
         parameters.term_length.saturating_mul(parameters.get_block_interval().as_millis() as u64);
     let nodes = status.work_chain.clone().unwrap_or_default();
     Ok(WorkChainInfo {
-        network,
+        network: network.to_string(),
+        profile_hash: network.compute_profile_hash(),
+        unit: network.get_profile().unit.clone(),
+        has_mweb: network.get_profile().has_mweb,
         anchor_hash: anchor.hash,
         anchor_height: anchor.height,
         enforcing_height: get_height(NodeRole::Enforcing),

@@ -11,6 +11,7 @@ pub mod genesis;
 mod genesis_recover;
 pub mod key;
 pub mod node;
+pub mod profile;
 pub mod signer;
 #[cfg(feature = "lab")]
 pub mod simulate;

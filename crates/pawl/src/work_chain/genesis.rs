@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::{BitcoinGenesis, GenesisStake, Network};
-use pawl_bitcoin_driver::{NodeHash, RpcClient, get_tip, identify_network};
+use pawl_bitcoin_driver::{NodeHash, RpcClient, check_profile, get_tip, identify_network};
 use pawl_certificate::{BlockId, PROTOCOL_VERSION, Parameters};
 use pawl_finality::signer_policy::check_genesis_time;
 use serde::Deserialize;
@@ -66,11 +66,16 @@ pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -
     struct Header {
         height: u64,
     }
-    let (actual, expected) = (identify_network(client).await?, genesis.work_chain);
-    ensure!(
-        actual == expected,
-        "{client} is on the network {actual}, but the genesis is for {expected}"
-    );
+    let expected = genesis.work_chain;
+    if !matches!(expected, Network::Custom(_)) {
+        let actual = identify_network(client).await?;
+        ensure!(
+            actual == expected,
+            "{client} is on the network {actual}, but the genesis is for {expected}"
+        );
+    }
+    // A fork can share block 0 with a built-in network.
+    check_profile(client, expected).await?;
     let BlockId { height: anchor_height, hash: expected } = genesis.anchor;
     let NodeHash(actual) = client.call("getblockhash", [anchor_height]).await.context("anchor")?;
     ensure!(

@@ -90,6 +90,17 @@ fn the_bitcoin_guide_credits_no_own_payment_and_recovers_from_a_conflict() {
     run_guides_within(include_str!("bitcoin_guide.sh"), &["bitcoin.md"]);
 }
 
+/// As [`run_guides_within`], after the functions that start Litecoin nodes.
+fn run_litecoin_guide(script: &str, name: &str) {
+    run_guides_within(&[include_str!("litecoin_functions.sh"), script].concat(), &[name]);
+}
+
+#[test]
+#[ignore = "needs litecoind, python3, curl and jq"]
+fn the_profile_guide_credits_a_deposit_on_a_fork() {
+    run_litecoin_guide(include_str!("profile_guide.sh"), "profiles.md");
+}
+
 #[test]
 fn the_operations_guide_has_a_row_for_each_alert() {
     let read_file = |path| fs::read_to_string(Path::new(REPOSITORY).join(path)).unwrap();

@@ -78,7 +78,7 @@ impl CompactRelay {
             && self.bits == Some(fields.bits);
         is_admitted && {
             source.charge_quota(context, Quota::Announcements, WORK_COST);
-            fields.target().is_met_by(header.compute_work_hash(self.network))
+            header.has_verified_work(self.network)
         }
     }
 

@@ -42,7 +42,7 @@ impl Mirror {
         let (anchor, recovery) = (genesis.anchor, genesis.recovery.clone());
         let tree = BlockTree::open(&*store, anchor)?;
         let newest_unindexed =
-            if genesis.work_chain.is_litecoin() { tree.get_checkpoint() } else { anchor };
+            if genesis.work_chain.get_profile().has_mweb { tree.get_checkpoint() } else { anchor };
         kernel_index::migrate_kernel_index(&*store, newest_unindexed.height)?;
         let first_body_height = store.load(Table::Metadata, FIRST_BODY_KEY)?;
         let first_body_height = first_body_height.unwrap_or(anchor.height + 1);

@@ -79,12 +79,15 @@ impl MiningClock {
 fn compute_work_hash(network: Network, header: &Header) -> BlockHash {
     RawHeader(serialize(header).try_into().expect("a header has 80 bytes"))
         .compute_work_hash(network)
+        .expect("a test network has a known work hash")
 }
 
 impl BlockTemplate {
     pub async fn request(client: &RpcClient, network: Network) -> Result<Self, CallError> {
         // Bitcoin's nodes apply this rule themselves only on the main network.
-        if !network.is_litecoin() && client.call::<usize>("getconnectioncount", ()).await? == 0 {
+        if network == Network::BitcoinRegtest
+            && client.call::<usize>("getconnectioncount", ()).await? == 0
+        {
             return Err(CallError::Unavailable(format!("{client} has no peer")));
         }
         client.call("getblocktemplate", [json!({ "rules": get_template_rules(network) })]).await
