@@ -1,10 +1,10 @@
-# Surrounds the commands of docs/profiles.md. The fork is a copy of litecoind with another Bech32 prefix and magic.
+# Surrounds the commands of docs/profiles.md. The fork is a copy of Debian's litecoind with another Bech32 prefix and magic.
 
 /usr/bin/python3 -c '
 import sys
 binary = open(sys.argv[1], "rb").read()
 sys.stdout.buffer.write(binary.replace(b"rltc", b"rexc").replace(bytes.fromhex("fabfb5da"), bytes.fromhex("e1e2e3e4")))
-' "$(command -v litecoind)" > examplecoind
+' /usr/lib/litecoin/litecoind > examplecoind
 chmod +x examplecoind
 node_binary=$root/examplecoind
 start_enforcing_node 0
