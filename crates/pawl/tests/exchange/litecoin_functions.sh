@@ -15,7 +15,7 @@ stop_process() { kill "$1" && wait "$1"; }
 # Runs a command that must fail with the text $1.
 expect_error() {
   local message
-  message=$("${@:2}" 2>&1) && exit 1
+  message=$(set +x && "${@:2}" 2>&1) && exit 1
   [[ $message == *"$1"* ]]
 }
 # Starts node $1 with the other arguments as lines of its config file.

@@ -49,11 +49,10 @@ test "$(pawl profile show genesis.json)" = "$(pawl profile show examplecoin.toml
 unset PAWL_PROFILE
 start_signer 0 $((BASE_PORT + 3))
 stop_process "$signer_id"
-mkdir wrong
-jq '.work_chain.node.magic = "fabfb5da"' genesis.json > wrong/genesis.json
-test "$(pawl genesis check wrong/genesis.json)" = "$(pawl genesis check)"
-sed '/^\[signer/,$d' node.toml > wrong/node.toml
-expect_error node.magic command pawl node --config wrong/node.toml
+jq '.work_chain.node.magic = "fabfb5da"' genesis.json > wrong.json
+test "$(pawl genesis check wrong.json)" = "$(pawl genesis check)"
+sed s/genesis.json/wrong.json/ node.toml > wrong-node.toml
+expect_error node.magic command pawl node --config wrong-node.toml
 start_signer 0 $((BASE_PORT + 3))
 deposit_address=$(call_node 0 getnewaddress "" bech32)
 hash=$(call_node 0 sendtoaddress "$deposit_address" 1)
