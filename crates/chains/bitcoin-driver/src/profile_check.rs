@@ -112,7 +112,8 @@ async fn check_work_hash(client: &RpcClient, network: Network) -> Result<(), Cal
         if hash == network.get_genesis_hash() {
             break;
         }
-        let HexBytes(bytes): HexBytes = client.call("getblockheader", (NodeHash(hash), false)).await?;
+        let HexBytes(bytes): HexBytes =
+            client.call("getblockheader", (NodeHash(hash), false)).await?;
         let header =
             bytes[..].try_into().ok().map(RawHeader).filter(|it| it.compute_hash() == hash);
         let header = header.ok_or_else(|| {
