@@ -93,12 +93,20 @@ const outputIndex: Codec<number | null> = {
   encode: (value) => Buffer.concat(value === null ? [] : [u32.encode(0xffff_ffff), u32.encode(value)]),
 };
 
+const BlockId = createStrictStructCodec({ height: u64, hash });
+
+const receiptBlock: Codec<Decoded<typeof BlockId> | null> = {
+  ...createOptionCodec(BlockId),
+  encode: (value) => Buffer.concat(value === null ? [] : [u32.encode(0xffff_fffe), BlockId.encode(value)]),
+};
+
 export const Receipt = createStructCodec({
   transaction_hash: hash,
   sender: address,
   recipient: address,
   amount,
   output_index: outputIndex,
+  block: receiptBlock,
   memo: string,
 });
 export type Receipt = Decoded<typeof Receipt>;

@@ -28,7 +28,7 @@ const FIELD_KINDS = {
 type ObjectKind = (typeof FIELD_KINDS)[keyof typeof FIELD_KINDS][number];
 
 /** A reader that ignores letter case must not find these in an unknown field. */
-const RESERVED_FIELDS = new Set<string>([...Object.keys(FIELD_KINDS), ...PAYMENT_FIELDS, "output_index"]);
+const RESERVED_FIELDS = new Set<string>([...Object.keys(FIELD_KINDS), ...PAYMENT_FIELDS, "output_index", "block"]);
 
 /** Throws an `UnreadableError` that names `path` unless `json` has exactly one kind. */
 export function classifyObject(json: unknown, path: string): ObjectKind {

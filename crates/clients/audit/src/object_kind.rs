@@ -5,6 +5,9 @@ use crate::strict_json::{Fields, StrictJson};
 /// The fields in which a reader finds a payment. Each must be part of a verified object.
 pub(crate) const PAYMENT_FIELDS: [&str; 4] = ["receipt", "receipts", "recipient", "amount"];
 
+/// The optional fields of a receipt.
+const RECEIPT_OPTIONS: [&str; 2] = ["output_index", "block"];
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ObjectKind {
     Error,
@@ -45,7 +48,9 @@ fn list_kinds(name: &str) -> &'static [ObjectKind] {
 
 /// Returns whether a reader that ignores letter case must not find `name` in an unknown field.
 pub(crate) fn is_reserved_field(name: &str) -> bool {
-    !list_kinds(name).is_empty() || PAYMENT_FIELDS.contains(&name) || name == "output_index"
+    !list_kinds(name).is_empty()
+        || PAYMENT_FIELDS.contains(&name)
+        || RECEIPT_OPTIONS.contains(&name)
 }
 
 pub(crate) fn classify_object(fields: &Fields) -> Result<ObjectKind, String> {

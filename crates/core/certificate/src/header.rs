@@ -24,6 +24,8 @@ pub const MAX_REFERENCES: usize = 32;
     PartialOrd,
     Ord,
 )]
+#[cfg_attr(feature = "schema", derive(schemars::JsonSchema))]
+#[serde(deny_unknown_fields)]
 pub struct BlockId {
     pub height: u64,
     pub hash: Hash,

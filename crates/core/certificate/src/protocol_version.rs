@@ -66,6 +66,8 @@ define_predicates! {
         has_inherited_suspension_cut,
         /// Every release that runs this version keeps the leaves of the evidence period (rule N11).
         has_kept_leaves,
+        /// A receipt of a Bitcoin-family chain names its block (rule B9).
+        has_receipt_blocks,
         /// A checkpoint can withdraw an open requirement (rule I9).
         has_requirement_withdrawal,
         /// The first deep reorg is undone too, unless a parameter tolerates it (rules I3 and I6).

@@ -6,14 +6,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amount, Certificate, Committee, HandoffProof, Hash, HistoryProof, RecoveryProof,
-    SignatureScheme, VerifyError, hash_value, merkle, version::is_default,
+    Address, Amount, BlockId, Certificate, Committee, HandoffProof, Hash, HistoryProof,
+    RecoveryProof, SignatureScheme, VerifyError, hash_value, merkle, version::is_default,
 };
 
 /// Upper bound on the UTF-8 length of a memo.
 pub const MAX_MEMO_BYTES: usize = 128;
 /// Precedes `output_index` in a receipt's encoding. No memo has this length.
 const OUTPUT_INDEX_MARKER: u32 = u32::MAX;
+/// The same for `block`.
+const BLOCK_MARKER: u32 = u32::MAX - 1;
 
 /// A transfer that took effect. Other transactions have no receipt, so every receipt is a deposit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,14 +29,20 @@ pub struct Receipt {
     /// The paying output, on a chain whose transactions have several.
     #[serde(default, skip_serializing_if = "is_default")]
     pub output_index: Option<u32>,
+    /// The block that has the transaction, beside a Bitcoin-family chain from protocol version 5.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub block: Option<Box<BlockId>>,
 }
 
 impl BorshSerialize for Receipt {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { transaction_hash, sender, recipient, amount, memo, output_index } = self;
+        let Self { transaction_hash, sender, recipient, amount, memo, output_index, block } = self;
         borsh::to_writer(&mut *writer, &(transaction_hash, sender, recipient, amount))?;
         if let Some(output_index) = output_index {
             borsh::to_writer(&mut *writer, &(OUTPUT_INDEX_MARKER, output_index))?;
+        }
+        if let Some(block) = block {
+            borsh::to_writer(&mut *writer, &(BLOCK_MARKER, block))?;
         }
         borsh::to_writer(writer, memo)
     }
@@ -44,13 +52,18 @@ impl BorshDeserialize for Receipt {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (transaction_hash, sender, recipient, amount) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (output_index, memo) = match u32::deserialize_reader(reader)? {
-            OUTPUT_INDEX_MARKER => {
-                (Some(u32::deserialize_reader(reader)?), String::deserialize_reader(reader)?)
-            }
-            length => (None, String::deserialize_reader(&mut length.to_le_bytes().chain(reader))?),
-        };
-        Ok(Self { transaction_hash, sender, recipient, amount, memo, output_index })
+        let (mut output_index, mut block, mut prefix) =
+            (None, None, u32::deserialize_reader(reader)?);
+        if prefix == OUTPUT_INDEX_MARKER {
+            output_index = Some(u32::deserialize_reader(reader)?);
+            prefix = u32::deserialize_reader(reader)?;
+        }
+        if prefix == BLOCK_MARKER {
+            block = Some(Box::new(BlockId::deserialize_reader(reader)?));
+            prefix = u32::deserialize_reader(reader)?;
+        }
+        let memo = String::deserialize_reader(&mut prefix.to_le_bytes().chain(reader))?;
+        Ok(Self { transaction_hash, sender, recipient, amount, memo, output_index, block })
     }
 }
 

@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Address, Amount, Checkpoint, Hash, Receipt, compute_receipts_root,
+    Address, Amount, BlockId, Checkpoint, Hash, Receipt, compute_receipts_root,
     merkle::{MerkleTree, compute_root},
 };
 use pawl_store::{Batch, StoreError, StoreReader, StoreResult, Table, decode_value};
@@ -15,6 +15,8 @@ use pawl_store::{Batch, StoreError, StoreReader, StoreResult, Table, decode_valu
 pub const CHUNK_LENGTH: usize = 1024;
 /// Starts a chunk that is a list of [`OutputGroup`]. A list of receipts starts with its length, which is less.
 const GROUPED_MARKER: [u8; 4] = [u8::MAX; 4];
+/// Starts a chunk that is a list of [`BlockRun`].
+const BLOCK_RUN_MARKER: [u8; 4] = (u32::MAX - 1).to_le_bytes();
 
 /// Where a transaction took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,8 +51,11 @@ struct OutputGroup {
     outputs: Vec<(u32, Address, Amount)>,
 }
 
+/// The consecutive receipts that name one block, or none.
+type BlockRun = (Option<BlockId>, Vec<OutputGroup>);
+
 impl OutputGroup {
-    fn into_receipts(self) -> impl Iterator<Item = Receipt> {
+    fn into_receipts(self, block: Option<BlockId>) -> impl Iterator<Item = Receipt> {
         let Self { transaction_hash, sender, memo, outputs } = self;
         outputs.into_iter().map(move |(index, recipient, amount)| Receipt {
             transaction_hash,
@@ -59,6 +64,7 @@ impl OutputGroup {
             amount,
             memo: memo.clone(),
             output_index: Some(index),
+            block: block.map(Box::new),
         })
     }
 }
@@ -75,6 +81,13 @@ fn group_outputs(receipts: &[Receipt]) -> Option<Vec<OutputGroup>> {
         Some(OutputGroup { transaction_hash, sender, memo, outputs })
     };
     groups.map(create_group).collect()
+}
+
+/// Returns `None` unless each of `receipts` has an `output_index`.
+fn group_blocks(receipts: &[Receipt]) -> Option<Vec<BlockRun>> {
+    let create_run =
+        |run: &[Receipt]| Some((run[0].block.as_deref().copied(), group_outputs(run)?));
+    receipts.chunk_by(|a, b| a.block == b.block).map(create_run).collect()
 }
 
 fn create_chunk_key(checkpoint_height: u64, chunk_index: usize) -> Vec<u8> {
@@ -98,8 +111,9 @@ pub fn write_receipts(
     assert_eq!(roots.0.len(), receipts.len().div_ceil(CHUNK_LENGTH));
     for (chunk_index, chunk) in receipts.chunks(CHUNK_LENGTH).enumerate() {
         let (table, key) = locate_chunk(checkpoint_height, chunk_index);
-        match group_outputs(chunk) {
-            Some(groups) => batch.put(table, &key, &(GROUPED_MARKER, groups)),
+        match chunk[0].output_index.and_then(|_| group_blocks(chunk)).as_deref() {
+            Some([(None, groups)]) => batch.put(table, &key, &(GROUPED_MARKER, groups)),
+            Some(runs) => batch.put(table, &key, &(BLOCK_RUN_MARKER, runs)),
             None => batch.put(table, &key, chunk),
         }
     }
@@ -157,11 +171,14 @@ fn load_chunk(store: &dyn StoreReader, height: u64, index: usize) -> StoreResult
         None if index > 0 => return Err(StoreError::corrupt_row(table, &key, "it is missing")),
         None => return Ok(Vec::new()),
     };
-    let Some(bytes) = bytes.strip_prefix(&GROUPED_MARKER) else {
-        return decode_value(table, &key, &bytes);
+    let runs: Vec<BlockRun> = match bytes.split_first_chunk() {
+        Some((&GROUPED_MARKER, groups)) => vec![(None, decode_value(table, &key, groups)?)],
+        Some((&BLOCK_RUN_MARKER, runs)) => decode_value(table, &key, runs)?,
+        _ => return decode_value(table, &key, &bytes),
     };
-    let groups: Vec<OutputGroup> = decode_value(table, &key, bytes)?;
-    Ok(groups.into_iter().flat_map(OutputGroup::into_receipts).collect())
+    let expand_run =
+        |(block, groups): BlockRun| groups.into_iter().flat_map(move |it| it.into_receipts(block));
+    Ok(runs.into_iter().flat_map(expand_run).collect())
 }
 
 pub fn load_receipts(store: &dyn StoreReader, checkpoint_height: u64) -> StoreResult<Vec<Receipt>> {
@@ -258,6 +275,7 @@ mod tests {
             amount: Amount(index.into()),
             memo: String::new(),
             output_index: None,
+            block: None,
         }));
         let (store, mut batch) = (MemoryStore::default(), Batch::default());
         let roots = ChunkRoots::new(&receipts);
@@ -301,13 +319,17 @@ mod tests {
 
     #[test]
     fn outputs_share_their_common_fields_and_ungrouped_ones_stay_readable() {
-        let receipts = Vec::from_iter((0..2 * CHUNK_LENGTH as u32).map(|index| Receipt {
-            transaction_hash: hash_value("transaction", &(index / 5)),
-            sender: Address([(index / 7) as u8; 32]),
-            recipient: Address([index as u8; 32]),
-            amount: Amount(index.into()),
-            memo: format!("{:0110}", index / 11),
-            output_index: Some(index % 5),
+        let receipts = Vec::from_iter((0..2 * CHUNK_LENGTH as u32).map(|index| {
+            Receipt {
+                transaction_hash: hash_value("transaction", &(index / 5)),
+                sender: Address([(index / 7) as u8; 32]),
+                recipient: Address([index as u8; 32]),
+                amount: Amount(index.into()),
+                memo: format!("{:0110}", index / 11),
+                output_index: Some(index % 5),
+                block: (index % 400 > 90)
+                    .then(|| BlockId { height: (index / 300).into(), hash: Hash([7; 32]) }.into()),
+            }
         }));
         let (store, mut batch) = (MemoryStore::default(), Batch::default());
         write_receipts(HEIGHT, &receipts, &ChunkRoots::new(&receipts), &mut batch);

@@ -90,6 +90,7 @@ mod tests {
             amount: Amount(transfer.amount),
             memo: String::new(),
             output_index: None,
+            block: None,
         }
     }
 

@@ -198,6 +198,7 @@ mod tests {
             amount: Amount(1),
             memo: String::new(),
             output_index,
+            block: None,
         });
         let find_index = |first_index: usize, output_index| {
             let entries = (0..).zip(receipts.clone()).skip(first_index).map(Ok);

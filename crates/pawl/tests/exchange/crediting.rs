@@ -88,6 +88,7 @@ async fn run_network(directory: &Path, database_location: &str) -> Vec<Receipt> 
                 amount,
                 memo,
                 output_index: None,
+                block: None,
             });
         }
         sleep(Duration::from_millis(round * round * 37 % 300)).await;

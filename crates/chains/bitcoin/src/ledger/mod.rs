@@ -9,7 +9,7 @@ mod stakes;
 use std::collections::BTreeMap;
 
 use bitcoin::Script;
-use pawl_certificate::{Address, Amount, BlockId, Hash, Parameters, Receipt};
+use pawl_certificate::{Address, Amount, BlockId, Hash, Parameters, ProtocolVersion, Receipt};
 use pawl_finality::{
     ExecutionResult,
     receipt_tables::{ChunkRoots, index_transaction, write_receipts},
@@ -56,6 +56,7 @@ pub fn create_receipts(
         amount: Amount(output.value.to_sat()),
         memo: String::new(),
         output_index: Some(index),
+        block: None,
     })
 }
 
@@ -142,6 +143,8 @@ impl Execution {
         let mut outputs = OutputRecipients::new(version);
         for block in mirror.tree.iter_path(pivot_hash) {
             block_count += 1;
+            let named_block = ProtocolVersion(version).has_receipt_blocks().then_some(block);
+            let add_block = |receipt| Receipt { block: named_block.map(Box::new), ..receipt };
             if let Some(height) = block.height.checked_sub(COINBASE_MATURITY) {
                 let matured = match immature_receipts.insert(height, Vec::new()) {
                     Some(matured) => matured,
@@ -156,7 +159,7 @@ impl Execution {
                 outputs.add_p2pk_outputs(transaction);
                 outputs.add_zero_value_outputs(transaction);
                 if index == 0 && iter_payments(transaction).next().is_some() {
-                    let rewards = create_receipts(transaction, Address::ZERO);
+                    let rewards = create_receipts(transaction, Address::ZERO).map(add_block);
                     immature_receipts.insert(block.height, rewards.collect());
                     continue;
                 }
@@ -164,7 +167,7 @@ impl Execution {
                 let receipt_count = receipts.len();
                 let (sender, memo) = outputs.spend_inputs(&*mirror.store, transaction)?;
                 let add_memo = |receipt| Receipt { memo: memo.clone(), ..receipt };
-                receipts.extend(create_receipts(transaction, sender).map(add_memo));
+                receipts.extend(create_receipts(transaction, sender).map(add_memo).map(add_block));
                 outputs.add_outputs(&receipts[receipt_count..]);
                 hashes_without_receipts
                     .extend((receipts.len() == receipt_count).then_some(transaction.hash));

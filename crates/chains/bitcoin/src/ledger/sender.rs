@@ -243,6 +243,7 @@ mod tests {
             amount: Amount(1),
             memo,
             output_index: Some(0),
+            block: None,
         }
     }
 
@@ -367,6 +368,7 @@ mod tests {
             amount: Amount(1),
             memo: String::new(),
             output_index: Some(index.into()),
+            block: None,
         });
         for is_earlier in [false, true] {
             for transaction in list_opaque_transactions() {

@@ -77,6 +77,7 @@ impl Candidate {
                 amount: *amount,
                 memo: memo.clone(),
                 output_index: None,
+                block: None,
             }),
             _ => self.stake_transaction_hashes.push(transaction_hash),
         }

@@ -15,7 +15,7 @@ fn create_receipt(transfer: &Transaction) -> Receipt {
         unreachable!("the test sends only transfers")
     };
     let transaction_hash = transfer.get_hash();
-    Receipt { transaction_hash, sender, recipient, amount, memo, output_index: None }
+    Receipt { transaction_hash, sender, recipient, amount, memo, output_index: None, block: None }
 }
 
 #[test]

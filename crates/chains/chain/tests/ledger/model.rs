@@ -71,6 +71,7 @@ impl Model {
                     amount,
                     memo,
                     output_index: None,
+                    block: None,
                 });
             }
             Action::LockStake { amount, registration } => {

@@ -1,7 +1,7 @@
 //! The cases of protocol version 5.
 
-use pawl_certificate::{Announcement, CommitteeRecord, Hash};
-use pawl_fixtures::{SKEWED_STAKES, TestChain};
+use pawl_certificate::{Announcement, BlockId, CommitteeRecord, Hash, Receipt};
+use pawl_fixtures::{SKEWED_STAKES, TestChain, create_receipt};
 
 use crate::Vectors;
 
@@ -40,4 +40,15 @@ pub fn add_cases(vectors: &mut Vectors) {
     let record = CommitteeRecord { seed: Hash::ZERO, ..chain.committees[1].get_record().clone() };
     vectors.trust_record("v4-zero-seed", &record);
     vectors.add_invalid("v4-zero-seed", "but the draw gives", &chain.stake_table);
+
+    let block = Some(BlockId { height: 2_712_040, hash: Hash([9; 32]) }.into());
+    chain.append_checkpoint(vec![Receipt { output_index: Some(1), block, ..create_receipt(900) }]);
+    let (height, term) = (chain.entries.len() as u64, (chain.entries.len() - 1) / 3);
+    vectors.trust_record("v5-receipt-block", chain.committees[term].get_record());
+    let mut proof = chain.create_linked_proof(height, 0, term as _);
+    vectors.add_valid("v5-receipt-block", "is final at checkpoint", &proof);
+    proof.receipt.block.as_mut().unwrap().height += 1;
+    vectors.add_invalid("v5-receipt-with-changed-block", "path", &proof);
+    proof.receipt.block = None;
+    vectors.add_invalid("v5-receipt-without-block", "path", &proof);
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use pawl_bitcoin::{BlockTransaction, COINBASE_MATURITY, NodeRole, RawBlock, map_script};
 use pawl_bitcoin_model::TipChange;
-use pawl_certificate::{BlockId, Certificate, Checkpoint, Hash};
+use pawl_certificate::{BlockId, Certificate, Checkpoint, Hash, ProtocolVersion};
 use pawl_finality::receipt_tables::load_receipts;
 use pawl_gadget::Event;
 
@@ -218,11 +218,15 @@ impl BitcoinSimulation {
                 .height
                 .checked_sub(COINBASE_MATURITY)
                 .filter(|it| *it > self.chain.genesis.anchor.height);
-            let matured = matured_height
-                .map(|it| checker.list_transactions(&checker.final_hashes[it as usize]).remove(0));
-            for transaction in
-                matured.into_iter().chain(checker.list_transactions(&block.hash).drain(1..))
+            let matured = matured_height.map(|height| {
+                let hash = checker.final_hashes[height as usize];
+                (BlockId { height, hash }, checker.list_transactions(&hash).remove(0))
+            });
+            let payments = checker.list_transactions(&block.hash).into_iter().skip(1);
+            for (own_block, transaction) in
+                matured.into_iter().chain(payments.map(|it| (*block, it)))
             {
+                let has_block = ProtocolVersion(genesis.version).has_receipt_blocks();
                 let outputs = (0..)
                     .zip(&transaction.body.output)
                     .filter(|(_, it)| !it.script_pubkey.is_op_return());
@@ -232,6 +236,7 @@ impl BitcoinSimulation {
                         Some(index),
                         map_script(&it.script_pubkey),
                         it.value.to_sat(),
+                        has_block.then_some(own_block),
                     )
                 }));
                 let deposit = self.chain.wallets.deposits.get_mut(&transaction.hash);
@@ -245,9 +250,15 @@ impl BitcoinSimulation {
         checkpoint
             .verify_receipts(&receipts)
             .map_err(|error| format!("has other stored receipts: {error}"))?;
-        let actual = receipts
-            .iter()
-            .map(|it| (it.transaction_hash, it.output_index, it.recipient, it.amount.0));
+        let actual = receipts.iter().map(|it| {
+            (
+                it.transaction_hash,
+                it.output_index,
+                it.recipient,
+                it.amount.0,
+                it.block.as_deref().copied(),
+            )
+        });
         actual
             .eq(expected)
             .then_some(())

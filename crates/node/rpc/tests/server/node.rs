@@ -103,6 +103,7 @@ pub fn create_receipt(transaction: &Transaction) -> Receipt {
         amount,
         memo,
         output_index: None,
+        block: None,
     }
 }
 

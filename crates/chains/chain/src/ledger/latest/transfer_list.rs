@@ -59,6 +59,7 @@ impl TransferList {
                 amount: transfer.amount,
                 memo: memo.into(),
                 output_index: None,
+                block: None,
             }
         })
     }
