@@ -44,7 +44,7 @@ impl fmt::Display for Violation {
     }
 }
 
-/// An event that a crash can prevent a node from recording.
+/// An event that a crash can prevent a node from recording, or whose record is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Omission {
     Block(Id),
@@ -78,7 +78,7 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// The messages of the violations that exceed `MAX_VIOLATIONS_PER_PROMISE`.
     unlisted_violations: BTreeMap<Promise, BTreeSet<String>>,
-    /// The unrecorded events that restarts explain; see [`crate::Event::ProcessStarted`].
+    /// The unrecorded events that lost nodes or restarts explain; see [`crate::Event::ProcessStarted`].
     pub omissions: BTreeSet<Omission>,
     pub record_count: u64,
     pub block_count: u64,

@@ -12,6 +12,9 @@ const HEIGHT_COUNT: u64 = 5;
 struct History {
     header: RunHeader,
     records: Vec<Record>,
+    /// The key of each node whose records are lost, and whether it mines.
+    lost_nodes: Vec<(Option<Id>, bool)>,
+    known_blocks: Vec<(Id, Id, u64)>,
 }
 
 fn get_block(height: u64) -> Id {
@@ -65,7 +68,8 @@ impl History {
             genesis_keys: SEATS.map(|(key, _)| key).to_vec(),
             ..RunHeader::default()
         };
-        let mut history = Self { header, records: Vec::new() };
+        let mut history =
+            Self { header, records: vec![], lost_nodes: vec![], known_blocks: vec![] };
         history.add_event(1, Event::Submitted(create_submission()));
         for (term, committee) in (0..).zip(COMMITTEES) {
             let mut members = SEATS.to_vec();
@@ -147,6 +151,10 @@ impl History {
     fn create_report(&self) -> Report {
         let mut checker = Checker::new(self.header.clone());
         self.records.iter().for_each(|record| checker.observe_record(record));
+        self.lost_nodes.iter().for_each(|&(key, is_miner)| checker.add_lost_node(key, is_miner));
+        for &(block, parent, height) in &self.known_blocks {
+            checker.add_known_block(block, parent, height);
+        }
         checker.create_report()
     }
 }
@@ -377,6 +385,34 @@ fn p5_rejects_a_tip_or_a_mined_block_that_bypasses_the_checkpoint() {
     });
     assert_violations(&[P5], |history| _ = history.add_fork(1, 4));
     assert_violations(&[], |history| _ = history.add_fork(1, 5));
+}
+
+#[test]
+fn lost_node_explains_only_its_own_signatures_and_blocks_only_if_it_mines() {
+    for (key, is_miner, expected) in [(0, true, &[][..]), (0, false, &[P1, P5]), (1, true, &[P2])] {
+        assert_violations(expected, |history| {
+            history.lost_nodes.push((Some(Id(key)), is_miner));
+            history.known_blocks.push((get_block(3), get_block(2), 3));
+            history.remove_events(|event| {
+                matches!(
+                    event,
+                    Event::BlockMined { height: 3, .. } | Event::Signed { key: Id(0), .. }
+                )
+            });
+        });
+    }
+}
+
+#[test]
+fn known_block_of_a_lost_miner_shows_a_tip_that_bypasses_the_checkpoint() {
+    for (parent_height, expected) in [(4, &[P5][..]), (5, &[])] {
+        let report = assert_violations(expected, |history| {
+            history.lost_nodes.push((None, true));
+            history.known_blocks.push((Id(999), get_block(parent_height), parent_height + 1));
+            history.add_status(5, Id(999));
+        });
+        assert!(report.omissions.contains(&Omission::Block(Id(999))));
+    }
 }
 
 #[test]

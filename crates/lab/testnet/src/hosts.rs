@@ -51,6 +51,10 @@ impl Hosts {
         self.addresses.len()
     }
 
+    pub fn get_address(&self, host_index: usize) -> IpAddr {
+        self.addresses[host_index]
+    }
+
     pub fn get_host_index(&self, node_index: usize) -> usize {
         node_index % self.addresses.len()
     }

@@ -12,6 +12,7 @@ pub mod load;
 pub mod manifest;
 mod measurement;
 pub mod node;
+mod output_file;
 pub mod ports;
 pub mod process;
 mod recorder;

@@ -85,6 +85,11 @@ pub enum Measurement {
     HostEnded {
         host_index: usize,
     },
+    HostLost(HostLoss),
+    /// Each block that a node of the exchange had ordered at the end, with its parent and its height.
+    KnownBlocks {
+        blocks: Vec<(Id, Id, u64)>,
+    },
     Digest(Digest),
     /// Stands for the events of background transfers in one short interval from this time.
     BackgroundTransfers {
@@ -107,6 +112,14 @@ pub enum Measurement {
     Note {
         message: String,
     },
+}
+
+/// Why nothing is required of a host.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostLoss {
+    pub reason: String,
+    /// Whether its records are true as far as they go. A wrong clock invalidates them.
+    pub has_valid_records: bool,
 }
 
 /// A node's resource usage. Counters are totals since its process started.

@@ -194,6 +194,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         network_directory: directory.join("network"),
         output_directory: directory.clone(),
         writes_digests: false,
+        max_output_bytes: None,
         node_binary: None,
     })?;
     let result = run_to_completion(run_demo(&mut run, &directory, arguments.keep_running));

@@ -55,7 +55,10 @@ define_scenario_tests!(
     slow_proposers,
     committee_capture,
     quorum_loss,
-    quorum_backlog
+    quorum_backlog,
+    site_outage,
+    ten_thousand,
+    thousand_machines
 );
 
 /// Asserts that the check fails with `expected` once `edit` has changed the history's lines.
@@ -252,8 +255,8 @@ fn full_scenarios_resolve_at_full_size() {
             "baseline" | "slow-proposers" => (400, 300),
             "committee-capture" => (43, 40),
             "rolling-restart" | "signer-move" => (40, 5),
-            "standard" | "hour" | "machines" => (2000, 300),
-            "ten-thousand" => (10_000, 300),
+            "standard" | "hour" | "machines" | "site-outage" => (2000, 300),
+            "ten-thousand" | "thousand-machines" => (10_000, 300),
             "outscore" => (100, 30),
             name if name.starts_with("capacity-") => (5, 4),
             "throughput" => (16, 10),

@@ -49,6 +49,9 @@ pub(super) struct Facts {
     started_nodes: HashSet<NodeIndex>,
     /// By the signing key of the node that restarted.
     restart_counts: HashMap<Option<Id>, usize>,
+    /// The keys of the nodes whose records are missing, and whether one of those nodes mines.
+    pub lost_keys: HashSet<Id>,
+    pub has_lost_miner: bool,
     /// `live_nodes` and `consumer_count`.
     pub ending: Option<(BTreeSet<NodeIndex>, u32)>,
 }
@@ -99,6 +102,8 @@ impl Facts {
             credits: BTreeMap::new(),
             started_nodes: HashSet::new(),
             restart_counts: HashMap::new(),
+            lost_keys: HashSet::new(),
+            has_lost_miner: false,
             ending: None,
             header,
         }
@@ -191,8 +196,8 @@ impl Facts {
         self.checkpoints.range(range).map(|(_, certified)| certified)
     }
 
-    /// Reports a violation, unless a restart that explains no other omission of its kind explains
-    /// `omission`.
+    /// Reports a violation, unless a lost node explains `omission`, or a restart that explains no
+    /// other omission of its kind.
     pub fn report_omission(
         &self,
         report: &mut Report,
@@ -200,6 +205,10 @@ impl Facts {
         omission: Omission,
         message: String,
     ) {
+        let is_lost = match omission {
+            Omission::Block(_) => self.has_lost_miner,
+            Omission::Signature { key, .. } => self.lost_keys.contains(&key),
+        };
         let (restart_count, kind) = match omission {
             Omission::Block(_) => {
                 (self.restart_counts.values().sum(), [0, u64::MAX].map(Id).map(Omission::Block))
@@ -209,7 +218,7 @@ impl Facts {
                 [0, u64::MAX].map(|id| Omission::Signature { key, checkpoint: Id(id) }),
             ),
         };
-        if report.omissions.range(kind[0]..=kind[1]).count() < restart_count {
+        if is_lost || report.omissions.range(kind[0]..=kind[1]).count() < restart_count {
             report.omissions.insert(omission);
         } else if !report.omissions.contains(&omission) {
             report.add_violation(promise, message);

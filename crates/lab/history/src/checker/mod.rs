@@ -15,7 +15,7 @@ mod signatures;
 
 use facts::Facts;
 
-use crate::{Record, Report, RunHeader};
+use crate::{Id, Omission, Record, Report, RunHeader};
 
 trait PromiseChecker: Send {
     /// Sees each record after `facts` has.
@@ -30,6 +30,8 @@ pub struct Checker {
     facts: Facts,
     checkers: [Box<dyn PromiseChecker>; 8],
     report: Report,
+    /// Each block that a node has stored, with its parent and its height.
+    known_blocks: Vec<(Id, Id, u64)>,
 }
 
 impl Checker {
@@ -44,7 +46,12 @@ impl Checker {
             Box::new(crediting::CreditChecker),
             Box::<committees::CommitteeChecker>::default(),
         ];
-        Self { facts: Facts::new(header), checkers, report: Report::default() }
+        Self {
+            facts: Facts::new(header),
+            checkers,
+            report: Report::default(),
+            known_blocks: Vec::new(),
+        }
     }
 
     pub fn observe_record(&mut self, record: &Record) {
@@ -55,8 +62,27 @@ impl Checker {
         }
     }
 
+    /// Declares that records of a node are missing. Unrecorded signatures of its `key`, and any
+    /// unrecorded block if it `is_miner`, then count as omissions.
+    pub fn add_lost_node(&mut self, key: Option<Id>, is_miner: bool) {
+        self.facts.lost_keys.extend(key);
+        self.facts.has_lost_miner |= is_miner;
+    }
+
+    /// Adds a block that a node has stored. If a lost node may have mined it, it counts as an
+    /// omission, but links the recorded blocks, whose ancestry thus remains checked.
+    pub fn add_known_block(&mut self, block: Id, parent: Id, height: u64) {
+        self.known_blocks.push((block, parent, height));
+    }
+
     /// Judges the records so far. Without an `Ended` event, P6 is violated.
     pub fn create_report(&mut self) -> Report {
+        for &(block, parent, height) in &self.known_blocks {
+            if self.facts.has_lost_miner && !self.facts.parents.contains_key(&block) {
+                self.facts.parents.insert(block, (parent, height));
+                self.report.omissions.insert(Omission::Block(block));
+            }
+        }
         self.facts.index_ancestry();
         let mut report = self.report.clone();
         report.block_count = self.facts.parents.len() as u64;

@@ -120,8 +120,12 @@ impl Analysis<'_> {
         let counters = list_counters(action, fault.end.is_some());
         let get_count =
             |name: &String| *observations.effects.get(&(fault_index, name.clone())).unwrap_or(&0);
+        let node_count = fault.nodes.iter().filter(|&&index| !self.is_lost(index)).count() as u64;
+        if node_count == 0 && !fault.nodes.is_empty() {
+            return Some("all nodes of its target are on lost hosts".into());
+        }
         for (name, _) in counters.iter().filter(|(_, is_proof)| *is_proof) {
-            let expected = if name.ends_with("_nodes") { fault.nodes.len() as u64 } else { 1 };
+            let expected = if name.ends_with("_nodes") { node_count } else { 1 };
             if get_count(name) < expected {
                 return Some(format!("{name} is {}, below {expected}", get_count(name)));
             }

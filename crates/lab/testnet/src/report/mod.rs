@@ -3,6 +3,7 @@
 mod expectations;
 mod faults;
 mod forks;
+mod host_outputs;
 mod html;
 mod interval;
 mod observations;
@@ -18,30 +19,32 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use itertools::Itertools;
 use pawl_history::{Percentiles, RunHeader};
 use serde::Serialize;
 
 use self::{
-    expectations::Expectation, faults::FaultReport, interval::IntervalReport,
+    expectations::Expectation,
+    faults::FaultReport,
+    host_outputs::{HostOutputs, LostHost, read_settings},
+    interval::IntervalReport,
     observations::Observations,
 };
 use crate::{
-    files::{create_directory, read_json, write_bytes, write_json},
+    files::{create_directory, write_bytes, write_json},
     layout::Network,
-    runner::RUN_FILE,
-    scenario::{Action, Plan, PlannedFault, RUN_VERSION, RunSettings},
+    scenario::{Action, HOST_CLOCK_ERROR, Plan, PlannedFault},
 };
 
 pub const REPORT_FILE: &str = "report.json";
 const PAGE_FILE: &str = "report.html";
 const SERIES_FILE: &str = "series.json";
 const REPORT_VERSION: u32 = 1;
-/// Upper bounds on the difference between the clocks of two processes, and of two hosts.
-const PROCESS_CLOCK_ERROR_MS: u64 = 10;
-const HOST_CLOCK_ERROR_MS: u64 = 250;
-/// At most this many failures of nodes, clients and injections are listed.
-const MAX_LISTED_FAILURES: usize = 20;
+/// Upper bound on the difference between the clocks of two processes of one host.
+const PROCESS_CLOCK_ERROR: Duration = Duration::from_millis(10);
+/// At most this many failures of nodes, clients and injections are listed, and as many of their notes.
+const MAX_LISTED_COUNT: usize = 20;
 
 /// The content of `report.json`, in which an infinite or undefined number is `null`.
 #[derive(Debug, Serialize)]
@@ -55,6 +58,9 @@ pub struct Report {
     pub seed: u64,
     pub node_count: usize,
     pub host_count: usize,
+    /// No figure and no verdict covers the nodes of these hosts.
+    pub lost_host_count: usize,
+    pub lost_hosts: Vec<LostHost>,
     /// How often a host repeated its command to resume its share.
     pub resume_count: usize,
     pub credited_count: u64,
@@ -66,7 +72,7 @@ pub struct Report {
     pub deferred_transfer_count: u64,
     /// With `--digest`, the excess waits of the background transfers, rounded up to 100 ms.
     pub background_wait_s: Percentiles,
-    /// Unrecorded blocks and signatures, of which each restart explains at most one.
+    /// Unrecorded blocks and signatures: those of lost hosts, and at most one for each restart.
     pub unverified_count: usize,
     /// The changes of tip, in the logs of work-chain nodes, that were compared with the checkpoints.
     pub checked_tip_change_count: u64,
@@ -106,6 +112,14 @@ fn to_microseconds(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)
 }
 
+/// Replaces the entries beyond [`MAX_LISTED_COUNT`] by their count, as `noun`.
+fn truncate_list(entries: &mut Vec<String>, noun: &str) {
+    if let Some(unlisted_count @ 1..) = entries.len().checked_sub(MAX_LISTED_COUNT) {
+        entries.truncate(MAX_LISTED_COUNT);
+        entries.push(format!("{unlisted_count} more {noun}"));
+    }
+}
+
 impl Extent {
     fn from_values(values: impl Iterator<Item = f64>) -> Self {
         let empty = Self { min: f64::INFINITY, max: f64::NEG_INFINITY };
@@ -121,9 +135,8 @@ pub(crate) fn create_run_header(plan: &Plan, network: &Network) -> RunHeader {
     let malicious_nodes = (0..plan.nodes.len()).filter(|&index| plan.is_malicious(index));
     let malicious_nodes: Vec<_> =
         malicious_nodes.map(|index| (index, network.manifest.nodes[index].public_key)).collect();
-    let clock_error_ms =
-        if plan.is_distributed() { HOST_CLOCK_ERROR_MS } else { PROCESS_CLOCK_ERROR_MS };
-    pawl_observer::describe_run(&network.genesis, &malicious_nodes, clock_error_ms)
+    let clock_error = if plan.is_distributed() { HOST_CLOCK_ERROR } else { PROCESS_CLOCK_ERROR };
+    pawl_observer::describe_run(&network.genesis, &malicious_nodes, clock_error.as_millis() as u64)
 }
 
 impl Analysis<'_> {
@@ -140,11 +153,16 @@ impl Analysis<'_> {
         to_microseconds(interval.start)..to_microseconds(interval.end)
     }
 
+    fn is_lost(&self, node_index: usize) -> bool {
+        let host_index = self.plan.settings.hosts.get_host_index(node_index);
+        self.observations.lost_hosts.contains_key(&host_index)
+    }
+
     /// Returns the missing observations without which the promises would hold vacuously.
     fn list_missing_observations(&self) -> Vec<String> {
         let (plan, observations) = (self.plan, self.observations);
         let unsampled_nodes = (0..plan.nodes.len()).filter(|&index| {
-            observations.ended_hosts.contains(&plan.settings.hosts.get_host_index(index))
+            !self.is_lost(index)
                 && !plan.is_malicious(index)
                 && !observations.samples.contains_key(&(index as u32))
         });
@@ -163,10 +181,12 @@ impl Analysis<'_> {
     fn list_violations(&self) -> Vec<String> {
         let (plan, observations) = (self.plan, self.observations);
         let mut failures = observations.failures.clone();
-        let hosts = 0..plan.settings.hosts.get_count();
-        let missing_hosts = hosts.filter(|index| !observations.ended_hosts.contains(index));
-        failures
-            .extend(missing_hosts.map(|index| format!("the output of host {index} is missing")));
+        let (lost_count, host_count) =
+            (observations.lost_hosts.len(), plan.settings.hosts.get_count());
+        if 2 * lost_count >= host_count {
+            failures
+                .insert(0, format!("{lost_count} of {host_count} hosts are lost, half or more"));
+        }
         failures.extend(self.list_missing_observations());
         for (fault_index, PlannedFault { name, start, .. }) in plan.faults.iter().enumerate() {
             let reason = self.find_missing_evidence(fault_index);
@@ -174,10 +194,7 @@ impl Analysis<'_> {
                 reason.map(|it| format!("fault {name} at {start:?} was not injected: {it}")),
             );
         }
-        if let Some(unlisted_count @ 1..) = failures.len().checked_sub(MAX_LISTED_FAILURES) {
-            failures.truncate(MAX_LISTED_FAILURES);
-            failures.push(format!("{unlisted_count} more failures"));
-        }
+        truncate_list(&mut failures, "failures");
         failures.extend(observations.promises.violations.iter().map(ToString::to_string));
         failures
     }
@@ -185,7 +202,8 @@ impl Analysis<'_> {
     fn create_report(&self) -> Result<Report> {
         let (plan, observations, scenario) =
             (self.plan, self.observations, self.plan.get_scenario());
-        let mut notes = observations.notes.clone();
+        let mut notes = Vec::from_iter(observations.notes.iter().unique().cloned());
+        truncate_list(&mut notes, "notes");
         let first_samples = observations.samples.values().filter_map(|samples| samples.first());
         if let Some(lateness_us @ 1..) =
             first_samples.map(|it| it.0.saturating_sub(self.start_us)).max()
@@ -225,6 +243,8 @@ impl Analysis<'_> {
             seed: plan.settings.seed,
             node_count: plan.nodes.len(),
             host_count: plan.settings.hosts.get_count(),
+            lost_host_count: observations.lost_hosts.len(),
+            lost_hosts: observations.lost_hosts.values().cloned().collect(),
             resume_count: observations.resume_count,
             credited_count: observations.promises.credited_count,
             double_spent_count: observations.promises.double_spent_count,
@@ -260,33 +280,12 @@ impl Analysis<'_> {
     }
 }
 
-fn read_settings(directories: &[PathBuf]) -> Result<RunSettings> {
-    let first_path = directories.first().context("expected at least one directory")?.join(RUN_FILE);
-    let first: serde_json::Value = read_json(&first_path)?;
-    for path in directories.iter().map(|directory| directory.join(RUN_FILE)) {
-        let is_equal = read_json::<serde_json::Value>(&path)? == first;
-        ensure!(
-            is_equal,
-            "{} and {} are from different runs",
-            first_path.display(),
-            path.display()
-        );
-    }
-    ensure!(
-        first["version"] == RUN_VERSION,
-        "{}: version is not {RUN_VERSION}",
-        first_path.display()
-    );
-    let settings: RunSettings = serde_json::from_value(first)?;
-    settings.scenario.validate().with_context(|| format!("invalid {}", first_path.display()))?;
-    Ok(settings)
-}
-
-/// Checks the output `directories` of all hosts of one run, and writes to `report_directory`.
+/// Checks the output `directories` of the hosts of one run, and writes to `report_directory`.
 pub fn check_run(directories: &[PathBuf], report_directory: &Path) -> Result<Report> {
     let (plan, network) = Plan::derive(read_settings(directories)?)?;
-    let observations =
-        Observations::read_directories(directories, create_run_header(&plan, &network))?;
+    let header = create_run_header(&plan, &network);
+    let outputs = HostOutputs::classify(directories, &plan, &header)?;
+    let observations = Observations::read_outputs(outputs, &plan, &network, header)?;
     observations.validate_node_indexes(plan.nodes.len())?;
     let start_us = to_microseconds(plan.to_unix_time(Duration::ZERO));
     let mut analysis = Analysis {

@@ -2,24 +2,26 @@
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
-    fs::File,
-    io::{BufRead, BufReader},
-    path::{Path, PathBuf},
+    path::Path,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use pawl_adversary::Release;
 use pawl_api::TransactionStatus;
 use pawl_history::{
     CertificateFacts, Checker, CommitteeFacts, Event, Id, NodeIndex, Record, RunHeader, VoteKind,
-    read_history,
 };
 
-use super::transfers::EventCounts;
+use super::{
+    host_outputs::{HostOutputs, LostHost, read_history_records, read_measurements},
+    to_microseconds,
+    transfers::EventCounts,
+};
 use crate::{
     digest::extend_digest,
+    layout::Network,
     measurement::{Digest, DigestSource, Measurement, MeasurementRecord, Sample, View},
-    recorder::{HISTORY_FILE, MEASUREMENTS_FILE},
+    scenario::Plan,
 };
 
 pub struct Block {
@@ -41,7 +43,7 @@ pub struct Observations {
     pub promises: pawl_history::Report,
     pub failures: Vec<String>,
     pub notes: Vec<String>,
-    pub ended_hosts: HashSet<usize>,
+    pub lost_hosts: BTreeMap<usize, LostHost>,
     pub resume_count: usize,
     pub end_us: u64,
     pub blocks: HashMap<Id, Block>,
@@ -93,21 +95,14 @@ struct Reader {
     submission_times_us: HashMap<Id, u64>,
 }
 
-fn open_file(path: &Path) -> Result<BufReader<File>> {
-    Ok(BufReader::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?))
-}
-
 fn keep_minimum(time_us: &mut u64, other_us: u64) {
     *time_us = other_us.min(*time_us);
 }
 
 impl Reader {
-    fn read_history(&mut self, path: &Path) -> Result<()> {
-        let (header, records) = read_history(open_file(path)?)?;
-        ensure!(header == self.header, "its header does not match run.json");
+    fn read_complete_output(&mut self, directory: &Path) -> Result<()> {
         let mut end_us = u64::MAX;
-        for record in records {
-            let record = record?;
+        read_history_records(directory, &self.header.clone(), |record| {
             if let Event::Ended { .. } = record.event {
                 end_us = record.time_us;
                 self.observations.end_us = self.observations.end_us.max(end_us);
@@ -117,8 +112,22 @@ impl Reader {
             } else {
                 self.observe_record(&record);
             }
-        }
-        Ok(())
+        })?;
+        read_measurements(directory, |record| self.observe_measurement(record))
+    }
+
+    /// Reads what a lost host's nodes reported and signed until `end_us`, but no measurement.
+    fn read_partial_output(&mut self, directory: &Path, end_us: u64) -> Result<()> {
+        read_history_records(directory, &self.header.clone(), |record| {
+            if record.time_us <= end_us && !matches!(record.event, Event::Ended { .. }) {
+                self.observe_record(&record);
+            }
+        })?;
+        read_measurements(directory, |record| {
+            if let Measurement::Digest(_) = record.measurement {
+                self.observe_measurement(record);
+            }
+        })
     }
 
     fn observe_record(&mut self, record: &Record) {
@@ -167,14 +176,6 @@ impl Reader {
         }
     }
 
-    fn read_measurements(&mut self, path: &Path) -> Result<()> {
-        for (line, number) in open_file(path)?.lines().zip(1..) {
-            let record = serde_json::from_str(&line?).with_context(|| format!("line {number}"))?;
-            self.observe_measurement(record);
-        }
-        Ok(())
-    }
-
     fn observe_measurement(
         &mut self,
         MeasurementRecord { time_us, measurement }: MeasurementRecord,
@@ -218,8 +219,10 @@ impl Reader {
             Measurement::HostStarted { is_resumed, .. } => {
                 observations.resume_count += usize::from(is_resumed);
             }
-            Measurement::HostEnded { host_index } => {
-                _ = observations.ended_hosts.insert(host_index)
+            Measurement::KnownBlocks { blocks } => {
+                for (block, parent, height) in blocks {
+                    self.checker.add_known_block(block, parent, height);
+                }
             }
             Measurement::Digest(digest) => self.digests.push((time_us, digest)),
             Measurement::BackgroundTransfers { submitted_count, final_count } => {
@@ -240,6 +243,8 @@ impl Reader {
             Measurement::Sample(_)
             | Measurement::ForkRefused { .. }
             | Measurement::PivotFinalized { .. }
+            | Measurement::HostEnded { .. }
+            | Measurement::HostLost(_)
             | Measurement::StepDone { .. } => {}
         }
     }
@@ -302,31 +307,33 @@ impl Reader {
 }
 
 impl Observations {
-    /// Reads the output `directories` of the hosts of the run with `header`.
-    pub fn read_directories(directories: &[PathBuf], header: RunHeader) -> Result<Self> {
+    /// Reads the outputs of the hosts of the run with `header`.
+    pub fn read_outputs(
+        outputs: HostOutputs,
+        plan: &Plan,
+        network: &Network,
+        header: RunHeader,
+    ) -> Result<Self> {
+        let HostOutputs { complete_directories, partial_directories, lost_hosts, notes } = outputs;
         let mut reader = Reader {
             malicious_nodes: header.malicious_nodes.iter().copied().collect(),
             checker: Checker::new(header.clone()),
             header,
-            observations: Self::default(),
+            observations: Self { lost_hosts, notes, ..Self::default() },
             late_records: Vec::new(),
             digests: Vec::new(),
             submission_times_us: HashMap::new(),
         };
-        for directory in directories {
-            let [history, measurements] =
-                [HISTORY_FILE, MEASUREMENTS_FILE].map(|it| directory.join(it));
-            let host_count = reader.observations.ended_hosts.len();
-            reader.read_history(&history).with_context(|| history.display().to_string())?;
-            reader
-                .read_measurements(&measurements)
-                .with_context(|| measurements.display().to_string())?;
-            ensure!(
-                reader.observations.ended_hosts.len() > host_count,
-                "{} repeats the output of another host, or is incomplete",
-                directory.display()
-            );
+        for (index, node) in network.manifest.nodes.iter().enumerate() {
+            if reader.observations.lost_hosts.contains_key(&node.host_index) {
+                let is_miner = plan.get_group(index).hash_share > 0.0 || plan.is_malicious(index);
+                let key = node.public_key.map(|key| Id::from_bytes(&key.0));
+                reader.checker.add_lost_node(key, is_miner);
+            }
         }
+        complete_directories.iter().try_for_each(|it| reader.read_complete_output(it))?;
+        let end_us = to_microseconds(plan.to_unix_time(plan.get_scenario().duration));
+        partial_directories.iter().try_for_each(|it| reader.read_partial_output(it, end_us))?;
         Ok(reader.finish())
     }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Report, interval::IntervalReport};
+use super::{MAX_LISTED_COUNT, Report, host_outputs::LostHost, interval::IntervalReport};
 
 fn write_interval(
     formatter: &mut fmt::Formatter<'_>,
@@ -71,6 +71,23 @@ impl fmt::Display for Report {
         for (label, lines) in [("note", &self.notes), ("VIOLATION", &self.violations)] {
             lines.iter().try_for_each(|line| writeln!(formatter, "{label}: {line}"))?;
         }
-        write!(formatter, "{}", if self.passed { "passed" } else { "FAILED" })
+        for LostHost { host_index, reason, node_count, seats } in
+            self.lost_hosts.iter().take(MAX_LISTED_COUNT)
+        {
+            writeln!(
+                formatter,
+                "LOST: host {host_index}, with {node_count} nodes and {seats} seats: {reason}"
+            )?;
+        }
+        write!(formatter, "{}", if self.passed { "passed" } else { "FAILED" })?;
+        if self.lost_host_count > 0 {
+            let Self { lost_host_count, host_count, .. } = self;
+            let judged_count = host_count - lost_host_count;
+            write!(
+                formatter,
+                " on {judged_count} of {host_count} hosts, with no claim about the {lost_host_count} lost"
+            )?;
+        }
+        Ok(())
     }
 }

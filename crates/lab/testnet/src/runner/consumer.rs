@@ -155,11 +155,16 @@ impl Consumer<'_> {
     }
 }
 
-/// Credits deposits, and carries out the faults on the consumer, until it is cancelled.
-pub(super) async fn consume_deposits(shared: Arc<Shared>) -> Result<()> {
+/// Returns the nodes that the exchange reads from.
+pub(super) fn list_consumer_urls(shared: &Shared) -> Vec<&str> {
     let scenario = shared.plan.get_scenario();
     let nodes = scenario.get_group_range(&scenario.consumer.group).take(MAX_NODE_COUNT);
-    let urls: Vec<_> = nodes.map(|node_index| shared.get_url(node_index)).collect();
+    nodes.map(|node_index| shared.get_url(node_index)).collect()
+}
+
+/// Credits deposits, and carries out the faults on the consumer, until it is cancelled.
+pub(super) async fn consume_deposits(shared: Arc<Shared>) -> Result<()> {
+    let urls = list_consumer_urls(&shared);
     let (sender, receiver) = mpsc::channel(1);
     let sampler = sample_proofs(&shared, &urls, receiver);
     tokio::try_join!(credit_deposits(&shared, &urls, sender), sampler).map(drop)

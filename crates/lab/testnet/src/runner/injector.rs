@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use pawl_history::{Event, Id};
 use rustix::process::Signal;
 
-use super::{CLIENT_HOST_INDEX, RunOptions, Shared, work_chain::WorkNodes};
+use super::{RunOptions, Shared, clock_check::MAX_STALL, work_chain::WorkNodes};
 use crate::{
     clock::get_unix_time,
     files::{copy_directory, measure_directory, remove_directory},
@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A step that starts later than this has not injected the fault that the scenario describes.
-const MAX_STEP_LATENESS: Duration = Duration::from_secs(10);
+const MAX_STEP_LATENESS: Duration = MAX_STALL;
 /// While the quorum is lost, blocks may be at most this many mean block intervals apart.
 const MAX_BLOCK_GAP_INTERVALS: f64 = 60.0;
 
@@ -260,7 +260,7 @@ impl Injector {
         let (plan, journal) = (&shared.plan, &shared.journal);
         let fault = &plan.faults[fault_index];
         let action = plan.get_action(fault);
-        let is_announcer = self.host_index == CLIENT_HOST_INDEX;
+        let is_announcer = shared.roles.runs_exchange();
         let breaks_quorum = is_announcer && plan.get_definition(fault).breaks_quorum;
         if breaks_quorum && kind == StepKind::End {
             journal.record_event_at(plan.get_interval(fault).end, Event::QuorumRestored)?;

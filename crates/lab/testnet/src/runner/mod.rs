@@ -1,8 +1,11 @@
 //! Carries out one host's share of a scenario on real processes.
 
+mod block_witness;
 mod clients;
+mod clock_check;
 mod consumer;
 mod disk_space;
+mod host_monitor;
 mod injector;
 mod journal;
 mod output;
@@ -18,13 +21,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, stream};
 use pawl_client::Client;
 use pawl_history::Event;
 use tokio::task::JoinSet;
 
-use self::{injector::Injector, journal::Journal, roles::ClientRoles, work_chain::WorkNodes};
+pub(crate) use self::roles::ClientRoles;
+use self::{
+    host_monitor::{ClockError, HostMonitor},
+    injector::Injector,
+    journal::Journal,
+    output::OutputWriter,
+    work_chain::WorkNodes,
+};
 pub use self::{
     journal::Progress,
     output::{PROOF_COMMITTEE_FILE, PROOF_FILE, RUN_FILE},
@@ -33,13 +43,14 @@ use crate::{
     clock::{get_unix_time, sleep_until},
     hosts::Hosts,
     layout::Network,
-    measurement::Measurement,
+    measurement::{HostLoss, Measurement},
     ports::PortRange,
+    report::create_run_header,
     scenario::{Plan, Scenario},
     trace::Transfer,
 };
 
-/// The host that announces faults, and runs the clients unless a host has no node.
+/// The host that runs the clients unless a host has no node.
 const CLIENT_HOST_INDEX: usize = 0;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long all nodes may take to reach the last credited checkpoint, and the exchange theirs.
@@ -64,6 +75,8 @@ pub struct RunOptions {
     pub network_directory: PathBuf,
     /// Whether the output has digests in place of most finality reports and signatures.
     pub writes_digests: bool,
+    /// If present, the output is compressed, and its samples are thinned to fit.
+    pub max_output_bytes: Option<u64>,
     /// The node of the scenario's `work_chain`. By default it is on `PATH`.
     pub node_binary: Option<PathBuf>,
 }
@@ -92,6 +105,14 @@ impl Shared {
     fn get_url(&self, node_index: usize) -> &str {
         &self.network.manifest.nodes[node_index].rpc_url
     }
+}
+
+/// Checks this host's disks, and its clock against those of other hosts that do the same until the
+/// start time. Starts no node and writes no file.
+pub async fn check_host(options: &RunOptions) -> Result<()> {
+    let (settings, file_trace, _) = workspace::create_settings(options)?;
+    workspace::check_disks(options, &settings, file_trace.as_deref())?;
+    host_monitor::require_agreeing_clock(&settings, options.host_index).await
 }
 
 impl Run {
@@ -133,6 +154,10 @@ impl Run {
             return Ok(());
         }
         let mut clients = JoinSet::new();
+        let monitor = match shared.plan.is_distributed() {
+            true => Some(HostMonitor::start(shared.clone(), host_index, &mut clients).await?),
+            false => None,
+        };
         let has_work_chain = shared.network.manifest.work_chain.is_some();
         if has_work_chain {
             work_chain::spawn_tasks(&shared, host_index, &mut clients);
@@ -169,6 +194,7 @@ impl Run {
             }
             show_progress(&shared.journal.get_progress(&shared.plan));
         }
+        monitor.map_or(Ok(()), |monitor| monitor.record_stall())?;
         self.end_run().await?;
         clients.shutdown().await;
         self.injector.check_work_nodes().await?;
@@ -202,7 +228,33 @@ impl Run {
 
     /// Merges this host's records into the output directory.
     pub fn write_output(&self) -> Result<()> {
-        output::write_output(&self.shared, &self.options)
+        let end_us = self.shared.journal.get_end_time_us().context("the run has not ended")?;
+        self.merge_records(end_us, None)
+    }
+
+    /// Writes the output of a host of a distributed run that `error` has stopped, so that the check
+    /// can name the cause. Repeating the command resumes the run, and replaces that output.
+    pub fn write_partial_output(&self, error: &anyhow::Error) -> Result<()> {
+        let plan = &self.shared.plan;
+        let end_us = plan.to_unix_time(plan.get_scenario().duration).as_micros() as u64;
+        let reason = format!("it stopped: {error:#}");
+        let has_valid_records = !error.is::<ClockError>();
+        self.merge_records(end_us, Some(HostLoss { reason, has_valid_records }))
+    }
+
+    fn merge_records(&self, end_us: u64, loss: Option<HostLoss>) -> Result<()> {
+        let (Shared { plan, network, .. }, options) = (&*self.shared, &self.options);
+        let writer = OutputWriter {
+            plan,
+            header: &create_run_header(plan, network),
+            host_index: options.host_index,
+            network_directory: &options.network_directory,
+            output_directory: &options.output_directory,
+            writes_digests: options.writes_digests,
+            max_bytes: options.max_output_bytes,
+            end_us,
+        };
+        writer.write_output(loss)
     }
 
     pub fn stop_nodes(&mut self) {
@@ -249,6 +301,9 @@ impl Run {
         if plan.is_distributed() {
             let end_time = plan.to_unix_time(plan.get_scenario().duration);
             journal.record_event_at(end_time, ending)?;
+            if self.shared.roles.runs_exchange() && plan.get_scenario().work_chain.is_none() {
+                block_witness::record_known_blocks(&self.shared).await?;
+            }
             sleep_until(end_time + DISTRIBUTED_LINGER).await;
             return Ok(());
         }

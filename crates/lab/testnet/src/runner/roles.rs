@@ -1,19 +1,24 @@
 //! Which hosts run the clients: those that have no node, or else host 0.
 
 use super::CLIENT_HOST_INDEX;
-use crate::trace::Transfer;
+use crate::{scenario::RunSettings, trace::Transfer};
 
 /// One host's part of the clients.
 #[derive(Clone, Copy)]
-pub(super) struct ClientRoles {
+pub(crate) struct ClientRoles {
     /// Its index among the client hosts, if it is one.
     client_index: Option<usize>,
     client_count: usize,
 }
 
 impl ClientRoles {
-    /// The hosts from `first_spare_index` on have no node.
-    pub fn new(host_index: usize, host_count: usize, first_spare_index: usize) -> Self {
+    pub fn new(RunSettings { scenario, hosts, .. }: &RunSettings, host_index: usize) -> Self {
+        let host_count = hosts.get_count();
+        // The hosts from this one on have no node. A work chain's clients use their own host's nodes.
+        let first_spare_index = match scenario.work_chain {
+            Some(_) => host_count,
+            None => scenario.count_nodes(),
+        };
         match host_count.saturating_sub(first_spare_index) {
             0 => Self {
                 client_index: (host_index == CLIENT_HOST_INDEX).then_some(0),

@@ -7,12 +7,15 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pawl_disk::sync_directory;
 use rayon::prelude::*;
 
 use super::{
-    RunOptions, Shared, disk_space::check_disk_space, journal::Journal, roles::ClientRoles,
+    RunOptions, Shared,
+    disk_space::{check_disk_space, require_free_space},
+    journal::Journal,
+    roles::ClientRoles,
 };
 use crate::{
     clock::get_unix_time,
@@ -21,9 +24,11 @@ use crate::{
     manifest::Manifest,
     measurement::Measurement,
     node::PLAN_FILE,
+    output_file::find_output_file,
     ports::{PortRange, reserve_ports},
     recorder::HISTORY_FILE,
     scenario::{Plan, RUN_VERSION, RunSettings},
+    trace::Transfer,
     work_chain::WorkChainLayout,
 };
 
@@ -124,7 +129,10 @@ fn create_layout(
     Ok(layout)
 }
 
-pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<PortRange>)> {
+/// Returns the settings, the trace of the scenario's file, and the ports that were reserved.
+pub(super) fn create_settings(
+    options: &RunOptions,
+) -> Result<(RunSettings, Option<Vec<Transfer>>, Option<PortRange>)> {
     let RunOptions { seed, ref hosts, host_index, .. } = *options;
     let host_count = hosts.get_count();
     ensure!(
@@ -132,31 +140,12 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
         "--host-index is {host_index}, but there are {host_count} hosts"
     );
     let mut scenario = options.scenario.clone();
-    let node_count = scenario.groups.values().map(|group| group.count).sum();
-    // The clients of a work chain use the nodes of their own host.
-    let first_spare_index = if scenario.work_chain.is_some() { host_count } else { node_count };
-    let roles = ClientRoles::new(host_index, host_count, first_spare_index);
-    let counts_background = options.writes_digests && scenario.work_chain.is_none();
-    let (directory, file_trace) = (&options.network_directory, scenario.take_trace()?);
-    let is_resumed = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-    if !is_resumed {
-        let local_count =
-            (0..node_count).filter(|&it| hosts.get_host_index(it) == host_index).count();
-        let estimated_count = scenario.estimate_transfer_count(Duration::ZERO..Duration::MAX);
-        let transfer_count = file_trace.as_ref().map_or(estimated_count, |it| it.len() as f64);
-        check_disk_space(directory, &scenario, local_count, transfer_count)?;
-    }
-    // Every host mines a work chain's history, which has a coin for each transfer.
-    let trace = match file_trace {
-        _ if !roles.is_client() && scenario.work_chain.is_none() => Vec::new(),
-        Some(trace) => trace,
-        None => scenario.generate_traffic(seed)?,
-    };
-    let port_count = count_ports(hosts, node_count, scenario.work_chain.is_some());
+    let file_trace = scenario.take_trace()?;
+    let port_count = count_ports(hosts, scenario.count_nodes(), scenario.work_chain.is_some());
     let needs_ports = options.base_port.is_none() && host_count == 1;
     let ports = needs_ports.then(|| reserve_ports(port_count)).transpose()?;
     let base_port = options.base_port.or(ports.as_ref().map(|ports| ports.base_port));
-    let mut settings = RunSettings {
+    let settings = RunSettings {
         version: RUN_VERSION,
         scenario,
         seed,
@@ -165,13 +154,47 @@ pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<Por
         start_unix_ms: options.start_unix_ms.unwrap_or(0),
         history: None,
     };
+    Ok((settings, file_trace, ports))
+}
+
+/// Checks that this host has the disk space for a new run.
+pub(super) fn check_disks(
+    options: &RunOptions,
+    RunSettings { scenario, hosts, .. }: &RunSettings,
+    file_trace: Option<&[Transfer]>,
+) -> Result<()> {
+    let is_local = |index: &usize| hosts.get_host_index(*index) == options.host_index;
+    let local_count = (0..scenario.count_nodes()).filter(is_local).count();
+    let estimated_count = scenario.estimate_transfer_count(Duration::ZERO..Duration::MAX);
+    let transfer_count = file_trace.map_or(estimated_count, |it| it.len() as f64);
+    check_disk_space(&options.network_directory, scenario, local_count, transfer_count)?;
+    require_free_space(&options.output_directory)
+}
+
+pub(super) fn open_workspace(options: &RunOptions) -> Result<(Shared, Option<PortRange>)> {
+    let (mut settings, file_trace, ports) = create_settings(options)?;
+    let (scenario, directory, host_index) =
+        (&settings.scenario, &options.network_directory, options.host_index);
+    let roles = ClientRoles::new(&settings, host_index);
+    let counts_background = options.writes_digests && scenario.work_chain.is_none();
+    let is_resumed = directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    if !is_resumed {
+        check_disks(options, &settings, file_trace.as_deref())?;
+    }
+    // Every host mines a work chain's history, which has a coin for each transfer.
+    let trace = match file_trace {
+        _ if !roles.is_client() && scenario.work_chain.is_none() => Vec::new(),
+        Some(trace) => trace,
+        None => scenario.generate_traffic(options.seed)?,
+    };
     let layout = create_layout(options, &mut settings, trace.len(), is_resumed)?;
     let (mut plan, network) = Plan::derive_from_layout(settings, layout)?;
     if is_resumed {
         require_equal_settings(directory, &plan.settings)?;
     } else {
-        let history_path = options.output_directory.join(HISTORY_FILE);
-        ensure!(!history_path.exists(), "{} exists; use another directory", history_path.display());
+        if let Some(path) = find_output_file(&options.output_directory, HISTORY_FILE) {
+            bail!("{} exists; use another directory", path.display());
+        }
         create_network(options, &mut plan, &network)?;
     }
     create_directory(&options.output_directory)?;

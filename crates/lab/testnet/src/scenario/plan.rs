@@ -16,6 +16,8 @@ use crate::{
 };
 
 pub const RUN_VERSION: u32 = 1;
+/// Upper bound on the difference between the clocks of two hosts.
+pub const HOST_CLOCK_ERROR: Duration = Duration::from_millis(250);
 /// Random orders in which nodes are tried, to find some with exactly the requested seats.
 const SEAT_SELECTION_ATTEMPT_COUNT: usize = 1000;
 /// Upper bound on the nodes of a `bootstrap_group` that a node dials.
@@ -77,6 +79,10 @@ fn distribute_stake(group: &Group) -> Vec<u64> {
 }
 
 impl Scenario {
+    pub fn count_nodes(&self) -> usize {
+        self.groups.values().map(|group| group.count).sum()
+    }
+
     /// Returns the indexes of a group's nodes. The group exists.
     pub fn get_group_range(&self, name: &str) -> Range<usize> {
         let earlier_groups = self.groups.iter().take_while(|(other, _)| other.as_str() != name);

@@ -11,7 +11,7 @@ use pawl_testnet::{
     hosts::Hosts,
     layout::generate_seed,
     process::{listen_for_stop_signal, run_to_completion},
-    runner::{Progress, Run, RunOptions},
+    runner::{Progress, Run, RunOptions, check_host},
     scenario::Scenario,
 };
 
@@ -53,6 +53,12 @@ pub struct Arguments {
     /// Write digests in place of most finality reports and signatures
     #[arg(long)]
     digest: bool,
+    /// Compress the output, and drop resource samples until it has at most this size
+    #[arg(long, value_name = "BYTES", requires_all = ["digest", "network_directory"])]
+    max_output_bytes: Option<u64>,
+    /// Only check this host's disks, and its clock against the other hosts until --start-at
+    #[arg(long, requires = "hosts")]
+    dry_run: bool,
     /// Keep the nodes' chain data after the run
     #[arg(long)]
     keep_data: bool,
@@ -84,12 +90,19 @@ fn create_options(arguments: &Arguments) -> anyhow::Result<RunOptions> {
             .unwrap_or(output_directory.join("network")),
         output_directory,
         writes_digests: arguments.digest,
+        max_output_bytes: arguments.max_output_bytes,
         node_binary: arguments.node_binary.clone(),
     })
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let mut run = Run::prepare(create_options(&arguments)?)?;
+    let options = create_options(&arguments)?;
+    if arguments.dry_run {
+        run_to_completion(check_host(&options))?;
+        println!("this host's disks and clock are ready");
+        return Ok(ExitCode::SUCCESS);
+    }
+    let mut run = Run::prepare(options)?;
     let plan = run.get_plan();
     eprintln!("{}", plan.get_scenario().description);
     eprintln!("{} nodes, seed {}", plan.nodes.len(), plan.settings.seed);
@@ -100,17 +113,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
             eprintln!("{progress}");
         }
     };
-    run_to_completion(async {
+    let result = run_to_completion(async {
         tokio::select! {
             () = listen_for_stop_signal()? => bail!("interrupted"),
             result = run.execute(show_progress) => result,
         }
-    })?;
+    });
     run.stop_nodes();
-    run.write_output()?;
+    if let Err(error) = &result
+        && run.get_plan().is_distributed()
+        && let Err(output_error) = run.write_partial_output(error)
+    {
+        eprintln!("the output lacks this host's records: {output_error:#}");
+    }
+    result?;
+    // This frees the space that the output needs on a full disk.
     if !arguments.keep_data {
         run.remove_chain_data()?;
     }
+    run.write_output()?;
     if run.get_plan().is_distributed() {
         println!("this host's share is complete; give all hosts' outputs to pawl testnet check");
         let failures = run.list_failures();
