@@ -363,6 +363,9 @@ impl FetchQueue {
             request.deadline = (now + delay).min(requested_at + REQUEST_TIMEOUT);
             false
         }));
+        if let Some((_, request)) = abandoned.iter().find(|(_, it)| !it.entries.is_empty()) {
+            link.window.record_timeout(now - request.token.requested_at);
+        }
         abandoned.iter().any(|(_, request)| request.token.need != Need::Gossip)
     }
 
@@ -548,7 +551,8 @@ impl FetchQueue {
             _ if byte_count > MIN_WINDOW_BYTES => LARGE_RETRANSMIT_DELAY,
             _ => RETRANSMIT_DELAY,
         };
-        let deadline = now + REQUEST_TIMEOUT.min(delay + 2 * link.window.get_response_time());
+        let deadline =
+            now + REQUEST_TIMEOUT.min(delay + link.window.get_timeout_extension(need.get_lane()));
         let (id, was_idle) = (FIRST_REQUEST_ID | self.request_count, link.is_idle());
         self.request_count = self.request_count.wrapping_add(1);
         host.send_request(connection, id, create_request(&entries));

@@ -165,3 +165,13 @@ fn no_number_of_silent_links_delays_an_item_by_more_than_two_deferrals() {
         }
     }
 }
+
+#[test]
+fn gossip_arrives_over_a_link_whose_round_trip_exceeds_the_first_timeout() {
+    let mut model = Model::new(vec![Some(GOSSIP_TIMEOUT * 2)], 1e8, 200);
+    while model.host.received_items.is_empty() {
+        assert!(model.now < Duration::from_secs(30), "every response came after its timeout");
+        model.offer_item(Need::Gossip);
+        model.run_step();
+    }
+}

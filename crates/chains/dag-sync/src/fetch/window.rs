@@ -40,6 +40,8 @@ pub(super) struct LinkWindow {
     min_response_times: [Option<Duration>; 2],
     sampled_at: Duration,
     response_time: Option<Duration>,
+    /// The age of the last request that was abandoned since the last response.
+    abandoned_age: Duration,
     /// That of the last small request to the idle link. It follows a rise of the latency at once, but
     /// includes the queue that other links cause, so gossip does not use it.
     idle_response_time: Duration,
@@ -130,12 +132,24 @@ impl LinkWindow {
             self.idle_response_time = response_time;
         }
         let Some(byte_count) = byte_count else { return };
-        self.response_time = Some(response_time);
+        (self.response_time, self.abandoned_age) = (Some(response_time), Duration::ZERO);
         for lane in [Lane::Blocks, Lane::Gossip].into_iter().filter(|_| now >= self.drains_until) {
             // A late response counts with the part that would have been on time.
             let lateness = response_time.div_duration_f64(self.get_horizon(lane));
             self.delivered_bytes[lane as usize] += byte_count as f64 / lateness.max(1.0);
         }
+    }
+
+    /// Records that a request was abandoned after `age`. Its response, if any, measures nothing.
+    pub fn record_timeout(&mut self, age: Duration) {
+        self.abandoned_age = age;
+    }
+
+    /// Returns what this link adds to a timeout of `lane`. A request for gossip is abandoned at its
+    /// timeout, so that one grows until a response arrives in time.
+    pub fn get_timeout_extension(&self, lane: Lane) -> Duration {
+        let min_time = if lane == Lane::Gossip { self.abandoned_age } else { Duration::ZERO };
+        2 * self.get_response_time().max(min_time)
     }
 
     pub fn get_window_bytes(&self, lane: Lane) -> usize {
