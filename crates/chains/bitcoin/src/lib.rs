@@ -29,17 +29,17 @@ pub use driver_interface::{
     SubmitResult, Template,
 };
 pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};
-pub use ledger::{COINBASE_MATURITY, StakeOutput, create_receipts};
+pub use ledger::{StakeOutput, create_receipts};
 pub use links::{BitcoinMessage, CompactBlock, Request, Response};
 pub use mirror::{BlockInfo, FinalBlockReader, read_body};
 pub use nodes::{MinedBlockResult, SubmissionId, TemplateGrant, TemplateRefusal};
 pub use pawl_bitcoin_types::{
-    AddressError, ExtendedKeyPrefix, Network, Profile, WorkHash, convert_hash, map_script,
-    to_node_hash,
+    AddressError, COINBASE_MATURITY, ExtendedKeyPrefix, Network, Profile, WorkHash, convert_hash,
+    map_script, to_node_hash,
 };
 pub use stake_proofs::StakeProof;
 pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
-pub use transactions::{SubmissionResult, TransactionState};
+pub use transactions::{MempoolView, SubmissionResult, TransactionState};
 
 type Context = pawl_gadget::Context<BitcoinMessage>;
 

@@ -7,6 +7,7 @@ mod feed;
 mod flattened;
 pub mod limits;
 pub mod methods;
+pub mod unconfirmed;
 pub mod work_chain;
 
 pub use account::*;

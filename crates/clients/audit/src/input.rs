@@ -1,6 +1,11 @@
 //! Reads the JSON that the RPC returns, and recognizes each object by its fields.
 
-use std::{fs, io::Read, path::Path, sync::Arc};
+use std::{
+    fs,
+    io::{BufRead, Cursor, Read},
+    path::Path,
+    sync::Arc,
+};
 
 use pawl_api::{CheckpointEntry, ConflictEvidence};
 use pawl_certificate::{
@@ -18,6 +23,8 @@ use crate::{
 };
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
+/// The start of a file that shows whether it is a bundle.
+const PREFIX_BYTES: u64 = 32;
 /// Arrays, responses and pages around an object. Each level scans its text again.
 const MAX_NESTING_DEPTH: usize = 16;
 /// The deepest `signers` list is that of `handoffs[i].certificate.checkpoint.participation`.
@@ -48,6 +55,34 @@ pub struct Evidence {
     payment_field_count: usize,
 }
 
+/// A file that is read once, so it may be a pipe.
+pub struct InputFile {
+    pub source: String,
+    pub reader: Box<dyn BufRead>,
+    /// Whether it starts with the header of a bundle.
+    pub is_bundle: bool,
+    /// Zero if it is not known.
+    byte_count: u64,
+}
+
+impl InputFile {
+    pub fn open(path: &Path) -> Result<Self, Refusal> {
+        let source = path.display().to_string();
+        let refuse = |error| Refusal::for_unreadable(&source, error);
+        let (mut reader, mut prefix) = (open_text_file(path).map_err(refuse)?, Vec::new());
+        reader.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix).map_err(refuse)?;
+        let text = String::from_utf8_lossy(&prefix).into_owned();
+        let mut reader = Cursor::new(prefix).chain(reader);
+        reader.consume(if text.starts_with('\u{feff}') { '\u{feff}'.len_utf8() } else { 0 });
+        Ok(Self {
+            is_bundle: text.replace([' ', '\u{feff}'], "").starts_with(r#"{"bundle":"#),
+            byte_count: fs::metadata(path).map_or(0, |metadata| metadata.len()),
+            reader: Box::new(reader),
+            source,
+        })
+    }
+}
+
 /// Reads a file that holds exactly one committee record.
 pub fn read_committee(path: &Path) -> Result<Committee, Refusal> {
     let mut evidence = Evidence::default();
@@ -64,11 +99,14 @@ pub fn read_committee(path: &Path) -> Result<Committee, Refusal> {
 impl Evidence {
     /// Adds the objects of a file, and returns their number.
     pub fn add_file(&mut self, path: &Path) -> Result<usize, Refusal> {
-        let source = path.display().to_string();
+        self.add_input(InputFile::open(path)?)
+    }
+
+    /// As [`Self::add_file`].
+    pub fn add_input(&mut self, file: InputFile) -> Result<usize, Refusal> {
+        let InputFile { source, reader, mut byte_count, .. } = file;
         let refuse = |error| Refusal::for_unreadable(&source, error);
-        let reader = open_text_file(path).map_err(refuse)?;
         let mut text = String::new();
-        let mut byte_count = fs::metadata(path).map_or(0, |metadata| metadata.len());
         if byte_count <= MAX_FILE_BYTES {
             text.reserve_exact(byte_count as usize);
             byte_count =
@@ -210,7 +248,10 @@ impl Evidence {
     }
 }
 
-fn parse_object<T: DeserializeOwned>(source: &str, value: StrictJson) -> Result<T, Refusal> {
+pub(crate) fn parse_object<T: DeserializeOwned>(
+    source: &str,
+    value: StrictJson,
+) -> Result<T, Refusal> {
     serde_path_to_error::deserialize(value).map_err(|error| match find_signer_error(value, 0) {
         Some(reason) => Refusal::for_invalid(source, reason),
         None => Refusal::for_unreadable(source, error),

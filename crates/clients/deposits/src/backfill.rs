@@ -154,8 +154,14 @@ impl Task {
                 transfers.push(deposits);
             }
             let next_height = first_height + transfers.len() as u64;
-            self.deliver_batch(Batch { chain_id, first_height, transfers, pivots: Vec::new() })
-                .await;
+            self.deliver_batch(Batch {
+                chain_id,
+                first_height,
+                transfers,
+                pivots: Vec::new(),
+                first_block_height: 0,
+            })
+            .await;
             first_height = next_height;
         }
         Ok(first_height > range.start.height)

@@ -17,7 +17,8 @@ pub(crate) const TRANSFER_TABLES: [&str; 2] = [CREDITS_TABLE, INTERNAL_TRANSFERS
 
 /// The columns of a table of transfers.
 pub(crate) const INSERTED_COLUMNS: &str = "id, transaction_hash, checkpoint_height, receipt_index, \
-    sender, recipient, amount, memo, output_index, certified_at, label, derivation_index";
+    sender, recipient, amount, memo, output_index, certified_at, label, derivation_index, \
+    block_height, block_hash";
 
 /// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
 pub type TransferKey = (Hash, u32);
@@ -47,6 +48,10 @@ pub(crate) trait Database {
     /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive
     /// one. Otherwise it reads one snapshot.
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()>;
+
+    /// Starts a transaction that writes only a cache. It waits for and blocks others of its kind, and its
+    /// commit does not wait for the disk. The connection must run no other write.
+    fn begin_cache_transaction(&mut self) -> Result<()>;
 
     /// Lets the current transaction be idle for any time.
     fn disable_idle_timeout(&mut self) -> Result<()> {
@@ -85,6 +90,12 @@ pub(crate) trait Database {
     /// Inserts `rows` into the `columns` of `table`. No text has a control character.
     /// The transaction can continue after an error with the context [`DuplicateKey`].
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()>;
+
+    /// Returns the SQL for the bytes of `column` in hexadecimal.
+    fn format_hex_expression(&self, column: &str) -> String;
+
+    /// Returns the SQL for the time in `column` in RFC 3339, with milliseconds.
+    fn format_time_expression(&self, column: &str) -> String;
 
     /// Returns whether a table, an index or a view has `name`.
     fn has_relation(&mut self, name: &str) -> Result<bool>;

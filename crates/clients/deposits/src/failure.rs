@@ -8,7 +8,7 @@ use rusqlite::ErrorCode;
 /// A failure that does not depend on the configuration or the stored data.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub(crate) struct TemporaryFailure(pub String);
+pub struct TemporaryFailure(pub String);
 
 /// The prefixes of the SQLSTATE codes of a lost connection, a standby, an ended session or transaction, a
 /// deadlock, exhausted resources, an object in use, a lock timeout, a shutdown, an I/O error and an old snapshot.

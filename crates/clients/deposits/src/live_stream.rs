@@ -62,7 +62,10 @@ pub(crate) fn create_batch(checkpoints: Vec<VerifiedCheckpoint>) -> Batch {
             |(index, receipt)| Deposit::new(&certificate.checkpoint, index, receipt);
         (0..).zip(receipts).map(create_transfer).collect()
     };
+    // A Bitcoin-family chain is linear, so its checkpoints have `block_count` consecutive heights.
+    let first = &checkpoints[0].certificate.checkpoint;
     Batch {
+        first_block_height: (first.pivot_height + 1).saturating_sub(first.block_count.into()),
         chain_id,
         first_height,
         pivots: checkpoints.iter().map(|it| it.certificate.checkpoint.get_pivot()).collect(),

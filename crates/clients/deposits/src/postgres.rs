@@ -145,6 +145,15 @@ impl Database for PostgresDatabase {
         self.set_search_path()
     }
 
+    /// The lock has two keys, so it is not that of an exclusive transaction.
+    fn begin_cache_transaction(&mut self) -> Result<()> {
+        self.client.batch_execute(&format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; {SET_TRANSACTION_OPTIONS}
+             SET LOCAL synchronous_commit = off; SELECT pg_advisory_xact_lock({LOCK_KEY}, 1)"
+        ))?;
+        self.set_search_path()
+    }
+
     fn disable_idle_timeout(&mut self) -> Result<()> {
         Ok(self.client.batch_execute("SET LOCAL idle_in_transaction_session_timeout = 0")?)
     }
@@ -212,6 +221,14 @@ impl Database for PostgresDatabase {
             }
             result => result.map(|_| self.execute_statement("RELEASE insertion"))?,
         }
+    }
+
+    fn format_hex_expression(&self, column: &str) -> String {
+        format!("encode({column}, 'hex')")
+    }
+
+    fn format_time_expression(&self, column: &str) -> String {
+        format!(r#"to_char({column} AT TIME ZONE 'UTC', 'YYYY-MM-DD"T"HH24:MI:SS.MS"Z"')"#)
     }
 
     fn has_relation(&mut self, name: &str) -> Result<bool> {

@@ -41,6 +41,11 @@ pub struct Credit {
     /// The index of the recipient in its descriptor.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub derivation_index: Option<u32>,
+    /// As in its row.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub block_height: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub block_hash: Option<Hash>,
 }
 
 /// The verified transfers of consecutive checkpoints.
@@ -51,15 +56,25 @@ pub(crate) struct Batch {
     pub transfers: Vec<Vec<Deposit>>,
     /// The pivot block of each checkpoint. Empty for a halted chain, to which no credit limit applies.
     pub pivots: Vec<BlockId>,
+    /// The height after the pivot block of the checkpoint that precedes `pivots`.
+    pub first_block_height: u64,
 }
 
 impl Batch {
     /// Removes and returns the first `count` checkpoints.
     pub fn take_prefix(&mut self, count: usize) -> Self {
-        let Self { chain_id, first_height, .. } = *self;
+        let Self { chain_id, first_height, first_block_height, .. } = *self;
         self.first_height += count as u64;
-        let pivots = self.pivots.drain(..count.min(self.pivots.len())).collect();
-        Self { chain_id, first_height, transfers: self.transfers.drain(..count).collect(), pivots }
+        let pivots = Vec::from_iter(self.pivots.drain(..count.min(self.pivots.len())));
+        self.first_block_height =
+            pivots.last().map_or(first_block_height, |pivot| pivot.height + 1);
+        Self {
+            chain_id,
+            first_height,
+            transfers: self.transfers.drain(..count).collect(),
+            pivots,
+            first_block_height,
+        }
     }
 }
 
@@ -70,8 +85,15 @@ pub(crate) fn scan_batch(
     state: &mut State,
     batch: Batch,
 ) -> Result<Vec<Credit>> {
-    let Batch { chain_id, first_height: height, transfers, .. } = batch;
-    let start = state.find_position(CheckpointName { chain_id: Some(chain_id), height })?;
+    let height = batch.first_height;
+    let start = state.find_position(CheckpointName { chain_id: Some(batch.chain_id), height })?;
+    state.record_blocks(start, &batch);
+    let Batch { transfers, pivots, .. } = batch;
+    // On the built-in chain several blocks can have a transaction, and its pivot block makes it final.
+    let find_block = |transfer: &Deposit| match transfer.receipt.output_index {
+        Some(_) => transfer.receipt.block.as_deref().copied(),
+        None => pivots.get((transfer.checkpoint_height - height) as usize).copied(),
+    };
     let (mut end, mut candidates) = (start, Vec::new());
     for transfers in transfers {
         if state.unscanned.contains(&end) {
@@ -119,6 +141,7 @@ pub(crate) fn scan_batch(
         INTERNAL_TRANSFERS_TABLE,
         internal_transfers,
         &recipients,
+        find_block,
         is_newest,
         state,
     )? {
@@ -130,7 +153,14 @@ pub(crate) fn scan_batch(
             );
         }
     }
-    let credits = store.insert_transfers(CREDITS_TABLE, credits, &recipients, is_newest, state)?;
+    let credits = store.insert_transfers(
+        CREDITS_TABLE,
+        credits,
+        &recipients,
+        find_block,
+        is_newest,
+        state,
+    )?;
     let outputs = credits.iter().filter(|it| it.receipt.output_index.is_some());
     let texts = load_texts(store, outputs.map(|it| it.receipt.recipient))?;
     let create_credit = |deposit: Deposit| {
@@ -139,6 +169,8 @@ pub(crate) fn scan_batch(
             address: texts.get(&deposit.receipt.recipient).cloned(),
             label: entry.and_then(|it| it.label.clone()),
             derivation_index: entry.and_then(Entry::get_derivation_index),
+            block_height: find_block(&deposit).map(|block| block.height),
+            block_hash: find_block(&deposit).map(|block| block.hash),
             deposit,
         }
     };

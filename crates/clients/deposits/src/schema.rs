@@ -2,8 +2,11 @@
 
 use anyhow::{Context, Result};
 
-use crate::database::{
-    CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
+use crate::{
+    database::{
+        CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
+    },
+    pending,
 };
 
 /// `memo` is binary, because `text` cannot hold NUL.
@@ -45,6 +48,7 @@ pub(crate) const TABLES: &[(&str, &str)] = &[
     ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
     ("pawl_conflicts", CONFLICT_COLUMNS),
     ("pawl_webhooks", WEBHOOK_COLUMNS),
+    (pending::CACHE_TABLE, pending::CACHE_COLUMNS),
 ];
 
 /// The definition of `pawl_address_roles`. An address's newest row applies.
@@ -57,7 +61,7 @@ pub(crate) const ROLES_QUERY: &str = "
 /// `INSERTED_COLUMNS`, with their types in PostgreSQL.
 const TYPED_TRANSFER_COLUMNS: &str = "id bigint, transaction_hash text, checkpoint_height bigint, receipt_index bigint, \
     sender text, recipient text, amount numeric, memo bytea, output_index bigint, certified_at timestamptz, \
-    label text, derivation_index bigint";
+    label text, derivation_index bigint, block_height bigint, block_hash text";
 
 /// The value of `is_reviewed` for a transfer that a recovery has lost.
 pub(crate) const LOST_REVIEW_VALUE: u64 = 2;
@@ -78,6 +82,10 @@ const ADDED_COLUMNS: &[[&str; 3]] = &[
     [CREDITS_TABLE, "derivation_index", "bigint"],
     [INTERNAL_TRANSFERS_TABLE, "label", "text"],
     [INTERNAL_TRANSFERS_TABLE, "derivation_index", "bigint"],
+    [CREDITS_TABLE, "block_height", "bigint"],
+    [CREDITS_TABLE, "block_hash", "text"],
+    [INTERNAL_TRANSFERS_TABLE, "block_height", "bigint"],
+    [INTERNAL_TRANSFERS_TABLE, "block_hash", "text"],
 ];
 
 /// Returns the definition of `pawl_held_transfers`. The service reads no view, so that its role needs
@@ -121,6 +129,8 @@ pub(crate) fn complete_schema(database: &mut dyn Database, has_indexes: bool) ->
     let index = "ON pawl_address_changes
         (address, id, action, role, first_chain_index, first_height, label, descriptor_id, derivation_index)";
     create_relation(database, "INDEX", "pawl_address_changes_address", index)?;
+    let index = format!("ON {} (unconfirmed_recipient)", pending::CACHE_TABLE);
+    create_relation(database, "INDEX", "pawl_unfinalized_cache_recipient", &index)?;
     let invalid_query = format!(
         "SELECT {INSERTED_COLUMNS} FROM pawl_credits
          WHERE EXISTS (SELECT 1 FROM ({ROLES_QUERY}) AS entry WHERE address = recipient AND role <> 'deposit')"
@@ -129,6 +139,7 @@ pub(crate) fn complete_schema(database: &mut dyn Database, has_indexes: bool) ->
         ("pawl_address_roles", "address text, role text", ROLES_QUERY.into()),
         ("pawl_held_transfers", TYPED_TRANSFER_COLUMNS, format_held_query()),
         ("pawl_invalid_credits", TYPED_TRANSFER_COLUMNS, invalid_query),
+        ("pawl_pending_deposits", pending::VIEW_COLUMNS, pending::format_view_query()),
     ] {
         let query = database.prepare_view(name, columns, &query)?;
         create_relation(database, "VIEW", name, &format!("AS {query}"))?;

@@ -66,6 +66,9 @@ pub struct ServiceConfig {
     pub stall_timeout: Duration,
     /// The `HOST:PORT` on which to serve `/metrics` and `/ready`.
     pub metrics_address: Option<String>,
+    /// Fills `pawl_pending_deposits`. It is off because a node then sends each transfer up to three times. Turn
+    /// it on to show customers their deposits. See `journal/pending-deposits.md`.
+    pub should_track_pending: bool,
 }
 
 impl ServiceConfig {
@@ -94,6 +97,7 @@ impl ServiceConfig {
             until_height: None,
             stall_timeout: Duration::from_secs(30),
             metrics_address: None,
+            should_track_pending: false,
         }
     }
 }

@@ -112,6 +112,11 @@ impl Database for SqliteDatabase {
         Ok(())
     }
 
+    fn begin_cache_transaction(&mut self) -> Result<()> {
+        self.connection.pragma_update(None, "synchronous", "NORMAL")?;
+        self.begin_transaction(true)
+    }
+
     /// Rebuilds `table`, and keeps the operator's columns, indexes, triggers and views.
     fn drop_hash_constraint(&mut self, table: &str) -> Result<()> {
         const OLD_COLUMN: &str = "transaction_hash TEXT NOT NULL UNIQUE";
@@ -186,6 +191,14 @@ impl Database for SqliteDatabase {
                 result => Ok(result.map(drop)?),
             }
         })
+    }
+
+    fn format_hex_expression(&self, column: &str) -> String {
+        format!("hex({column})")
+    }
+
+    fn format_time_expression(&self, column: &str) -> String {
+        column.into()
     }
 
     fn has_relation(&mut self, name: &str) -> Result<bool> {

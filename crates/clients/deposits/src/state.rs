@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     address_file::FileRecord,
     address_filter::create_digest,
+    block_range::BlockRange,
     credit_limit::CreditLimit,
+    failure::TemporaryFailure,
     position::{CheckpointName, Position},
 };
 
@@ -75,6 +77,8 @@ pub(crate) struct State {
     pub block_interval_ms: u64,
     #[serde(default)]
     pub credit_limit: CreditLimit,
+    #[serde(default)]
+    pub block_range: BlockRange,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +151,7 @@ impl State {
             has_previous_network: false,
             block_interval_ms: 0,
             credit_limit: CreditLimit::Unlimited,
+            block_range: BlockRange::default(),
         }
     }
 
@@ -187,6 +192,16 @@ impl State {
         let parts = self.iter_chains().map(|(_, it)| it.start.max(start)..it.end.min(range.end));
         let parts = Vec::from_iter(parts.filter(|part| !part.is_empty()));
         self.unscanned.extend(parts);
+    }
+
+    /// Fails while a transfer that the database covers may lack its row.
+    pub fn require_scanned(&self) -> Result<(), TemporaryFailure> {
+        match count_checkpoints(self.unscanned.iter().cloned()) {
+            0 => Ok(()),
+            count => Err(TemporaryFailure(format!(
+                "{count} checkpoints are unscanned; try again after the backfill"
+            ))),
+        }
     }
 
     /// Returns whether the cursor has yet to pass a checkpoint that the database covers.

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use pawl_api::Deposit;
-use pawl_certificate::{Address, Certificate, Hash};
+use pawl_certificate::{Address, BlockId, Certificate, Hash};
 
 use crate::{
     address_filter::AddressFilter,
@@ -263,6 +263,7 @@ impl Store {
         table: &str,
         mut transfers: Vec<Deposit>,
         recipients: &HashMap<Address, Entry>,
+        find_block: impl Fn(&Deposit) -> Option<BlockId>,
         mut are_likely_new: bool,
         state: &mut State,
     ) -> Result<Vec<Deposit>> {
@@ -278,7 +279,12 @@ impl Store {
         while let Some(chunk) = transfers[index..].chunks(CHUNK_ROW_COUNT).next() {
             let first_id = select_next_id(summary);
             let mut rows = (first_id..).zip(chunk).map(|(id, transfer)| {
-                create_row(id, transfer, recipients.get(&transfer.receipt.recipient))
+                create_row(
+                    id,
+                    transfer,
+                    recipients.get(&transfer.receipt.recipient),
+                    find_block(transfer),
+                )
             });
             let count =
                 match self.call_database(|it| it.insert_rows(table, INSERTED_COLUMNS, &mut rows)) {
@@ -320,11 +326,13 @@ impl Store {
 }
 
 /// Returns the values of `INSERTED_COLUMNS`.
-fn create_row(id: i64, transfer: &Deposit, recipient: Option<&Entry>) -> Vec<Value> {
-    /// The end of the year 9999, above which formatting panics.
-    const MAX_TIME_MS: u64 = 253_402_300_799_999;
+fn create_row(
+    id: i64,
+    transfer: &Deposit,
+    recipient: Option<&Entry>,
+    block: Option<BlockId>,
+) -> Vec<Value> {
     let Deposit { receipt, checkpoint_height, index, certified_time_ms, .. } = transfer;
-    let time = certified_time_ms.map(|it| UNIX_EPOCH + Duration::from_millis(it.min(MAX_TIME_MS)));
     vec![
         id.into(),
         receipt.transaction_hash.to_string().into(),
@@ -335,9 +343,11 @@ fn create_row(id: i64, transfer: &Deposit, recipient: Option<&Entry>) -> Vec<Val
         receipt.amount.to_string().into(),
         receipt.memo.as_bytes().to_vec().into(),
         get_transfer_key(transfer).1.into(),
-        time.map(|time| humantime::format_rfc3339_millis(time).to_string()).into(),
+        certified_time_ms.map(pawl_audit::format_time).into(),
         recipient.and_then(|it| it.label.clone()).into(),
         recipient.and_then(Entry::get_derivation_index).into(),
+        block.map(|block| block.height as i64).into(),
+        block.map(|block| block.hash.to_string()).into(),
     ]
 }
 

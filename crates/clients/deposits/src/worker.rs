@@ -23,6 +23,7 @@ use crate::{
     metrics::{LimitReport, Metrics},
     network_check::UnconfirmedNetwork,
     nodes::Nodes,
+    pending::PendingMonitor,
     position::Position,
     recovery::open_histories,
     row_audit::RowAudit,
@@ -146,6 +147,11 @@ impl Worker {
         self.check_for_conflict()?;
         self.reload_state()?;
         self.register_first_files()?;
+        let _pending_monitor = self
+            .config
+            .should_track_pending
+            .then(|| PendingMonitor::start(&self.config))
+            .transpose()?;
         let State { cursor, address_count, .. } = *self.state.borrow();
         tracing::info!(
             after_checkpoint = cursor.checkpoint_height,

@@ -14,3 +14,6 @@ pub use origin::{KeyHash, Origin, find_spent_output, list_key_addresses, list_se
 pub use profile::{
     AddressProfile, ExtendedKeyPrefix, NodeProfile, Profile, ProfileError, WorkHash,
 };
+
+/// A coinbase output can be spent this many blocks after its own, and has its receipt in that block.
+pub const COINBASE_MATURITY: u64 = 100;

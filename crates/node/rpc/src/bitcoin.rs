@@ -31,7 +31,7 @@ use crate::{
 const MAX_SEARCHED_BLOCKS: usize = 2000;
 const MAX_SEARCHED_BYTES: usize = 16 << 20;
 
-type BitcoinGadget = Gadget<BitcoinBackend>;
+pub(crate) type BitcoinGadget = Gadget<BitcoinBackend>;
 
 impl ServedEngine for BitcoinGadget {
     fn prepare_reads(&mut self, now: Duration) -> Result<Option<Status>, EngineError> {
@@ -78,6 +78,7 @@ impl RpcServer<BitcoinGadget> {
             });
             add_lookup(builder, LookupKind::Point, get_locked_stake);
             builder.add_method(move |handle, it| get_mined_transfers(handle, it, format));
+            crate::unconfirmed_bitcoin::register_methods(builder, &node);
             add_node_method(builder, &node, |node, handle, it: GetTransaction| async move {
                 get_transaction(&node, &handle, it.transaction_hash).await
             });
@@ -94,7 +95,7 @@ impl RpcServer<BitcoinGadget> {
     }
 }
 
-fn add_lookup<M: Method>(
+pub(crate) fn add_lookup<M: Method>(
     builder: &mut RegistryBuilder,
     kind: LookupKind,
     answer: impl Fn(&BitcoinGadget, &Status, M) -> QueryResult<M::Output> + Copy + Send + Sync + 'static,
@@ -104,7 +105,7 @@ fn add_lookup<M: Method>(
     });
 }
 
-fn add_node_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + Send>(
+pub(crate) fn add_node_method<M: Method, F: Future<Output = Result<M::Output, RpcError>> + Send>(
     builder: &mut RegistryBuilder,
     node: &Arc<TransactionMethods>,
     answer: impl Fn(Arc<TransactionMethods>, EngineHandle, M) -> F + Copy + Send + Sync + 'static,

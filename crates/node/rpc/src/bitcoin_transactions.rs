@@ -78,6 +78,20 @@ impl TransactionMethods {
         }
     }
 
+    /// Reads each of `hashes` from the mempool, in one request.
+    pub(crate) async fn read_transactions(
+        &self,
+        hashes: Vec<Hash>,
+    ) -> Result<Vec<Option<RawTransaction>>, CallError> {
+        let _permit = self.permits.acquire().await;
+        let parameters = hashes.into_iter().map(|hash| [NodeHash(hash)]);
+        let results = self.client.call_batch::<String>("getrawtransaction", parameters).await?;
+        let decode_result = |digits: Result<String, _>| {
+            Some(RawTransaction(const_hex::decode(digits.ok()?).ok()?.into()))
+        };
+        Ok(results.into_iter().map(decode_result).collect())
+    }
+
     /// Returns whether the mempool has the transaction, and a tip that is not older than that answer.
     async fn search_mempool(&self, hash: Hash) -> Result<(bool, BlockId), CallError> {
         let _permit = self.permits.acquire().await;

@@ -42,6 +42,9 @@ mod served_engine;
 mod server;
 mod submission;
 mod transport;
+mod unconfirmed;
+mod unconfirmed_bitcoin;
+mod unconfirmed_builtin;
 mod view;
 mod view_source;
 

@@ -36,6 +36,7 @@ pub(crate) fn register_builtin_methods(builder: &mut RegistryBuilder) {
     builder.add_read(blocks::get_dag);
     builder.add_method(proofs::get_deposit_proof);
     builder.add_method(lookups::get_unfinalized_transfers);
+    crate::unconfirmed_builtin::register_methods(builder);
     builder.add_method(lookups::get_transaction);
     builder.add_method(search::get_transaction_content);
     builder.add_lookup(LookupKind::Point, lookups::get_account);
@@ -108,7 +109,7 @@ impl RegistryBuilder<'_> {
     }
 
     /// Adds a method that the event loop answers.
-    fn add_lookup<M: Method>(
+    pub fn add_lookup<M: Method>(
         &mut self,
         kind: LookupKind,
         answer: fn(&Queries, M) -> QueryResult<M::Output>,

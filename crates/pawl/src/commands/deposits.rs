@@ -92,6 +92,9 @@ pub struct Arguments {
     /// Log a warning whenever the nodes or the database delay crediting for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_stall_timeout)]
     stall_timeout: Duration,
+    /// List the deposits that are not final in pawl_pending_deposits, for display
+    #[arg(long, conflicts_with = "defer_indexes")]
+    pending_deposits: bool,
     /// Serve /metrics and /ready on this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
@@ -134,6 +137,7 @@ fn credit_deposits(arguments: Arguments) -> anyhow::Result<()> {
         min_confirmation_count: arguments.min_confirmation_count,
         stock_node: arguments.stock_node.create_node()?,
         start_height: arguments.start_height,
+        should_track_pending: arguments.pending_deposits,
         metrics_address: arguments.metrics_address,
         address_file: arguments.addresses,
         own_address_file: arguments.own_addresses,

@@ -13,8 +13,12 @@ use pawl_deposits::{
     parse_address, parse_transfer_key, read_address_list, read_transfer_keys,
 };
 
-/// The exit status of `compare` if it has found a difference.
-const DIFFERENCE_STATUS: u8 = 3;
+use super::deposits_audit::{
+    ExportArguments, ReconcileArguments, export_bundle, reconcile_wallets,
+};
+
+/// The exit status of `compare` and `reconcile` if they have found a difference.
+pub const DIFFERENCE_STATUS: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct DatabaseArguments {
@@ -33,7 +37,7 @@ impl From<DatabaseArguments> for DatabaseConfig {
 }
 
 impl DatabaseArguments {
-    fn open_operator(self) -> Result<Operator> {
+    pub fn open_operator(self) -> Result<Operator> {
         Operator::open(&self.into())
     }
 }
@@ -106,6 +110,10 @@ pub enum Command {
         #[command(flatten)]
         database: DatabaseArguments,
     },
+    /// Beside a Bitcoin-family chain, explain the balance of a node's wallets by the credits, withdrawals and fees
+    Reconcile(ReconcileArguments),
+    /// Print the proofs of a period's credits as one bundle, which `pawl verify` totals by address
+    Export(ExportArguments),
     /// Beside a Bitcoin-family chain, print the checkpoints of a halted network for --previous-history
     ExportHistory {
         /// A committee record of that network
@@ -177,6 +185,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
                 return Ok(DIFFERENCE_STATUS.into());
             }
         }
+        Command::Reconcile(arguments) => return reconcile_wallets(arguments),
+        Command::Export(arguments) => return export_bundle(arguments),
         Command::ExportHistory { committee, rpc_urls, until_height } => {
             let committee = pawl_audit::read_committee(&committee)?;
             export_history(

@@ -6,6 +6,7 @@ mod credit_output;
 #[cfg(feature = "lab")]
 pub mod demo;
 pub mod deposits;
+mod deposits_audit;
 mod deposits_operator;
 pub mod genesis;
 mod genesis_recover;

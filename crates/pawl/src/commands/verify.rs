@@ -1,13 +1,16 @@
 //! `pawl verify`.
 
 use std::{
-    io::{self, Write},
+    io::{self, BufWriter, Write},
     path::PathBuf,
     process::ExitCode,
     time::{SystemTime, UNIX_EPOCH},
 };
 
-use pawl_audit::{Evidence, Finding, Refusal, read_committee, verify_evidence};
+use pawl_audit::{
+    BundleReport, Evidence, Finding, InputFile, Refusal, read_committee, verify_bundle,
+    verify_evidence,
+};
 use pawl_certificate::Committee;
 use pawl_client::{StreamCursor, StreamError};
 use pawl_node::parse_timestamp;
@@ -25,22 +28,37 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     trusted_at: Option<SystemTime>,
     /// RPC results or responses, in any order: certificates, deposit proofs, checkpoints with
-    /// receipts, later committee records, headers, stake tables and conflicts
+    /// receipts, later committee records, headers, stake tables and conflicts. Or a bundle of `pawl deposits export`
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
 }
 
-fn verify_files(arguments: &Arguments) -> Result<Vec<Finding>, Refusal> {
+fn verify_files(arguments: &Arguments) -> Result<(Vec<Finding>, Vec<BundleReport>), Refusal> {
     let committee = read_committee(&arguments.committee)?;
-    let mut evidence = Evidence::default();
+    let (mut evidence, mut reports) = (Evidence::default(), Vec::new());
     for path in &arguments.files {
-        evidence.add_file(path)?;
+        match InputFile::open(path)? {
+            file if file.is_bundle => {
+                reports.push(verify_bundle(&file.source, &committee, file.reader)?)
+            }
+            file => drop(evidence.add_input(file)?),
+        }
     }
     let findings = verify_evidence(&committee, &evidence)?;
-    if findings.iter().any(|finding| matches!(finding, Finding::Certificates { .. })) {
+    if findings.iter().any(|finding| matches!(finding, Finding::Certificates { .. }))
+        || reports.iter().any(|report| report.has_used_keys)
+    {
         check_record_age(&committee, arguments.trusted_at)?;
     }
-    Ok(findings)
+    Ok((findings, reports))
+}
+
+fn print_results(findings: &[Finding], reports: &[BundleReport]) -> io::Result<()> {
+    let mut output = BufWriter::new(io::stdout().lock());
+    findings.iter().try_for_each(|finding| writeln!(output, "{finding}"))?;
+    reports.iter().try_for_each(|report| write!(output, "{report}"))?;
+    writeln!(output, "valid")?;
+    output.flush()
 }
 
 /// Rule F21. Members whose stake is free can sign anything.
@@ -64,10 +82,9 @@ fn check_record_age(committee: &Committee, trusted_at: Option<SystemTime>) -> Re
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match verify_files(&arguments) {
-        Ok(findings) => {
-            let lines: String = findings.iter().map(|finding| format!("{finding}\n")).collect();
+        Ok((findings, reports)) => {
             // A closed pipe must not change the verdict.
-            drop(writeln!(io::stdout(), "{lines}valid"));
+            drop(print_results(&findings, &reports));
             Ok(ExitCode::SUCCESS)
         }
         Err(refusal) => {

@@ -6,6 +6,7 @@ pub mod recovery;
 pub mod stake;
 pub mod stock_node;
 mod wallet;
+pub mod wallet_history;
 
 use std::path::{Path, PathBuf};
 

@@ -102,6 +102,12 @@ fn the_profile_guide_credits_a_deposit_on_a_fork() {
 }
 
 #[test]
+#[ignore = "needs litecoind, curl, jq and sqlite3"]
+fn the_reconciliation_guide_explains_the_balance_of_real_wallets() {
+    run_litecoin_guide(include_str!("reconciliation_guide.sh"), "reconciliation.md");
+}
+
+#[test]
 fn the_operations_guide_has_a_row_for_each_alert() {
     let read_file = |path| fs::read_to_string(Path::new(REPOSITORY).join(path)).unwrap();
     let (rules, guide) = (read_file("deploy/alerts.yml"), read_file("docs/operations.md"));

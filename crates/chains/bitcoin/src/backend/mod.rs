@@ -166,6 +166,17 @@ impl BitcoinBackend {
         self.transactions.find_state(&self.mirror, hash)
     }
 
+    /// Returns the hash and the pivot time of the unfinalized pivot block at `height`.
+    pub fn find_pivot_time(&self, height: u64) -> Option<(Hash, Duration)> {
+        let hash = self.mirror.tree.get_pivot_hash(height)?;
+        Some((hash, self.mirror.tree.get_pivot_time(&hash)?))
+    }
+
+    /// Returns `None` until the enforcing node's mempool has been listed.
+    pub fn get_mempool_view(&self) -> Option<crate::MempoolView<'_>> {
+        self.get_node_tip(NodeRole::Enforcing).and(self.transactions.get_mempool_view())
+    }
+
     /// Returns the most recently refused forks, oldest first.
     pub fn get_refused_forks(&self) -> &[RefusedFork] {
         self.relay.get_refused_forks()

@@ -20,12 +20,10 @@ pub use stakes::StakeOutput;
 pub(crate) use stakes::{StakeEvent, Stakes};
 
 use crate::{
-    BlockTransaction, map_script,
+    BlockTransaction, COINBASE_MATURITY, map_script,
     mirror::{BlockFlags, BlockSummary, BlockTree, Mirror},
 };
 
-/// A coinbase output can be spent this many blocks after its own, and has its receipt in that block.
-pub const COINBASE_MATURITY: u64 = 100;
 /// A block weighs at least 1 for this many bytes of its transactions.
 const BYTES_PER_WEIGHT: usize = 256;
 

@@ -7,6 +7,7 @@ mod eviction;
 mod exclusion;
 mod expiry;
 mod gap_buffer;
+mod listing;
 mod nonce_gaps;
 mod overflow_table;
 mod pending_set;

@@ -10,3 +10,4 @@ mod protocol;
 mod queries;
 mod snapshots;
 mod transport;
+mod unconfirmed;

@@ -1,0 +1,74 @@
+//! Deposits that are not final, for display. They are the nodes' word, and no credit depends on them.
+//!
+//! 1. `pawl_pending_deposits` is a view that omits every key of the tables of transfers. So no snapshot shows
+//!    a deposit as both pending and credited, and the crediting transaction does no work for that.
+//! 2. A thread with its own connections writes the table behind the view. It takes no lock of crediting
+//!    on PostgreSQL, and SQLite's for about a millisecond at a time. Its failures stop nothing else.
+//! 3. A round costs a lookup for each new unfinalized transfer and each pending deposit, whatever the number
+//!    of addresses.
+
+mod node_view;
+mod table;
+mod tracker;
+
+use std::{
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+pub(crate) use table::{CACHE_COLUMNS, CACHE_TABLE, VIEW_COLUMNS, format_view_query};
+pub use table::{PendingDeposit, PendingState};
+use tracker::Tracker;
+
+use crate::{ServiceConfig, store::Store, watchdog::Watchdog};
+
+const MIN_PAUSE: Duration = Duration::from_millis(250);
+const MAX_PAUSE: Duration = Duration::from_secs(10);
+/// The pause after a round is this multiple of its duration, which bounds the share of any machine's time.
+const PAUSE_FACTOR: u32 = 3;
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The thread ends after its round once this is dropped.
+pub(crate) struct PendingMonitor {
+    _stop_sender: mpsc::Sender<()>,
+}
+
+impl PendingMonitor {
+    /// The tables must exist.
+    pub fn start(config: &ServiceConfig) -> Result<Self> {
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let (mut tracker, database) = (Tracker::new(config)?, config.database.clone());
+        let stall_timeout = config.stall_timeout;
+        thread::Builder::new().name("pending".into()).spawn(move || {
+            let (mut connection, mut report_time) = (None, Instant::now());
+            loop {
+                let start_time = Instant::now();
+                let store = connection
+                    .take()
+                    .map_or_else(|| Store::open(&database, false, Watchdog::default()), Ok);
+                let pause = match store
+                    .and_then(|mut store| tracker.run_round(&mut store).map(|()| store))
+                {
+                    Ok(store) => {
+                        (connection, report_time) = (Some(store), Instant::now());
+                        (start_time.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)
+                    }
+                    Err(error) if report_time.elapsed() >= stall_timeout => {
+                        tracing::warn!(
+                            "pawl_pending_deposits is outdated, which affects no credit: {error:#}"
+                        );
+                        report_time = Instant::now();
+                        RETRY_INTERVAL
+                    }
+                    Err(_) => RETRY_INTERVAL,
+                };
+                if stop_receiver.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
+                    return;
+                }
+            }
+        })?;
+        Ok(Self { _stop_sender: stop_sender })
+    }
+}

@@ -1,0 +1,258 @@
+//! One round: brings the stored pending deposits in line with the nodes.
+//!
+//! A listing adds deposits and moves them between `seen` and `mined`. It is not atomic, so the absence from it
+//! drops nothing: a deposit is dropped once the nodes deny its transaction by hash.
+
+use std::{
+    collections::{HashMap, HashSet},
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use anyhow::{Result, anyhow};
+use futures::{StreamExt, future::join_all, stream};
+use pawl_api::{ErrorCode, TransactionStatus};
+use pawl_certificate::{Address, Hash};
+use pawl_client::Client;
+use tokio::{
+    runtime::{self, Runtime},
+    time::{sleep, timeout},
+};
+
+use super::{
+    PendingDeposit, PendingState,
+    node_view::NodeView,
+    table::{load_cache, write_cache},
+};
+use crate::{
+    Role, ServiceConfig, TransferKey,
+    database::TRANSFER_TABLES,
+    registry::load_entries,
+    state::State,
+    store::{CHUNK_ROW_COUNT, Store, parse_address},
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const OTHER_NODE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The lookups of a round end after this time.
+const LOOKUP_DURATION: Duration = Duration::from_secs(3);
+/// A round asks about this many unlisted transactions, and so many at once.
+const MAX_LOOKUPS: usize = 256;
+const CONCURRENT_LOOKUPS: usize = 4;
+/// The time between two lookups of a transaction that stays unlisted, such as an immature coinbase.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
+const DROPPED_RETENTION_MS: u64 = 24 * 3600 * 1000;
+/// An expected time is written again if it has moved by this much, and by this fraction of the wait.
+const MIN_TIME_CHANGE_MS: u64 = 1000;
+const TIME_CHANGE_DIVISOR: u64 = 20;
+
+pub(super) struct Tracker {
+    runtime: Runtime,
+    /// The first is the one that is listed. A failure moves it to the end.
+    clients: Vec<Client>,
+    view: NodeView,
+    /// The last row of `pawl_address_changes` that `view` reflects, and whether the wildcard applied.
+    registry_version: (i64, bool),
+    lookup_times: HashMap<Hash, Instant>,
+}
+
+/// A transaction's status, and its checkpoint once it is final.
+type Outcome = (TransactionStatus, Option<u64>);
+
+/// Returns the first node's answer, or `None` if it cannot tell. If it does not know the transaction, the
+/// others are asked, and the result is `Failed` unless one does.
+async fn fetch_outcome(clients: &[Client], hash: Hash) -> Option<Outcome> {
+    let info = match clients[0].get_transaction(hash).await {
+        Err(error) if error.has_code(ErrorCode::NotFound) => {
+            let calls =
+                clients[1..].iter().map(|it| timeout(OTHER_NODE_TIMEOUT, it.get_transaction(hash)));
+            join_all(calls).await.into_iter().flatten().flatten().next()
+        }
+        result => Some(result.ok()?),
+    };
+    Some(info.map_or((TransactionStatus::Failed, None), |it| (it.status, it.checkpoint_height)))
+}
+
+fn select_deposit_addresses(
+    store: &mut Store,
+    state: &State,
+    addresses: Vec<Address>,
+) -> Result<HashSet<Address>> {
+    let entries = load_entries(store, state, addresses.iter().copied())?;
+    let is_deposit =
+        |it: &Address| entries.get(it).map_or(state.has_wildcard(), |it| it.role == Role::Deposit);
+    Ok(addresses.into_iter().filter(is_deposit).collect())
+}
+
+/// Returns whether `new` differs enough from the stored `old` to be written.
+fn has_changed(old: &PendingDeposit, new: &PendingDeposit, now_ms: u64) -> bool {
+    let has_moved = match (old.expected_final_ms, new.expected_final_ms) {
+        (Some(old_ms), Some(new_ms)) => {
+            old_ms.abs_diff(new_ms)
+                > MIN_TIME_CHANGE_MS.max(new_ms.saturating_sub(now_ms) / TIME_CHANGE_DIVISOR)
+        }
+        (old_ms, new_ms) => old_ms != new_ms,
+    };
+    has_moved || *old != PendingDeposit { expected_final_ms: old.expected_final_ms, ..new.clone() }
+}
+
+impl Tracker {
+    pub fn new(config: &ServiceConfig) -> Result<Self> {
+        let clients = config
+            .rpc_urls
+            .iter()
+            .map(|url| Client::with_timeout(url.expose_secret(), CALL_TIMEOUT));
+        Ok(Self {
+            runtime: runtime::Builder::new_current_thread().enable_all().build()?,
+            clients: clients.collect::<Result<_, _>>()?,
+            view: NodeView::default(),
+            registry_version: (0, false),
+            lookup_times: HashMap::new(),
+        })
+    }
+
+    fn update_view(&mut self) -> Result<()> {
+        let mut reasons = Vec::new();
+        for _ in 0..self.clients.len() {
+            match self.runtime.block_on(self.view.update(&self.clients[0])) {
+                Ok(()) => return Ok(()),
+                Err(error) => reasons.push(format!("{error:#}")),
+            }
+            self.clients.rotate_left(1);
+        }
+        Err(anyhow!("no node lists its unfinalized transfers: {}", reasons.join("; ")))
+    }
+
+    /// Looks up the new recipients, and those whose role has changed since the last round.
+    fn classify_recipients(&mut self, store: &mut Store, state: &State) -> Result<()> {
+        let ((last_id, had_wildcard), version) =
+            (self.registry_version, (state.address_changes.last_id, state.has_wildcard()));
+        if version != self.registry_version {
+            let query = format!(
+                "SELECT address FROM pawl_address_changes WHERE id > {last_id} ORDER BY id LIMIT {CHUNK_ROW_COUNT}"
+            );
+            let rows = store.query_rows(&query, &[])?;
+            let is_complete =
+                rows.len() < CHUNK_ROW_COUNT && last_id < version.0 && had_wildcard == version.1;
+            let addresses: HashSet<_> =
+                rows.iter().map(|row| parse_address(&row[0])).collect::<Result<_>>()?;
+            self.view.reset_recipients(|address| !is_complete || addresses.contains(address));
+            self.registry_version = version;
+        }
+        self.view.classify_recipients(|addresses| select_deposit_addresses(store, state, addresses))
+    }
+
+    /// Returns the deposits of the listing, as of the time `now_ms`.
+    fn list_deposits(&self, now_ms: u64) -> HashMap<TransferKey, PendingDeposit> {
+        let listing = &self.view.listing;
+        let deposits = self.view.iter_deposits().map(|(transfer, block)| {
+            let maturity_ms = if transfer.is_coinbase { listing.coinbase_wait_ms } else { 0 };
+            let wait_ms = block.map_or(listing.pending_wait_ms, |block| block.wait_ms);
+            let expected_ms =
+                wait_ms.map(|it| now_ms.saturating_add(it).saturating_add(maturity_ms));
+            let deposit =
+                PendingDeposit::new(transfer, block.map(|it| it.height), now_ms, expected_ms);
+            (deposit.get_key(), deposit)
+        });
+        deposits.collect()
+    }
+
+    /// Returns the outcome of those transactions of `deposits` whose turn it is.
+    fn fetch_outcomes(&mut self, deposits: &[PendingDeposit]) -> HashMap<Hash, Outcome> {
+        let hashes = HashSet::<_>::from_iter(deposits.iter().map(|it| it.transaction_hash));
+        self.lookup_times.retain(|hash, _| hashes.contains(hash));
+        let is_due = |hash: &Hash| {
+            self.lookup_times.get(hash).is_none_or(|it| it.elapsed() >= LOOKUP_INTERVAL)
+        };
+        let mut hashes = Vec::from_iter(hashes.into_iter().filter(is_due));
+        hashes.sort_by_cached_key(|hash| self.lookup_times.get(hash).copied());
+        hashes.truncate(MAX_LOOKUPS);
+        let (clients, lookup_times) = (&self.clients, &mut self.lookup_times);
+        self.runtime.block_on(async {
+            let lookups = hashes
+                .into_iter()
+                .map(|hash| async move { (hash, fetch_outcome(clients, hash).await) });
+            let results = stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS);
+            let results = results.take_until(sleep(LOOKUP_DURATION));
+            let results: Vec<_> = results.collect().await;
+            lookup_times.extend(results.iter().map(|(hash, _)| (*hash, Instant::now())));
+            results.into_iter().filter_map(|(hash, status)| Some((hash, status?))).collect()
+        })
+    }
+
+    pub fn run_round(&mut self, store: &mut Store) -> Result<()> {
+        self.update_view()?;
+        let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        let (state, stored, mut listed, settled_keys) = store.run_transaction(false, |store| {
+            let state = store.load_state()?;
+            self.classify_recipients(store, &state)?;
+            let (stored, listed, mut settled_keys) =
+                (load_cache(store)?, self.list_deposits(now_ms), HashSet::new());
+            for table in TRANSFER_TABLES {
+                let hashes = listed
+                    .keys()
+                    .map(|key| key.0)
+                    .chain(stored.iter().map(|it| it.transaction_hash));
+                settled_keys.extend(store.find_keys(table, hashes)?);
+            }
+            Ok((state, stored, listed, settled_keys))
+        })?;
+        listed.retain(|key, _| !settled_keys.contains(key));
+
+        // Each key with its new row, or with `None` for a deletion.
+        let (mut changes, mut unlisted) = (Vec::new(), Vec::new());
+        for old in stored {
+            let key = old.get_key();
+            match listed.remove(&key) {
+                // A mempool's listing can outlast the block, so only a lookup shows that this was displaced.
+                Some(new)
+                    if (old.state, new.state) == (PendingState::Mined, PendingState::Seen) =>
+                {
+                    unlisted.push(old)
+                }
+                Some(new) => {
+                    let new = PendingDeposit { first_seen_ms: old.first_seen_ms, ..new };
+                    changes.extend(has_changed(&old, &new, now_ms).then_some((key, Some(new))));
+                }
+                None if settled_keys.contains(&key) => changes.push((key, None)),
+                None => match old.dropped_ms {
+                    Some(time_ms) => changes
+                        .extend((time_ms + DROPPED_RETENTION_MS < now_ms).then_some((key, None))),
+                    None => unlisted.push(old),
+                },
+            }
+        }
+        changes.extend(listed.into_iter().map(|(key, deposit)| (key, Some(deposit))));
+        write_cache(store, &changes)?;
+
+        // Until the cursor reaches the listing's checkpoint, a mined deposit that has left it is about to be credited.
+        let listing = &self.view.listing;
+        let (is_behind, pending_wait_ms) = (
+            state.cursor.checkpoint_height < listing.unfinalized_at_height,
+            listing.pending_wait_ms,
+        );
+        unlisted.retain(|deposit| !is_behind || deposit.state == PendingState::Seen);
+        let outcomes = self.fetch_outcomes(&unlisted);
+        let changes = unlisted.iter().filter_map(|old| {
+            let (status, height) = *outcomes.get(&old.transaction_hash)?;
+            // It is final and scanned, and its address did not count yet.
+            if height.is_some_and(|it| it <= state.cursor.checkpoint_height)
+                && state.unscanned.is_empty()
+            {
+                return Some((old.get_key(), None));
+            }
+            let new = match status {
+                TransactionStatus::Pending => old.with_state(
+                    PendingState::Seen,
+                    pending_wait_ms.map(|it| now_ms.saturating_add(it)),
+                    now_ms,
+                ),
+                TransactionStatus::Failed => old.with_state(PendingState::Dropped, None, now_ms),
+                TransactionStatus::Mined | TransactionStatus::Final => {
+                    old.with_state(PendingState::Mined, old.expected_final_ms, now_ms)
+                }
+            };
+            has_changed(old, &new, now_ms).then(|| (old.get_key(), Some(new)))
+        });
+        write_cache(store, &Vec::from_iter(changes))
+    }
+}
