@@ -47,6 +47,8 @@ enum Command {
     Key(commands::key::Arguments),
     /// Lock, unlock and inspect stake
     Stake(commands::stake::Arguments),
+    /// Report which keys have signed, from certificates
+    Participation(commands::participation::Arguments),
     /// Build the genesis file of a network from public data
     Genesis(commands::genesis::Arguments),
     /// Print and check the profile that describes a Bitcoin-family chain
@@ -101,6 +103,7 @@ fn main() -> ExitCode {
         Command::Wallet(arguments) => commands::wallet::run(arguments),
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Stake(arguments) => commands::stake::run(arguments),
+        Command::Participation(arguments) => commands::participation::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
         Command::Profile(arguments) => commands::profile::run(arguments),
         Command::Change(arguments) => commands::change::run(arguments),

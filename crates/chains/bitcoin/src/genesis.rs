@@ -27,7 +27,7 @@ pub struct GenesisStake {
     pub output_index: u32,
     pub amount: Amount,
     pub lock: StakeLock,
-    /// Names `lock.owner_key.compute_address()` as the owner.
+    /// Names `lock.owner_key.compute_address()` as the owner, or is open.
     pub registration: StakeRegistration,
 }
 
@@ -173,7 +173,11 @@ impl BitcoinGenesis {
     /// Checks every stake's registration, at two pairings each.
     pub fn verify_registrations(&self, scheme: &dyn SignatureScheme) -> Result<(), EngineError> {
         self.stakes.iter().enumerate().try_for_each(|(index, stake)| {
-            let result = stake.registration.verify(scheme, &stake.lock.owner_key.compute_address());
+            let result = stake.lock.owner_key.verify_registration(
+                &stake.registration,
+                scheme,
+                ProtocolVersion(self.version),
+            );
             result.map_err(|error| create_error(format!("stakes[{index}].registration"), error))
         })
     }

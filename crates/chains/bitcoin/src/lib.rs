@@ -38,7 +38,10 @@ pub use pawl_bitcoin_types::{
     map_script, to_node_hash,
 };
 pub use stake_proofs::StakeProof;
-pub use stake_script::{OwnerKey, StakeLock, StakeOwner, StakeTransactionError};
+pub use stake_script::{
+    ANY_OWNER, OwnerKey, StakeLock, StakeOwner, StakeTransactionError, compute_fee,
+    find_created_lock,
+};
 pub use transactions::{MempoolView, SubmissionResult, TransactionState};
 
 type Context = pawl_gadget::Context<BitcoinMessage>;

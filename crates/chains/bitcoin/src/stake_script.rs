@@ -1,7 +1,8 @@
 //! The scripts and transactions that lock and withdraw stake (rule B12).
 
 use bitcoin::{
-    FeeRate, OutPoint, ScriptBuf, Sequence, Transaction, TxIn, TxOut, Witness,
+    CompressedPublicKey, FeeRate, OutPoint, Script, ScriptBuf, Sequence, Transaction, TxIn, TxOut,
+    Witness,
     absolute::{LOCK_TIME_THRESHOLD, LockTime},
     ecdsa,
     hashes::{Hash as _, sha256},
@@ -12,7 +13,9 @@ use bitcoin::{
     transaction::Version,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Address, Amount, StakeRegistration, encode};
+use pawl_certificate::{
+    Address, Amount, ProtocolVersion, SignatureScheme, StakeRegistration, VerifyError, encode,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{StakeOutput, to_node_hash};
@@ -24,6 +27,8 @@ const WITNESS_ITEM_BYTES: usize = 80;
 const REGISTRATION_ITEM_COUNT: usize = 3;
 /// With its hash type.
 const MAX_SIGNATURE_BYTES: usize = 73;
+/// The owner in an open registration, which is valid for every owner key. No key is known to have this digest.
+pub const ANY_OWNER: Address = Address([0; 32]);
 
 /// The compressed secp256k1 key that can spend a stake output.
 #[derive(
@@ -44,6 +49,24 @@ impl OwnerKey {
     /// Returns the owner that a `StakeRegistration` names: the SHA-256 digest of the key.
     pub fn compute_address(&self) -> Address {
         Address(sha256::Hash::hash(&self.0).to_byte_array())
+    }
+
+    /// Returns the key's P2WPKH script, unless it is no point of the curve.
+    pub fn create_key_hash_script(&self) -> Option<ScriptBuf> {
+        Some(ScriptBuf::new_p2wpkh(&CompressedPublicKey::from_slice(&self.0).ok()?.wpubkey_hash()))
+    }
+
+    /// Checks that `registration` lets this key lock stake under the rules of `version`.
+    pub fn verify_registration(
+        &self,
+        registration: &StakeRegistration,
+        scheme: &dyn SignatureScheme,
+        version: ProtocolVersion,
+    ) -> Result<(), VerifyError> {
+        match registration.verify(scheme, &self.compute_address()) {
+            Err(_) if version.has_open_registrations() => registration.verify(scheme, &ANY_OWNER),
+            result => result,
+        }
     }
 }
 
@@ -74,6 +97,31 @@ impl StakeLock {
         builder.push_opcode(OP_CLTV).into_script()
     }
 
+    /// The inverse of [`Self::create_witness_script`].
+    pub fn parse_witness_script(script: &Script) -> Option<Self> {
+        let mut instructions = script.instructions().map_while(Result::ok);
+        let owner_key = OwnerKey(instructions.next()?.push_bytes()?.as_bytes().try_into().ok()?);
+        // A time from 2038 on takes 5 bytes, which a script number of the `bitcoin` crate cannot.
+        let (mut time_bytes, instruction) = ([0; 8], instructions.nth(1)?);
+        let bytes = instruction.push_bytes()?.as_bytes();
+        time_bytes.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        let lock = Self { owner_key, lock_time: u64::from_le_bytes(time_bytes).try_into().ok()? };
+        (lock.create_witness_script() == *script).then_some(lock)
+    }
+
+    /// Returns a transaction that spends this lock's output at `outpoint`. Its values are zero, and its
+    /// signature is a placeholder of the greatest size.
+    pub fn create_spend(
+        &self,
+        outpoint: OutPoint,
+        output_scripts: impl IntoIterator<Item = ScriptBuf>,
+    ) -> Transaction {
+        let mut transaction = create_unsigned(&[], self.create_witness_script(), output_scripts);
+        transaction.lock_time = LockTime::from_consensus(self.lock_time);
+        transaction.input[0].previous_output = outpoint;
+        transaction
+    }
+
     pub fn create_output_script(&self) -> ScriptBuf {
         self.create_witness_script().to_p2wsh()
     }
@@ -84,16 +132,19 @@ impl StakeLock {
     }
 }
 
-/// Returns the lock of output 0 and the unverified registration, if `transaction` locks stake.
-pub(crate) fn parse_lock(transaction: &Transaction) -> Option<(StakeLock, StakeRegistration)> {
+/// Returns the lock of output 0, if `transaction` has the outputs of a lock.
+pub fn find_created_lock(transaction: &Transaction) -> Option<StakeLock> {
     let [stake, marker, ..] = &transaction.output[..] else { return None };
     let data = marker.script_pubkey.as_bytes().get(2..)?.strip_prefix(&MARKER_TAG)?;
     let lock: StakeLock = borsh::from_slice(data).ok()?;
-    if marker.script_pubkey != create_marker(&lock)
-        || stake.script_pubkey != lock.create_output_script()
-    {
-        return None;
-    }
+    (marker.script_pubkey == create_marker(&lock)
+        && stake.script_pubkey == lock.create_output_script())
+    .then_some(lock)
+}
+
+/// Returns the lock of output 0 and the unverified registration, if `transaction` locks stake.
+pub(crate) fn parse_lock(transaction: &Transaction) -> Option<(StakeLock, StakeRegistration)> {
+    let lock = find_created_lock(transaction)?;
     let items = transaction.input.first()?.witness.iter().skip(1).take(REGISTRATION_ITEM_COUNT);
     Some((lock, borsh::from_slice(&items.collect::<Vec<_>>().concat()).ok()?))
 }
@@ -149,7 +200,8 @@ impl StakeOwner {
         lock_time: u32,
         fee_rate: FeeRate,
     ) -> Result<Transaction, StakeTransactionError> {
-        let mut transaction = self.create_unsigned_lock(registration, lock_time);
+        let mut transaction =
+            self.create_unsigned_lock(registration, &self.create_own_lock(lock_time));
         transaction.input[0].previous_output = funding;
         self.sign_transaction(transaction, amount, fee_rate)
     }
@@ -161,19 +213,39 @@ impl StakeOwner {
         lock_time: u32,
         fee_rate: FeeRate,
     ) -> Amount {
-        compute_fee(&self.create_unsigned_lock(registration, lock_time), fee_rate)
+        compute_fee(
+            &self.create_unsigned_lock(registration, &self.create_own_lock(lock_time)),
+            fee_rate,
+        )
+    }
+
+    fn create_own_lock(&self, lock_time: u32) -> StakeLock {
+        StakeLock { owner_key: self.get_owner_key(), lock_time }
+    }
+
+    /// Returns a transaction that creates `lock` for another owner. Input 0 is for an output with
+    /// [`Self::create_funding_script`], and input 1 for a P2WPKH output. Outpoints, values and signatures
+    /// are placeholders.
+    pub fn create_two_input_lock(
+        &self,
+        registration: &StakeRegistration,
+        lock: &StakeLock,
+    ) -> Transaction {
+        let mut transaction = self.create_unsigned_lock(registration, lock);
+        let witness = Witness::from_slice(&[&[0; MAX_SIGNATURE_BYTES][..], &lock.owner_key.0]);
+        transaction.input.push(TxIn { witness, ..transaction.input[0].clone() });
+        transaction
     }
 
     fn create_unsigned_lock(
         &self,
         registration: &StakeRegistration,
-        lock_time: u32,
+        lock: &StakeLock,
     ) -> Transaction {
-        let lock = StakeLock { owner_key: self.get_owner_key(), lock_time };
         create_unsigned(
             &encode(registration),
             self.create_registration_script(registration),
-            [lock.create_output_script(), create_marker(&lock)],
+            [lock.create_output_script(), create_marker(lock)],
         )
     }
 
@@ -188,12 +260,12 @@ impl StakeOwner {
         if output.lock.owner_key != self.get_owner_key() {
             return Err(StakeTransactionError::WrongOwner);
         }
-        let mut transaction =
-            create_unsigned(&[], output.lock.create_witness_script(), [destination]);
-        transaction.lock_time = LockTime::from_consensus(output.lock.lock_time);
-        transaction.input[0].previous_output =
-            OutPoint::new(to_node_hash(output.transaction_hash), output.output_index);
-        self.sign_transaction(transaction, output.amount, fee_rate)
+        let outpoint = OutPoint::new(to_node_hash(output.transaction_hash), output.output_index);
+        self.sign_transaction(
+            output.lock.create_spend(outpoint, [destination]),
+            output.amount,
+            fee_rate,
+        )
     }
 
     /// Sets the value of output 0 to `amount` less the fee, and replaces the placeholder signature.
@@ -209,17 +281,33 @@ impl StakeOwner {
         if output.value < output.script_pubkey.minimal_non_dust() {
             return Err(StakeTransactionError::InsufficientAmount { amount, fee });
         }
-        let mut items = transaction.input[0].witness.to_vec();
-        let script = ScriptBuf::from(items.last().expect("the witness has a script").clone());
-        let value = bitcoin::Amount::from_sat(amount.0);
-        let sighash = SighashCache::new(&transaction)
-            .p2wsh_signature_hash(0, &script, value, EcdsaSighashType::All)
-            .expect("input 0 exists");
-        let signature =
-            Secp256k1::signing_only().sign_ecdsa(&Message::from(sighash), &self.secret_key);
-        items[0] = ecdsa::Signature::sighash_all(signature).to_vec();
-        transaction.input[0].witness = Witness::from_slice(&items);
+        self.replace_signature(&mut transaction, bitcoin::Amount::from_sat(amount.0));
         Ok(transaction)
+    }
+
+    /// Replaces the placeholder signature of input 0, which spends `value`.
+    pub fn replace_signature(&self, transaction: &mut Transaction, value: bitcoin::Amount) {
+        let mut items = transaction.input[0].witness.to_vec();
+        let script = Script::from_bytes(items.last().expect("the witness has a script"));
+        items[0] = self.sign_input(transaction, 0, script, value).to_vec();
+        transaction.input[0].witness = Witness::from_slice(&items);
+    }
+
+    /// Signs the input `index` of `transaction`, which spends `value` from the P2WSH of `witness_script`.
+    pub fn sign_input(
+        &self,
+        transaction: &Transaction,
+        index: usize,
+        witness_script: &Script,
+        value: bitcoin::Amount,
+    ) -> ecdsa::Signature {
+        let sighash = SighashCache::new(transaction)
+            .p2wsh_signature_hash(index, witness_script, value, EcdsaSighashType::All)
+            .expect("the input exists");
+        let message = Message::from(sighash);
+        ecdsa::Signature::sighash_all(
+            Secp256k1::signing_only().sign_ecdsa(&message, &self.secret_key),
+        )
     }
 }
 
@@ -245,7 +333,7 @@ fn create_unsigned(
     }
 }
 
-fn compute_fee(transaction: &Transaction, fee_rate: FeeRate) -> Amount {
+pub fn compute_fee(transaction: &Transaction, fee_rate: FeeRate) -> Amount {
     Amount(fee_rate.fee_vb(transaction.vsize() as u64).map_or(u64::MAX, bitcoin::Amount::to_sat))
 }
 
@@ -274,6 +362,17 @@ mod tests {
             LOCK_TIME,
             FEE_RATE,
         )
+    }
+
+    #[test]
+    fn witness_script_is_parsed_also_after_2038() {
+        for lock_time in [LOCK_TIME, u32::MAX] {
+            let lock = create_owner(1).create_own_lock(lock_time);
+            let mut script = lock.create_witness_script();
+            assert_eq!(StakeLock::parse_witness_script(&script), Some(lock));
+            script.push_opcode(OP_CLTV);
+            assert_eq!(StakeLock::parse_witness_script(&script), None);
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod bundle_verifier;
 mod duplicate_fields;
 mod input;
 mod object_kind;
+mod participation;
 mod report;
 mod strict_json;
 
@@ -15,4 +16,7 @@ pub use bundle::*;
 pub use bundle_report::{AddressTotal, BundleReport, format_coins};
 pub use bundle_verifier::{BundleVerifier, verify_bundle};
 pub use input::{Evidence, InputFile, read_committee};
+pub use participation::{
+    KeyParticipation, ParticipationEntry, ParticipationReport, count_participation,
+};
 pub use report::{Finding, Refusal};

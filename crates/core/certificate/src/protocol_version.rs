@@ -78,5 +78,7 @@ define_predicates! {
         has_stake_floor,
         /// A genesis can describe its Bitcoin-family chain by a profile (rule B31).
         has_chain_profiles,
+        /// A registration can be valid for every owner key of a Bitcoin-family chain (rule B12).
+        has_open_registrations,
     }
 }

@@ -17,7 +17,7 @@ mod withdrawal_model;
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 pub use balances::print_balances;
 pub use deadline::TimeoutOptions;
 pub use failure::{Failure, NOT_SENT};
@@ -45,6 +45,17 @@ impl RegistrationFile {
         let file: Self = read_json_file(path)?;
         let result = file.registration.verify(&Bls::default(), &file.owner);
         result.with_context(|| format!("registration file {}", path.display()))?;
+        Ok(file)
+    }
+
+    /// As [`Self::load`], for the built-in chain, on which a key has one owner.
+    pub fn load_for_account(path: &Path) -> Result<Self> {
+        let file = Self::load(path)?;
+        ensure!(
+            file.owner != pawl_bitcoin::ANY_OWNER,
+            "{} is from --any-owner, which needs a Bitcoin-family chain",
+            path.display()
+        );
         Ok(file)
     }
 }

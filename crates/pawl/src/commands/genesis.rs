@@ -288,7 +288,7 @@ fn build_genesis(arguments: &NewArguments) -> Result<Genesis> {
         read_balances(path).with_context(|| format!("balances file {}", path.display()))?;
     let mut stakes = Vec::new();
     for (path, amount) in &arguments.stakes {
-        let RegistrationFile { owner, registration } = RegistrationFile::load(path)?;
+        let RegistrationFile { owner, registration } = RegistrationFile::load_for_account(path)?;
         let (minimum, path) = (arguments.minimum_stake, path.display());
         ensure!(*amount >= minimum, "stake {amount} of {path} is below --minimum-stake {minimum}");
         stakes.push(GenesisStake { owner, amount: *amount, registration });

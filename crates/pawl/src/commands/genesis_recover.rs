@@ -86,8 +86,9 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
     let temporary_directory = tempfile::tempdir_in(parent_directory)?;
     let staging_directory = temporary_directory.path().join("output");
     fs::create_dir(&staging_directory)?;
-    let read_registration =
-        |path: &PathBuf| RegistrationFile::load(path).map(|it| (it.owner, it.registration));
+    let read_registration = |path: &PathBuf| {
+        RegistrationFile::load_for_account(path).map(|it| (it.owner, it.registration))
+    };
     let request = RecoveryRequest {
         genesis: *genesis,
         history_file: &get_history_path(&arguments.genesis_file),

@@ -71,8 +71,11 @@ enum Command {
     /// Write the key's consent to be staked by an account, for `pawl stake lock` or `pawl genesis`
     Register {
         /// The address of the account that will own the stake
-        #[arg(long, value_name = "ADDRESS")]
-        owner: Address,
+        #[arg(long, value_name = "ADDRESS", required_unless_present = "any_owner")]
+        owner: Option<Address>,
+        /// Beside a Bitcoin-family chain: let anyone who has the file lock stake for this key, for good
+        #[arg(long, conflicts_with = "owner")]
+        any_owner: bool,
         /// The registration file to create
         #[arg(long, value_name = "FILE", default_value = "registration.json")]
         output: PathBuf,
@@ -153,7 +156,8 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             println!("Public key  {public_key}");
             println!("Guard       {}", describe_guard(&public_key, &guard_directory));
         }
-        Command::Register { owner, output, password } => {
+        Command::Register { owner, output, password, .. } => {
+            let owner = owner.unwrap_or(pawl_bitcoin::ANY_OWNER);
             let (_, key) = unlock_keystore(&keystore_file, password.password_file.as_deref())?;
             let registration = create_registration(&key, &owner);
             let file = serde_json::json!({ "owner": owner, "registration": registration });

@@ -12,6 +12,7 @@ pub mod genesis;
 mod genesis_recover;
 pub mod key;
 pub mod node;
+pub mod participation;
 pub mod profile;
 pub mod signer;
 #[cfg(feature = "lab")]

@@ -18,7 +18,9 @@ use crate::{
     },
     work_chain::{
         WorkNodeOptions,
+        psbt_signer::sign_files,
         stake::{LockOptions, Staker},
+        unsigned_stake::SentTransaction,
     },
 };
 
@@ -88,6 +90,36 @@ enum Command {
         /// The file that `lock` or `renew` wrote
         #[arg(long, value_name = "FILE", default_value = "stake.json")]
         stake_file: PathBuf,
+        /// The recipient [default: a new address of the wallet, or with --psbt that of the owner key]
+        #[arg(long, value_name = "ADDRESS")]
+        to: Option<String>,
+        /// Send nothing, and write the transaction as a PSBT beside --stake-file. The wallet may be watch-only
+        #[arg(long)]
+        psbt: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// With --work-chain-url: sign PSBTs with the wallet of a node, which may be offline, and print the new files
+    Sign {
+        /// The files from --psbt
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+    },
+    /// With --work-chain-url: send the signed PSBTs of a lock, a renewal or a withdrawal, and print the
+    /// transaction hash. It is safe to repeat
+    Send {
+        /// In any order, in Base64 or binary. The files of one transaction are combined
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        /// The file of the stake that they create or withdraw
+        #[arg(long, value_name = "FILE", default_value = "stake.json")]
+        stake_file: PathBuf,
+        /// Lock stake for `pawl genesis new`, and call no pawl node
+        #[arg(long)]
+        before_genesis: bool,
+        /// Only check that the transactions are fully signed
+        #[arg(long)]
+        dry_run: bool,
         #[command(flatten)]
         wait: WaitOptions,
     },
@@ -108,6 +140,7 @@ pub async fn run(
                 "this command needs --work-chain-url; on the built-in chain, use `pawl stake unlock`"
             )
         }
+        Command::Sign { .. } | Command::Send { .. } => bail!("this command needs --work-chain-url"),
         Command::Lock { amount, registration_file, options, .. } => {
             let key = key_source.load_key().context(NOT_SENT)?;
             let address = key.get_address();
@@ -163,15 +196,41 @@ async fn run_with_wallet(command: Command, node: &NodeOptions, staker: Staker<'_
                 options.nonce.is_none(),
                 "this chain has no nonces; repeat the command with the same --output"
             );
+            if lock.psbt {
+                return staker.prepare_lock(amount, &registration_file, &lock).await;
+            }
             let stake = staker.lock_stake(amount, &registration_file, &lock).await?;
             (stake.transaction_hash, Some(stake), (!lock.before_genesis).then_some(options.wait))
         }
         Command::Renew { stake_file, lock, wait } => {
+            if lock.psbt {
+                return staker.prepare_renewal(&stake_file, &lock).await;
+            }
             let stake = staker.renew_stake(&stake_file, &lock).await?;
             (stake.transaction_hash, Some(stake), (!lock.before_genesis).then_some(wait))
         }
-        Command::Withdraw { stake_file, wait } => {
-            (staker.withdraw_stake(&stake_file).await?, None, Some(wait))
+        Command::Withdraw { stake_file, to, psbt: true, .. } => {
+            return staker.prepare_withdrawal(&stake_file, to.as_deref()).await;
+        }
+        Command::Withdraw { stake_file, to, wait, .. } => {
+            (staker.withdraw_stake(&stake_file, to.as_deref()).await?, None, Some(wait))
+        }
+        Command::Sign { files } => {
+            let paths = sign_files(&staker.wallet, &files).await?;
+            let lines = Vec::from_iter(paths.iter().map(|path| path.display().to_string()));
+            return node
+                .print_result(&serde_json::json!({ "psbt_files": lines }), &lines.join("\n"));
+        }
+        Command::Send { files, stake_file, before_genesis, dry_run, wait } => {
+            let wait = (!before_genesis).then_some(wait);
+            match staker.send_psbts(&files, &stake_file, before_genesis, dry_run).await? {
+                Some(SentTransaction::Lock(stake)) => (stake.transaction_hash, Some(*stake), wait),
+                Some(SentTransaction::Withdrawal(hash)) => (hash, None, wait),
+                None => {
+                    let value = serde_json::json!({ "is_signed": true });
+                    return node.print_result(&value, "Fully signed, and not sent.");
+                }
+            }
         }
     };
     node.print_result(&serde_json::json!({ "transaction_hash": hash }), &hash.to_string())?;
@@ -191,7 +250,7 @@ async fn connect_sender<'a>(node: &'a NodeOptions, options: &SendOptions) -> Res
 }
 
 fn load_registration(path: &Path, address: Address) -> Result<StakeRegistration> {
-    let RegistrationFile { owner, registration } = RegistrationFile::load(path)?;
+    let RegistrationFile { owner, registration } = RegistrationFile::load_for_account(path)?;
     ensure!(
         owner == address,
         "owner in {} is {owner}, but the account is {address}",

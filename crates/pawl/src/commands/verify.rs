@@ -62,7 +62,10 @@ fn print_results(findings: &[Finding], reports: &[BundleReport]) -> io::Result<(
 }
 
 /// Rule F21. Members whose stake is free can sign anything.
-fn check_record_age(committee: &Committee, trusted_at: Option<SystemTime>) -> Result<(), Refusal> {
+pub(super) fn check_record_age(
+    committee: &Committee,
+    trusted_at: Option<SystemTime>,
+) -> Result<(), Refusal> {
     if committee.get_record().time_ms == 0 {
         drop(writeln!(io::stderr(), "{NO_TIME_WARNING}"));
     }

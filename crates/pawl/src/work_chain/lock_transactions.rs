@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use bitcoin::{Amount, OutPoint, Transaction, consensus::encode::deserialize_hex};
+use bitcoin::{Amount, OutPoint, Transaction, TxIn, consensus::encode::deserialize_hex};
 use pawl_bitcoin::{GenesisStake, convert_hash};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient};
 use serde::{Deserialize, de::IgnoredAny};
@@ -32,6 +32,10 @@ pub struct LockTransactions<'a> {
 
 impl<'a> LockTransactions<'a> {
     pub fn new(client: &'a RpcClient, file: &'a StakeFile) -> Result<Self> {
+        ensure!(
+            file.unsigned_lock.is_none() || !file.transactions.is_empty(),
+            "the stake file is from --psbt; pass its signed files to `pawl stake send`"
+        );
         let [payment, lock] = &file.transactions[..] else {
             bail!("the stake file has {} transactions, expected 2", file.transactions.len());
         };
@@ -60,10 +64,12 @@ impl<'a> LockTransactions<'a> {
 
     /// The payment can have a higher fee rate than the lock, if its change would be dust.
     async fn check_lock_fee(&self, payment: &Transaction, lock: &Transaction) -> Result<()> {
-        let index = lock.input.first().context("the lock has no input")?.previous_output.vout;
-        let funding =
-            payment.output.get(index as usize).context("the payment lacks the lock's input")?;
-        let fee = funding.value.to_sat().saturating_sub(self.stake.amount.0);
+        let get_value = |input: &TxIn| {
+            let output = payment.output.get(input.previous_output.vout as usize);
+            output.map(|it| it.value.to_sat()).context("the payment lacks the lock's input")
+        };
+        let total = lock.input.iter().map(get_value).sum::<Result<u64>>()?;
+        let fee = total.saturating_sub(self.stake.amount.0);
         let MempoolInfo { mempoolminfee } = self.client.call("getmempoolinfo", ()).await?;
         let min_fee =
             (Amount::from_btc(mempoolminfee)?.to_sat() * lock.vsize() as u64).div_ceil(1000);
@@ -134,7 +140,7 @@ impl<'a> LockTransactions<'a> {
             extract_refusal(self.client.call("sendrawtransaction", (self.lock, 0)).await)?;
         let inputs = deserialize_hex::<Transaction>(self.lock)?.input;
         let OutPoint { txid, vout } =
-            inputs.first().context("the lock has no input")?.previous_output;
+            inputs.last().context("the lock has no input")?.previous_output;
         let outpoint = (NodeHash(convert_hash(txid)), vout);
         let funding_output: Option<IgnoredAny> =
             self.client.call("gettxout", outpoint).await.with_context(describe_retry)?;

@@ -2,9 +2,12 @@
 
 pub mod genesis;
 mod lock_transactions;
+mod psbt;
+pub mod psbt_signer;
 pub mod recovery;
 pub mod stake;
 pub mod stock_node;
+pub mod unsigned_stake;
 mod wallet;
 pub mod wallet_history;
 
@@ -13,7 +16,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::GenesisStake;
 use pawl_bitcoin_driver::{Credentials, NodeHash, RpcClient};
-use pawl_certificate::Bls;
+use pawl_certificate::{Bls, PROTOCOL_VERSION, ProtocolVersion};
 use pawl_client::SecretUrl;
 use pawl_node::read_json_file;
 use serde::{Deserialize, Serialize};
@@ -51,6 +54,9 @@ pub struct StakeFile {
     /// The signed transactions that create the output, in hexadecimal.
     #[serde(default)]
     transactions: Vec<String>,
+    /// Instead of those, with `--psbt`: the transaction that creates the output, without the owner's signature.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    unsigned_lock: Option<String>,
 }
 
 /// An entry of a node's set of unspent outputs.
@@ -72,8 +78,9 @@ impl StakeFile {
     /// Reads the file at `path` and verifies its registration.
     pub fn load(path: &Path) -> Result<Self> {
         let file: Self = read_json_file(path)?;
-        let owner = file.stake.lock.owner_key.compute_address();
-        let result = file.stake.registration.verify(&Bls::default(), &owner);
+        let (GenesisStake { lock, registration, .. }, version) =
+            (&file.stake, ProtocolVersion(PROTOCOL_VERSION));
+        let result = lock.owner_key.verify_registration(registration, &Bls::default(), version);
         result.with_context(|| format!("stake file {}", path.display()))?;
         Ok(file)
     }

@@ -12,9 +12,11 @@ use pawl_api::{
     methods::GetTransaction,
     work_chain::{GetLockedStake, GetWorkChain, LockedStake},
 };
-use pawl_bitcoin::{GenesisStake, StakeLock, StakeOutput, StakeOwner, convert_hash};
+use pawl_bitcoin::{
+    ANY_OWNER, GenesisStake, OwnerKey, StakeLock, StakeOutput, StakeOwner, convert_hash,
+};
 use pawl_bitcoin_driver::NodeHash;
-use pawl_certificate::{Amount, Hash, StakeRegistration};
+use pawl_certificate::{Amount, Bls, Hash, ProtocolVersion, StakeRegistration};
 use pawl_node::{STANDARD_ERROR, signer_files::write_private_file};
 use serde::{Deserialize, de::IgnoredAny};
 use tokio::time::{Instant, sleep};
@@ -40,15 +42,19 @@ pub struct LockOptions {
     /// With --work-chain-url: the file that records the stake. A command that is repeated with the
     /// same file sends the same transactions again, and pays nothing more
     #[arg(long, value_name = "FILE", default_value = "stake.json")]
-    output: PathBuf,
+    pub(super) output: PathBuf,
     /// With --work-chain-url: lock stake for `pawl genesis new`, and call no pawl node
     #[arg(long, requires = "work_chain_url")]
     pub before_genesis: bool,
+    /// With --work-chain-url: send nothing, and write the two transactions as PSBTs beside --output.
+    /// The wallet may be watch-only
+    #[arg(long, requires = "work_chain_url")]
+    pub psbt: bool,
 }
 
 pub struct Staker<'a> {
-    wallet: Wallet,
-    pawl: &'a NodeOptions,
+    pub wallet: Wallet,
+    pub(super) pawl: &'a NodeOptions,
     fee_rate: Option<FeeRate>,
 }
 
@@ -59,7 +65,7 @@ struct CountedStake {
     description: Result<String, &'static str>,
 }
 
-fn format_time(unix_seconds: u32) -> String {
+pub(super) fn format_time(unix_seconds: u32) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_seconds.into()))
         .to_string()
 }
@@ -80,7 +86,7 @@ impl<'a> Staker<'a> {
         self.pawl.print_result(&serde_json::json!({ "owner": owner }), &owner.to_string())
     }
 
-    async fn select_fee_rate(&self) -> Result<FeeRate> {
+    pub(super) async fn select_fee_rate(&self) -> Result<FeeRate> {
         match self.fee_rate {
             Some(fee_rate) => Ok(fee_rate),
             None => self.wallet.estimate_fee_rate().await,
@@ -88,9 +94,10 @@ impl<'a> Staker<'a> {
     }
 
     /// Returns the lock time, unless the network would ignore such a lock of `amount`.
-    async fn check_lock(
+    pub(super) async fn check_lock(
         &self,
         registration: &StakeRegistration,
+        owner_key: OwnerKey,
         amount: Amount,
         options: &LockOptions,
     ) -> Result<u32> {
@@ -102,7 +109,7 @@ impl<'a> Staker<'a> {
         let lock_time =
             (UNIX_EPOCH.elapsed()? + duration).as_secs().try_into().context("--duration")?;
         if !options.before_genesis {
-            self.check_eligibility(registration, amount, duration).await?;
+            self.check_eligibility(registration, owner_key, amount, duration).await?;
         }
         Ok(lock_time)
     }
@@ -110,6 +117,7 @@ impl<'a> Staker<'a> {
     async fn check_eligibility(
         &self,
         registration: &StakeRegistration,
+        owner_key: OwnerKey,
         amount: Amount,
         duration: Duration,
     ) -> Result<()> {
@@ -123,6 +131,13 @@ impl<'a> Staker<'a> {
             anchor.is_ok_and(|hash| hash.0 == chain.anchor_hash),
             "the wallet's {network} node lacks the anchor block of the pawl node's {} chain",
             chain.network
+        );
+        let version = client.get_status().await?.protocol_version;
+        let result =
+            owner_key.verify_registration(registration, &Bls::default(), ProtocolVersion(version));
+        ensure!(
+            result.is_ok(),
+            "an open registration needs protocol version 5, and the network has {version}; ask the signer for one with --owner"
         );
         let stake = client.call(GetLockedStake { public_key: registration.public_key }).await?;
         ensure!(
@@ -151,26 +166,39 @@ impl<'a> Staker<'a> {
         Ok(())
     }
 
+    /// Returns the wallet's key that the registration `file` at `path` names, or its owner key if that is open.
+    pub(super) async fn select_owner_key(
+        &self,
+        file: &RegistrationFile,
+        path: &Path,
+    ) -> Result<OwnerKey> {
+        if file.owner == ANY_OWNER {
+            return self.wallet.ensure_owner_key().await;
+        }
+        self.wallet.find_owner_key(file.owner).await?.with_context(|| {
+            format!(
+                "owner in {} is {}, not this wallet's; `pawl stake owner` prints that",
+                path.display(),
+                file.owner
+            )
+        })
+    }
+
     pub async fn lock_stake(
         &self,
         amount: Amount,
         registration_file: &Path,
         options: &LockOptions,
     ) -> Result<GenesisStake> {
-        let RegistrationFile { owner: address, registration } =
-            RegistrationFile::load(registration_file)?;
+        let file = RegistrationFile::load(registration_file)?;
+        let registration = file.registration.clone();
         if options.output.exists() {
             let is_same =
                 |stake: &GenesisStake| stake.registration == registration && stake.amount == amount;
             return self.repeat_lock(options, |file| Ok(is_same(&file.stake))).await;
         }
-        let lock_time = self.check_lock(&registration, amount, options).await?;
-        let key = self.wallet.find_owner_key(address).await?.with_context(|| {
-            format!(
-                "owner in {} is {address}, not this wallet's; `pawl stake owner` prints that",
-                registration_file.display()
-            )
-        })?;
+        let key = self.select_owner_key(&file, registration_file).await?;
+        let lock_time = self.check_lock(&registration, key, amount, options).await?;
         let (owner, fee_rate) = (self.wallet.load_owner(key).await?, self.select_fee_rate().await?);
         let total =
             amount.0.saturating_add(owner.compute_lock_fee(&registration, lock_time, fee_rate).0);
@@ -199,34 +227,49 @@ impl<'a> Staker<'a> {
             };
             return self.repeat_lock(options, is_renewal).await;
         }
-        self.require_spendable(&stake).await.context(
-            "an absolute lock cannot be extended; to keep seats without a gap, `pawl stake lock` other coins for the same key",
-        )?;
+        self.require_renewable(&stake).await?;
+        let key = stake.lock.owner_key;
         let (owner, fee_rate) =
             (self.wallet.load_owner(stake.lock.owner_key).await?, self.select_fee_rate().await?);
-        let lock_time = self.check_lock(&stake.registration, stake.amount, options).await?;
+        let lock_time = self.check_lock(&stake.registration, key, stake.amount, options).await?;
         let script = owner.create_funding_script(&stake.registration);
         let funding = owner.create_withdrawal(&convert_stake(&stake), script, fee_rate)?;
         let file = create_stake_file(&owner, funding, stake.registration, lock_time, fee_rate)?;
         // The fees may have taken the amount below a minimum.
-        self.check_lock(&file.stake.registration, file.stake.amount, options).await?;
+        self.check_lock(&file.stake.registration, key, file.stake.amount, options).await?;
         self.send_lock(&file, &options.output).await
     }
 
-    /// Pays the coins of an ended lock to the wallet, and returns the transaction's hash.
-    pub async fn withdraw_stake(&self, stake_file: &Path) -> Result<Hash> {
+    pub(super) async fn require_renewable(&self, stake: &GenesisStake) -> Result<()> {
+        self.require_spendable(stake).await.context(
+            "an absolute lock cannot be extended; to keep seats without a gap, `pawl stake lock` other coins for the same key",
+        )
+    }
+
+    /// Pays the coins of an ended lock to `address` or the wallet, and returns the transaction's hash.
+    pub async fn withdraw_stake(&self, stake_file: &Path, address: Option<&str>) -> Result<Hash> {
         let stake = StakeFile::load(stake_file)?.stake;
         self.require_spendable(&stake).await?;
         let (owner, fee_rate) =
             (self.wallet.load_owner(stake.lock.owner_key).await?, self.select_fee_rate().await?);
-        let script = self.wallet.create_receiving_script().await?;
+        let script = match address {
+            Some(address) => self.wallet.get_network().parse_address(address).context("--to")?,
+            None => self.wallet.create_receiving_script().await?,
+        };
         let withdrawal = owner.create_withdrawal(&convert_stake(&stake), script, fee_rate)?;
-        Ok(self
-            .wallet
-            .client
-            .call::<NodeHash>("sendrawtransaction", [serialize_hex(&withdrawal)])
-            .await?
-            .0)
+        self.send_withdrawal(&stake, &withdrawal).await
+    }
+
+    /// Succeeds also if the node's mempool already has `withdrawal`.
+    pub(super) async fn send_withdrawal(
+        &self,
+        stake: &GenesisStake,
+        withdrawal: &Transaction,
+    ) -> Result<Hash> {
+        match self.wallet.client.call("sendrawtransaction", [serialize_hex(withdrawal)]).await {
+            Ok(NodeHash(hash)) => Ok(hash),
+            Err(error) => self.require_spendable(stake).await.and(Err(error.into())),
+        }
     }
 
     /// Makes the node write its mempool, which has the transaction `hash`, to disk.
@@ -285,29 +328,40 @@ impl<'a> Staker<'a> {
             "{} records another stake; choose a new file with --output",
             path.display()
         );
-        let transactions = LockTransactions::new(&self.wallet.client, &file)?;
-        if transactions.is_payment_unsent().await? {
-            transactions.check_acceptance().await?;
-            let GenesisStake { registration, amount, lock, .. } = &file.stake;
-            let duration =
-                Duration::from_secs(lock.lock_time.into()).saturating_sub(UNIX_EPOCH.elapsed()?);
-            if !options.before_genesis {
-                self.check_eligibility(registration, *amount, duration).await.with_context(
-                    || {
-                        format!(
-                            "the node lacks the payment of {}, which is not sent again",
-                            path.display()
-                        )
-                    },
-                )?;
-            }
-        }
+        self.resume_lock(&file, path, options.before_genesis).await?;
         STANDARD_ERROR.write_line(format_args!(
             "{} exists, so its stake, which is locked until {}, is sent again and nothing more is paid.",
             path.display(),
             format_time(file.stake.lock.lock_time)
         ));
-        transactions.send_transactions(path).await.map(|()| file.stake.clone())
+        Ok(file.stake)
+    }
+
+    /// Sends the transactions of the existing `file` at `path`. If that moves coins, the stake must still count.
+    pub(super) async fn resume_lock(
+        &self,
+        file: &StakeFile,
+        path: &Path,
+        is_before_genesis: bool,
+    ) -> Result<()> {
+        let transactions = LockTransactions::new(&self.wallet.client, file)?;
+        if transactions.is_payment_unsent().await? {
+            transactions.check_acceptance().await?;
+            let GenesisStake { registration, amount, lock, .. } = &file.stake;
+            let duration =
+                Duration::from_secs(lock.lock_time.into()).saturating_sub(UNIX_EPOCH.elapsed()?);
+            if !is_before_genesis {
+                let result =
+                    self.check_eligibility(registration, lock.owner_key, *amount, duration).await;
+                result.with_context(|| {
+                    format!(
+                        "the node lacks the payment of {}, which is not sent again",
+                        path.display()
+                    )
+                })?;
+            }
+        }
+        transactions.send_transactions(path).await
     }
 
     /// Fails unless `stake`, whose transaction is final, counts.
@@ -458,5 +512,6 @@ fn create_stake_file(
         lock: StakeLock { owner_key: owner.get_owner_key(), lock_time },
         registration,
     };
-    Ok(StakeFile { stake, transactions: vec![serialize_hex(&funding), serialize_hex(&lock)] })
+    let transactions = vec![serialize_hex(&funding), serialize_hex(&lock)];
+    Ok(StakeFile { stake, transactions, unsigned_lock: None })
 }

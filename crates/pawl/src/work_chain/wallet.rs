@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{
-    Amount, CompressedPublicKey, FeeRate, ScriptBuf, Transaction, WPubkeyHash, base58,
-    bip32::{DerivationPath, Xpriv},
+    Amount, FeeRate, Psbt, ScriptBuf, Transaction, TxOut, WPubkeyHash, base58,
+    bip32::{DerivationPath, KeySource, Xpriv},
     consensus::encode::deserialize_hex,
     hashes::{Hash, ripemd160},
-    secp256k1::{Secp256k1, SecretKey},
+    secp256k1::{PublicKey, Secp256k1, SecretKey},
 };
 use pawl_bitcoin::{Network, OwnerKey, StakeOwner};
 use pawl_bitcoin_driver::{CallError, RpcClient, identify_network};
 use pawl_certificate::Address;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::json;
+
+use super::psbt::{decode_psbt, encode_psbt};
 
 /// The label of the wallet's address whose key owns stake.
 const OWNER_LABEL: &str = "pawl stake owner";
@@ -34,8 +36,21 @@ pub struct Wallet {
 #[derive(Deserialize)]
 struct AddressInfo {
     ismine: bool,
+    /// Present if the wallet has the key, even without its secret.
     pubkey: Option<OwnerKey>,
     hdkeypath: Option<String>,
+    hdmasterfingerprint: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct WalletInfo {
+    descriptors: bool,
+    private_keys_enabled: bool,
+}
+
+#[derive(Deserialize)]
+struct PsbtResult {
+    psbt: String,
 }
 
 #[derive(Deserialize)]
@@ -65,7 +80,7 @@ impl Wallet {
         self.network
     }
 
-    fn format_address(&self, script: &ScriptBuf) -> String {
+    pub fn format_address(&self, script: &ScriptBuf) -> String {
         self.network.format_address(script).expect("a witness program has an address")
     }
 
@@ -79,7 +94,7 @@ impl Wallet {
         let mut keys = Vec::new();
         for address in addresses.keys() {
             let info: AddressInfo = self.client.call("getaddressinfo", [address]).await?;
-            keys.extend(info.pubkey.filter(|_| info.ismine));
+            keys.extend(info.pubkey);
         }
         Ok(keys)
     }
@@ -87,9 +102,17 @@ impl Wallet {
     /// Returns the wallet's owner key, and creates it if there is none.
     pub async fn ensure_owner_key(&self) -> Result<OwnerKey> {
         if self.list_owner_keys().await?.is_empty() {
-            self.client.call::<IgnoredAny>("getnewaddress", (OWNER_LABEL, "bech32")).await?;
+            let result =
+                self.client.call::<IgnoredAny>("getnewaddress", (OWNER_LABEL, "bech32")).await;
+            result.with_context(|| {
+                format!("the wallet has no bech32 address with a public key and the label {OWNER_LABEL:?}, and cannot create one")
+            })?;
         }
-        self.list_owner_keys().await?.first().copied().context("the wallet has no private keys")
+        self.list_owner_keys()
+            .await?
+            .first()
+            .copied()
+            .context("the wallet's addresses have no single public key")
     }
 
     /// Returns the wallet's key that has the address `owner`. A restored backup can lack its label.
@@ -99,21 +122,77 @@ impl Wallet {
             WPubkeyHash::from_byte_array(ripemd160::Hash::hash(&owner.0).to_byte_array());
         let address = self.format_address(&ScriptBuf::new_p2wpkh(&key_hash));
         let info: AddressInfo = self.client.call("getaddressinfo", [address]).await?;
-        Ok(info.pubkey.filter(|_| info.ismine))
+        Ok(info.pubkey)
+    }
+
+    /// Returns the P2WPKH address of `key`, and what the wallet knows about it.
+    async fn describe_key(&self, key: OwnerKey) -> Result<(String, AddressInfo)> {
+        let address = self.format_address(&key.create_key_hash_script().context("owner_key")?);
+        let info = self.client.call("getaddressinfo", [&address]).await?;
+        Ok((address, info))
+    }
+
+    /// Returns the derivation of `key`, by which a hardware wallet finds its secret.
+    pub async fn find_key_origin(&self, key: OwnerKey) -> Result<Option<(PublicKey, KeySource)>> {
+        let (_, info) = self.describe_key(key).await?;
+        let Some((fingerprint, path)) = info.hdmasterfingerprint.zip(info.hdkeypath) else {
+            return Ok(None);
+        };
+        Ok(Some((PublicKey::from_slice(&key.0)?, (fingerprint.parse()?, path.parse()?))))
+    }
+
+    pub async fn can_spend(&self, address: &str) -> Result<bool> {
+        Ok(self.client.call::<AddressInfo>("getaddressinfo", [address]).await?.ismine)
+    }
+
+    /// Returns the unsigned payment of `outputs`, which come first and in order.
+    pub async fn fund_psbt(
+        &self,
+        outputs: &[TxOut],
+        change_script: &ScriptBuf,
+        fee_rate: FeeRate,
+    ) -> Result<Psbt> {
+        let describe_output = |it: &TxOut| json!({ self.format_address(&it.script_pubkey): it.value.to_string_in(bitcoin::Denomination::Bitcoin) });
+        // A replacement would change the hash that the second transaction spends.
+        let options = json!({
+            "fee_rate": fee_rate.to_sat_per_vb_ceil(),
+            "replaceable": false,
+            "includeWatching": true,
+            "changeAddress": self.format_address(change_script),
+            "changePosition": outputs.len(),
+        });
+        let parameters =
+            (json!([]), Vec::from_iter(outputs.iter().map(describe_output)), 0, options);
+        decode_psbt(
+            &self.client.call::<PsbtResult>("walletcreatefundedpsbt", parameters).await?.psbt,
+        )
+    }
+
+    /// Adds the derivations of the wallet's keys, so that a signer recognizes its own outputs.
+    pub async fn add_key_origins(&self, psbt: &Psbt) -> Result<Psbt> {
+        self.process_psbt(psbt, false).await
+    }
+
+    /// Signs the inputs with standard scripts whose keys the wallet has.
+    pub async fn sign_psbt(&self, psbt: &Psbt) -> Result<Psbt> {
+        self.process_psbt(psbt, true).await
+    }
+
+    async fn process_psbt(&self, psbt: &Psbt, should_sign: bool) -> Result<Psbt> {
+        let parameters = (encode_psbt(psbt), should_sign);
+        decode_psbt(&self.client.call::<PsbtResult>("walletprocesspsbt", parameters).await?.psbt)
     }
 
     /// Reads the secret of `key` from the wallet, which cannot sign a stake script itself.
     pub async fn load_owner(&self, key: OwnerKey) -> Result<StakeOwner> {
-        #[derive(Deserialize)]
-        struct WalletInfo {
-            descriptors: bool,
-        }
-        let key_hash = CompressedPublicKey::from_slice(&key.0).context("owner_key")?.wpubkey_hash();
-        let address = self.format_address(&ScriptBuf::new_p2wpkh(&key_hash));
-        let info: AddressInfo = self.client.call("getaddressinfo", [&address]).await?;
+        let (address, info) = self.describe_key(key).await?;
+        let wallet: WalletInfo = self.client.call("getwalletinfo", ()).await?;
+        ensure!(
+            wallet.private_keys_enabled && (info.ismine || info.pubkey.is_none()),
+            "this wallet only watches {address}; pass --psbt, and sign with the wallet that has its key"
+        );
         ensure!(info.ismine, "this wallet lacks the stake's owner key, which is that of {address}");
-        let secret_keys = if self.client.call::<WalletInfo>("getwalletinfo", ()).await?.descriptors
-        {
+        let secret_keys = if wallet.descriptors {
             self.derive_secret_keys(&info.hdkeypath.unwrap_or_default().parse()?).await?
         } else {
             vec![parse_secret_key(&self.client.call::<String>("dumpprivkey", [&address]).await?)?]

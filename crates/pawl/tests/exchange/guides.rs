@@ -108,6 +108,12 @@ fn the_reconciliation_guide_explains_the_balance_of_real_wallets() {
 }
 
 #[test]
+#[ignore = "needs litecoind, curl and jq"]
+fn the_staking_guide_locks_renews_and_withdraws_by_psbt_and_delegates() {
+    run_litecoin_guide(include_str!("staking_guide.sh"), "staking.md");
+}
+
+#[test]
 fn the_operations_guide_has_a_row_for_each_alert() {
     let read_file = |path| fs::read_to_string(Path::new(REPOSITORY).join(path)).unwrap();
     let (rules, guide) = (read_file("deploy/alerts.yml"), read_file("docs/operations.md"));

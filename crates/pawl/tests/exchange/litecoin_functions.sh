@@ -10,7 +10,7 @@ call_rpc() { curl -fs "$PAWL_RPC_URL" --json '{"jsonrpc":"2.0","id":1,"method":"
 get_rpc_port() { echo $((BASE_PORT + 3 * $1)); }
 get_peer_port() { echo $((BASE_PORT + 3 * $1 + 1)); }
 get_node_url() { echo "http://user:password@127.0.0.1:$(get_rpc_port "$1")"; }
-call_node() { litecoin-cli -datadir="$root/node-$1" "${@:2}"; }
+call_node() { command litecoin-cli -datadir="$root/node-$1" "${@:2}"; }
 stop_process() { kill "$1" && wait "$1"; }
 # Runs a command that must fail with the text $1.
 expect_error() {

@@ -248,13 +248,16 @@ impl Stakes {
                 }
                 StakeEvent::Locked(lock) => {
                     let (output, registration) = *lock;
-                    let owner = output.lock.owner_key.compute_address();
+                    let (owner_key, version) =
+                        (output.lock.owner_key, ProtocolVersion(self.version));
                     // The pairings come last, so that each costs a locked minimum stake.
                     if output.amount >= parameters.minimum_stake
                         && output
                             .lock
                             .is_locked_until(time_ms.saturating_add(parameters.stake.lock_time_ms))
-                        && registration.verify(&*self.scheme, &owner).is_ok()
+                        && owner_key
+                            .verify_registration(&registration, &*self.scheme, version)
+                            .is_ok()
                     {
                         self.add_output(output, batch);
                     }
@@ -467,6 +470,42 @@ mod tests {
         };
         let table = stakes.start_term(&handoff, &mut Batch::default());
         table.entries.iter().map(|entry| entry.amount.0).collect()
+    }
+
+    #[test]
+    fn open_registration_locks_stake_from_version_5() {
+        let key = pawl_signer::BlsSecretKey::from_seed(&[1; 32]);
+        let other_owner = crate::OwnerKey([3; 33]).compute_address();
+        for (version, owner, expected_count) in
+            [(4, crate::ANY_OWNER, 0), (5, crate::ANY_OWNER, 1), (5, other_owner, 0)]
+        {
+            let genesis = BitcoinGenesis { version, ..crate::genesis::tests::create_genesis() };
+            let (store, scheme) = (MemoryStore::default(), Arc::new(Bls::default()));
+            let mut stakes = Stakes::open(&store, scheme, &genesis, std::iter::empty()).unwrap();
+            let registration = pawl_signer::create_registration(&key, &owner);
+            let crate::GenesisStake { transaction_hash, amount, lock, .. } = genesis.stakes[0];
+            let public_key = registration.public_key;
+            let output = StakeOutput {
+                transaction_hash,
+                output_index: 9,
+                public_key,
+                amount,
+                staked_amount: amount,
+                lock,
+            };
+            let events = [StakeEvent::Locked(Box::new((output, registration)))];
+            stakes.apply_events(
+                events.into(),
+                &genesis.parameters,
+                genesis.time_ms,
+                &mut Batch::default(),
+            );
+            assert_eq!(
+                stakes.outputs.len(),
+                genesis.stakes.len() + expected_count,
+                "{version} {owner}"
+            );
+        }
     }
 
     #[test]

@@ -1,0 +1,80 @@
+//! `pawl stake sign`: signs PSBTs with a node's wallet, which needs no network and no blocks.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bitcoin::{Psbt, ScriptBuf};
+use pawl_bitcoin::{StakeLock, find_created_lock};
+use pawl_node::STANDARD_ERROR;
+
+use super::{
+    psbt::{find_spent_stake, read_psbt, write_psbt},
+    stake::format_time,
+    wallet::Wallet,
+};
+
+/// Signs each file, and returns the paths of the results. Writes nothing unless all are signed.
+pub async fn sign_files(wallet: &Wallet, paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    let mut results = Vec::new();
+    for path in paths {
+        let psbt = sign_file(wallet, path).await.with_context(|| path.display().to_string())?;
+        results.push((path.with_extension("signed.psbt"), psbt));
+    }
+    results.into_iter().map(|(path, psbt)| write_psbt(&path, &psbt).map(|()| path)).collect()
+}
+
+async fn sign_file(wallet: &Wallet, path: &Path) -> Result<Psbt> {
+    let unsigned = read_psbt(path)?;
+    let created_lock = find_created_lock(&unsigned.unsigned_tx);
+    if let Some(lock) = created_lock {
+        let owner = wallet.load_owner(lock.owner_key).await;
+        owner.context("this wallet could not withdraw the stake, so it does not sign the lock")?;
+    }
+    let mut psbt = wallet.sign_psbt(&unsigned).await?;
+    for (index, input) in unsigned.inputs.iter().enumerate() {
+        let Some((lock, amount)) = find_spent_stake(input) else { continue };
+        let owner = wallet.load_owner(lock.owner_key).await?;
+        let signature =
+            owner.sign_input(&psbt.unsigned_tx, index, &lock.create_witness_script(), amount);
+        let key = bitcoin::PublicKey::from_slice(&lock.owner_key.0)?;
+        psbt.inputs[index].partial_sigs.insert(key, signature);
+    }
+    let count_signatures = |psbt: &Psbt| -> usize {
+        let counts = psbt.inputs.iter().map(|it| match it.final_script_witness {
+            Some(_) => usize::from(u16::MAX),
+            None => it.partial_sigs.len(),
+        });
+        counts.sum()
+    };
+    ensure!(
+        count_signatures(&psbt) > count_signatures(&unsigned),
+        "this wallet has no key for an unsigned input"
+    );
+    let mut lines = vec![format!("{} pays:", path.display())];
+    for output in &psbt.unsigned_tx.output {
+        if output.value.to_sat() > 0 {
+            let recipient = describe_script(wallet, &output.script_pubkey, created_lock).await?;
+            lines.push(format!("{:>18} units to {recipient}", output.value.to_sat()));
+        }
+    }
+    lines.push(format!("{:>18} units as its fee", unsigned.fee()?.to_sat()));
+    STANDARD_ERROR.write_line(lines.join("\n"));
+    Ok(psbt)
+}
+
+async fn describe_script(
+    wallet: &Wallet,
+    script: &ScriptBuf,
+    lock: Option<StakeLock>,
+) -> Result<String> {
+    let Some(address) = wallet.get_network().format_address(script) else {
+        return Ok(format!("the script {script:x}, NOT this wallet's"));
+    };
+    Ok(match lock.filter(|lock| lock.create_output_script() == *script) {
+        Some(lock) => {
+            format!("{address}, this wallet's stake until {}", format_time(lock.lock_time))
+        }
+        None if wallet.can_spend(&address).await? => format!("{address}, this wallet's"),
+        None => format!("{address}, NOT this wallet's"),
+    })
+}

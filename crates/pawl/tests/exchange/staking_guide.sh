@@ -1,0 +1,113 @@
+# Surrounds the commands of docs/staking.md. Node 0 is online, beside a signer. Node 1 is offline, and has no blocks.
+
+litecoin-cli() { command litecoin-cli -datadir="$root/node-$node" "$@"; }
+# Selects node $1 and its wallet $2.
+select_wallet() {
+  node=$1 NODE_URL=$(get_node_url "$1")
+  export PAWL_WORK_CHAIN_URL=$NODE_URL/wallet/$2
+}
+call_wallet() { call_node 0 "-rpcwallet=$1" "${@:2}"; }
+mine_blocks() { call_node 0 generatetoaddress "$1" "$miner_address" > /dev/null; }
+send_coins() { wait_until has_confirmation "$(call_wallet operator sendtoaddress "$1" "$2")"; }
+has_confirmation() { call_wallet operator gettransaction "$1" | jq -e '.confirmations > 0'; }
+get_key_stake() { call_rpc pawl_getLockedStake "\"public_key\":$(jq .registration.public_key "$1")" | jq -r .amount; }
+has_staker_seats() { call_rpc pawl_getCommittee | jq -e '.members | length == 2'; }
+# Signs the PSBT $1 into $2 with the offline node's own method.
+sign_with_node() { call_node 1 -rpcwallet=cold walletprocesspsbt "$(cat "$1")" | jq -r .psbt > "$2"; }
+
+start_enforcing_node 0
+start_node 1 connect=0
+call_node 0 createwallet operator
+miner_address=$(call_wallet operator getnewaddress "" bech32)
+mine_blocks 140
+select_wallet 0 operator
+mkdir operator staker
+cp password.txt operator/
+cp password.txt staker/
+cd operator
+pawl key new --password-file password.txt
+pawl key register --owner "$(pawl stake owner)" --password-file password.txt
+pawl stake lock --before-genesis --amount 100000000000 --duration 180days
+mine_blocks 1
+genesis_options=(--term-length 4)
+pawl genesis new --name example --anchor-height 141 --stake-file stake.json
+start_signer 0 $((BASE_PORT + 6))
+(set +x; while sleep 0.2; do mine_blocks 1; done) &
+
+cd ../staker
+select_wallet 1 cold
+# BLOCK
+select_wallet 0 none
+# BLOCK
+send_coins "$OWNER_ADDRESS" 120
+# BLOCK
+expect_error 'pass --psbt' pawl stake lock --amount 5000000000 --duration 180days --output hot.json
+expect_error 'stake.json exists' pawl stake lock --amount 5000000000 --duration 180days --psbt
+expect_error 'pawl stake send' pawl stake lock --amount 5000000000 --duration 180days
+expect_error 'a signature is missing' pawl stake send stake.payment.psbt stake.lock.psbt
+expect_error 'expected a PSBT' pawl stake send stake.json
+select_wallet 0 operator
+expect_error 'no key for an unsigned input' pawl stake sign stake.payment.psbt
+expect_error 'could not withdraw the stake' pawl stake sign stake.lock.psbt
+select_wallet 1 none
+# BLOCK
+select_wallet 0 watch
+expect_error 'expected the payment and the lock' pawl stake send stake.lock.signed.psbt
+sign_with_node stake.withdrawal.psbt incomplete.psbt
+expect_error 'pawl stake sign' pawl stake send --dry-run incomplete.psbt
+test "$(call_wallet watch getbalance)" = 120.00000000
+# BLOCK
+pawl stake send stake.lock.signed.psbt stake.payment.signed.psbt
+test "$(get_key_stake registration.json)" = 5000000000
+expect_error 'the stake is locked until' pawl stake send stake.withdrawal.signed.psbt
+expect_error 'cannot be extended' pawl stake renew --stake-file stake.json --output renewed.json --duration 1day --psbt
+# The staker's key has no signer, so it gets seats and no credit.
+wait_until has_staker_seats
+
+# Only the node's clock passes the lock, so that pawl still counts a renewed one.
+call_node 0 setmocktime $(($(date +%s) + 181 * 86400))
+mine_blocks 11
+# BLOCK
+select_wallet 1 cold
+pawl stake sign renewed.payment.psbt renewed.lock.psbt
+select_wallet 0 watch
+pawl stake send --stake-file renewed.json renewed.*.signed.psbt
+test "$(get_key_stake registration.json)" = "$(jq -r .stake.amount renewed.json)"
+# BLOCK
+select_wallet 1 cold
+pawl stake sign renewed.withdrawal.psbt
+select_wallet 0 watch
+# BLOCK
+test "$(get_key_stake registration.json || true)" != "$(jq -r .stake.amount renewed.json)"
+call_wallet watch getbalance | jq -e '119.99 < . and . < 120'
+
+cd ../operator
+# BLOCK
+call_node 0 createwallet delegator
+send_coins "$(call_wallet delegator getnewaddress "" bech32)" 21
+select_wallet 0 delegator
+# BLOCK
+# A second owner uses the same registration, from P2SH-SegWit coins, and signs without pawl.
+nested_address=$(call_node 1 -rpcwallet=cold getnewaddress "" p2sh-segwit)
+call_wallet watch importmulti "$(call_node 1 -rpcwallet=cold getaddressinfo "$nested_address" | jq -c '[{desc, timestamp: "now", watchonly: true}]')"
+send_coins "$nested_address" 20
+select_wallet 0 watch
+pawl stake lock --registration-file open-registration.json --output cold.json --amount 13000000000 --duration 180days --psbt
+sign_with_node cold.payment.psbt payment.txt
+sign_with_node cold.lock.psbt lock.txt
+base64 -d lock.txt > lock.bin
+pawl stake send --stake-file cold.json payment.txt lock.bin
+test "$(get_key_stake open-registration.json)" = 115000000000
+select_wallet 0 operator
+expect_error "lacks the stake's owner key" pawl stake withdraw --stake-file delegation.json
+select_wallet 0 delegator
+pawl stake withdraw --stake-file delegation.json --to "$miner_address"
+test "$(get_key_stake open-registration.json)" = 113000000000
+
+call_rpc pawl_getCommittee '"height":'"$(pawl status --json | jq .checkpoint_height)" > committee.json
+FIRST_TERM=0 LAST_TERM=$(($(jq .term committee.json) - 1))
+# BLOCK
+pawl participation report participation.jsonl --committee committee.json --last-term "$LAST_TERM" --budget 1000 --json > report.json
+select_key() { jq -e ".keys[] | select(.public_key == $(jq .registration.public_key "$1")) | $2" report.json; }
+select_key registration.json ".credited_term_count == $((LAST_TERM + 1)) and .payout == \"1000\""
+select_key ../staker/registration.json '.term_count > 0 and .credited_term_count == 0 and .signed_certificate_count == 0'
