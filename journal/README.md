@@ -43,6 +43,9 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [The cost of a relayed and a stored Litecoin transaction](transaction-cost-beside-litecoin.md)
 - [Large blocks are relayed before their validation](compact-blocks.md)
 - [Pools mine through a gateway](mining-gateway.md)
+- [Pools fail over through a stock proxy](pool-failover.md)
+- [A network is a profile that the chain id covers](chain-profiles.md)
+- [Stake from a cold key, open registrations, and what certificates show about a signer](cold-stake.md)
 - [Nothing is certified before the activation](activation.md)
 - [Nodes that fail, or are configured differently](supervising-bitcoin-nodes.md)
 - [Which known issues beside Litecoin are really the node's](limits-of-an-unmodified-node.md)

@@ -15,7 +15,7 @@ use pawl_api::{
 use pawl_bitcoin::{
     ANY_OWNER, GenesisStake, OwnerKey, StakeLock, StakeOutput, StakeOwner, convert_hash,
 };
-use pawl_bitcoin_driver::NodeHash;
+use pawl_bitcoin_driver::{CallError, NodeHash};
 use pawl_certificate::{Amount, Bls, Hash, ProtocolVersion, StakeRegistration};
 use pawl_node::{STANDARD_ERROR, signer_files::write_private_file};
 use serde::{Deserialize, de::IgnoredAny};
@@ -31,6 +31,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 const MAX_LOCK_DURATION: Duration = DAY.saturating_mul(5 * 366);
 /// A node may lack a checkpoint for this long after another one has reported it.
 const MAX_STALENESS: Duration = Duration::from_secs(5);
+/// `RPC_VERIFY_ALREADY_IN_CHAIN`.
+const ALREADY_MINED_CODE: i32 = -27;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What `lock` and `renew` take on a Bitcoin-family chain.
@@ -260,7 +262,7 @@ impl<'a> Staker<'a> {
         self.send_withdrawal(&stake, &withdrawal).await
     }
 
-    /// Succeeds also if the node's mempool already has `withdrawal`.
+    /// Succeeds also if the node already has `withdrawal`, unless it is mined and its output is spent.
     pub(super) async fn send_withdrawal(
         &self,
         stake: &GenesisStake,
@@ -268,6 +270,9 @@ impl<'a> Staker<'a> {
     ) -> Result<Hash> {
         match self.wallet.client.call("sendrawtransaction", [serialize_hex(withdrawal)]).await {
             Ok(NodeHash(hash)) => Ok(hash),
+            Err(CallError::Refused { code: ALREADY_MINED_CODE, .. }) => {
+                Ok(convert_hash(withdrawal.compute_txid()))
+            }
             Err(error) => self.require_spendable(stake).await.and(Err(error.into())),
         }
     }

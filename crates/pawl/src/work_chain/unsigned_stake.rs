@@ -253,7 +253,7 @@ impl Staker<'_> {
         let address = self.wallet.format_address(&stake.lock.create_output_script());
         let descriptor = format!("wsh(and_v(v:pk({}),after({lock_time})))", const_hex::encode(key));
         STANDARD_ERROR.write_line(format_args!(
-            "Nothing is sent. Keep {path}, sign the files below, and pass them to `pawl stake send --stake-file {path}`.\n\
+            "Nothing is sent. Keep {path}, sign the PSBT files, and pass them to `pawl stake send --stake-file {path}`.\n\
              Stake       {} units, locked until {}\nAddress     {address}\nDescriptor  {descriptor}",
             stake.amount,
             format_time(lock_time),

@@ -36,7 +36,7 @@ fn read_blocks(name: &str) -> Vec<String> {
 fn run_script(commands: &str) {
     let script =
         format!("set -euxo pipefail\ntrap 'kill $(jobs -p) || true; wait' EXIT\n{commands}");
-    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports(10).unwrap());
+    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports(30).unwrap());
     let binary_directory = Path::new(PAWL).parent().unwrap().display();
     let output = Command::new("timeout")
         .args(["180", "bash", "-c", &script])
@@ -111,6 +111,12 @@ fn the_reconciliation_guide_explains_the_balance_of_real_wallets() {
 #[ignore = "needs litecoind, curl and jq"]
 fn the_staking_guide_locks_renews_and_withdraws_by_psbt_and_delegates() {
     run_litecoin_guide(include_str!("staking_guide.sh"), "staking.md");
+}
+
+#[test]
+#[ignore = "needs litecoind, haproxy, python3, curl and jq"]
+fn the_pool_guide_activates_a_network_and_fails_over() {
+    run_litecoin_guide(include_str!("pool_guide.sh"), "pools.md");
 }
 
 #[test]

@@ -78,6 +78,7 @@ select_wallet 1 cold
 pawl stake sign renewed.withdrawal.psbt
 select_wallet 0 watch
 # BLOCK
+pawl stake send --stake-file renewed.json renewed.withdrawal.signed.psbt
 test "$(get_key_stake registration.json || true)" != "$(jq -r .stake.amount renewed.json)"
 call_wallet watch getbalance | jq -e '119.99 < . and . < 120'
 
