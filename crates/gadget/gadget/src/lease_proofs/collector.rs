@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -17,8 +18,13 @@ use pawl_signer::compute_lease_hash;
 use super::{
     LeaseProofMessage, LeaseVerdict, Outbox, Route,
     batch::{Batch, RequestQueue},
+    schedule::Stage,
 };
 use crate::{Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict};
+
+/// Between the scheduled rounds, a round starts no sooner than this many times the duration of the
+/// previous one after its start. So the members sign less often when they are slow.
+const ROUND_SPACING_FACTOR: u32 = 2;
 
 /// The result of aggregating the shares of `root`: a valid proof, or the keys whose shares are invalid.
 pub(crate) struct Aggregation {
@@ -41,6 +47,8 @@ pub(super) struct Collector {
     rounds: BTreeMap<Hash, Round>,
     /// The members that have sent an invalid share in this term.
     excluded_members: BTreeSet<PublicKey>,
+    /// When the newest round started, and the earliest start of the next.
+    spacing: Range<Duration>,
 }
 
 impl Collector {
@@ -49,7 +57,7 @@ impl Collector {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        (!self.queue.is_empty()).then(|| self.queue.get_next_batch_time())
+        (!self.queue.is_empty()).then(|| self.queue.get_next_batch_time().max(self.spacing.end))
     }
 
     pub fn remove_expired_rounds(&mut self, now: Duration) {
@@ -76,6 +84,8 @@ impl Collector {
         let executed_height = context.checkpoints.get_executed().height;
         if self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
             let batch = self.queue.take_batch(context.now, None);
+            let earliest_start = self.queue.get_next_batch_time();
+            self.spacing = context.now..Stage::Collector.find_time_from(context, earliest_start);
             let root = batch.get_root();
             let members = context.peers.iter().filter(|(_, peer)| {
                 peer.signer.is_some_and(|key| context.checkpoints.is_member(&key))
@@ -118,12 +128,19 @@ impl Collector {
 
     pub fn complete_aggregation(
         &mut self,
+        now: Duration,
         Aggregation { root, result }: Aggregation,
         outbox: &mut Outbox,
     ) {
         let Some(mut round) = self.rounds.remove(&root) else { return };
         match result {
-            Ok(proof) => outbox.push_answers(round.batch.iter_answers(&[], &proof)),
+            Ok(proof) => {
+                let Range { start, end } = &mut self.spacing;
+                if round.started_at == *start {
+                    *end = (*start + ROUND_SPACING_FACTOR * (now - *start)).min(*end);
+                }
+                outbox.push_answers(round.batch.iter_answers(&[], &proof));
+            }
             // The keys add up to the identity, so no further attempt can succeed.
             Err(invalid_members) if invalid_members.is_empty() => {}
             Err(invalid_members) => {

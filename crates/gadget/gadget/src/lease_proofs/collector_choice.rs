@@ -15,17 +15,21 @@ use super::Route;
 use crate::{Context, signing::Signing};
 
 /// An overdue batch goes to this many further collectors. With a third of the seats faulty, all of
-/// them are faulty once in 81 times, and the next batch then tries others.
+/// them are faulty once in 81 times, and the next hedge then tries others.
 const HEDGE_COUNT: usize = 4;
-/// A collector whose answer is overdue is not preferred for this long. All may be, as in a partition.
-const OVERDUE_PENALTY: Duration = Duration::from_secs(5);
-/// The same once another collector has completed its batch. It grows fourfold with each consecutive
-/// failure: one may be this node's own delay, and must not divide the members among collectors for long.
+/// A collector is not preferred for this long once another has completed its overdue batch. The penalty
+/// grows fourfold with each consecutive failure: one may be this node's own delay, and must not divide
+/// the members among collectors for long.
 const MIN_FAILURE_PENALTY: Duration = Duration::from_secs(8);
 const MAX_FAILURE_PENALTY: Duration = Duration::from_secs(600);
 /// A penalty for more collectors than this ends the oldest, so that the members never spread over
 /// the whole committee.
 const MAX_PENALIZED_COLLECTORS: usize = 12;
+/// Only this many members take the requests of others.
+const CANDIDATE_COUNT: usize = MAX_PENALIZED_COLLECTORS + 1 + HEDGE_COUNT;
+/// The second serves the members that the first does not answer. A request that is passed on to the
+/// first misses its scheduled round.
+const PREFERRED_COUNT: usize = 2;
 
 /// Holds for one term.
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub(super) struct CollectorChoice {
     penalties: Vec<(PublicKey, Duration)>,
     /// The newest penalty of each collector that has not answered in time since, and its end.
     failures: BTreeMap<PublicKey, (Duration, Duration)>,
+    /// How many candidates the next hedge skips.
+    hedge_offset: usize,
 }
 
 impl CollectorChoice {
@@ -59,33 +65,41 @@ impl CollectorChoice {
         context: &Context<M>,
         signing: Option<&Signing>,
     ) -> bool {
-        let Some(signing) = self.prepare_ranking(context, signing) else { return false };
-        let routes = self.ranking.iter().filter_map(|key| find_route(context, signing, key));
-        routes.take(MAX_PENALIZED_COLLECTORS + 1 + HEDGE_COUNT).any(|route| route == Route::Local)
+        self.list_candidates(context, signing).iter().any(|(_, route)| *route == Route::Local)
     }
 
-    /// Penalizes the collector `overdue`, and returns further ones to ask.
-    pub fn replace_overdue<M: BorshSerialize + Clone>(
+    /// Returns whether this node is among its own first `PREFERRED_COUNT` candidates.
+    pub fn is_preferred<M: BorshSerialize + Clone>(
         &mut self,
         context: &Context<M>,
         signing: Option<&Signing>,
-        overdue: PublicKey,
-    ) -> Vec<Route> {
-        self.add_penalty(overdue, context.now + OVERDUE_PENALTY);
-        let others = self.list_candidates(context, signing).into_iter();
-        others
-            .filter(|(key, _)| *key != overdue)
-            .take(HEDGE_COUNT)
-            .map(|(_, route)| route)
-            .collect()
+    ) -> bool {
+        let candidates = self.list_candidates(context, signing);
+        candidates.iter().take(PREFERRED_COUNT).any(|(_, route)| *route == Route::Local)
     }
 
-    /// Records that another node has answered a batch before `collector`.
+    /// Returns further collectors to ask. Until one of them answers, each call returns others.
+    pub fn select_hedges<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+        overdue: Route,
+    ) -> Vec<Route> {
+        let candidates = self.list_candidates(context, signing).into_iter().map(|(_, route)| route);
+        let mut routes = Vec::from_iter(candidates.filter(|route| *route != overdue));
+        let offset = self.hedge_offset.checked_rem(routes.len()).unwrap_or(0);
+        routes.rotate_left(offset);
+        routes.truncate(HEDGE_COUNT);
+        self.hedge_offset = offset + HEDGE_COUNT;
+        routes
+    }
+
+    /// Records that another node has answered an overdue batch before `collector`.
     pub fn confirm_failure(&mut self, now: Duration, collector: PublicKey) {
+        // Repeats the hedge that has succeeded. The penalty moves its candidates up by one.
+        self.hedge_offset = self.hedge_offset.saturating_sub(HEDGE_COUNT + 1);
         let previous = self.failures.get(&collector);
-        if self.penalties.iter().any(|(key, _)| *key == collector)
-            && previous.is_none_or(|(_, end)| now >= *end)
-        {
+        if previous.is_none_or(|(_, end)| now >= *end) {
             let penalty =
                 previous.map_or(MIN_FAILURE_PENALTY, |it| MAX_FAILURE_PENALTY.min(4 * it.0));
             self.failures.insert(collector, (penalty, now + penalty));
@@ -93,9 +107,12 @@ impl CollectorChoice {
         }
     }
 
-    /// Records that `collector` has answered a batch before it was overdue.
-    pub fn confirm_success(&mut self, collector: &PublicKey) {
-        self.failures.remove(collector);
+    /// Records that `collector` has answered a batch first.
+    pub fn confirm_success(&mut self, collector: &PublicKey, is_overdue: bool) {
+        self.hedge_offset = 0;
+        if !is_overdue {
+            self.failures.remove(collector);
+        }
     }
 
     fn add_penalty(&mut self, collector: PublicKey, end: Duration) {
@@ -128,11 +145,11 @@ impl CollectorChoice {
     ) -> Vec<(PublicKey, Route)> {
         let Some(signing) = self.prepare_ranking(context, signing) else { return Vec::new() };
         self.penalties.retain(|(_, end)| context.now < *end);
-        let is_penalized = |key: &PublicKey| self.penalties.iter().any(|(other, _)| other == key);
-        let preferred = self.ranking.iter().filter(|key| !is_penalized(key));
-        let keys = preferred.chain(self.penalties.iter().map(|(key, _)| key));
-        let candidates = keys.filter_map(|key| Some((*key, find_route(context, signing, key)?)));
-        candidates.take(HEDGE_COUNT + 1).collect()
+        let routes =
+            self.ranking.iter().filter_map(|key| Some((*key, find_route(context, signing, key)?)));
+        let mut candidates = Vec::from_iter(routes.take(CANDIDATE_COUNT));
+        candidates.sort_by_key(|(key, _)| self.penalties.iter().position(|it| it.0 == *key));
+        candidates
     }
 }
 

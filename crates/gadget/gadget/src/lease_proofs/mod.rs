@@ -8,6 +8,7 @@ mod attester;
 mod batch;
 mod collector;
 mod collector_choice;
+mod hedge_timer;
 mod message;
 mod requester;
 mod schedule;
@@ -131,10 +132,14 @@ impl LeaseProofs {
                 self.requester.receive_request(context, connection, hash, hop_count);
             }
             (LeaseProofMessage::Answer(answer), ..) => self.requester.receive_answer(route, answer),
-            (LeaseProofMessage::Collect { hash }, _, Some(_))
-                if route == Route::Local
-                    || self.requester.collectors.is_eligible(context, signing) =>
+            (LeaseProofMessage::Collect { .. }, Route::Link(_), _)
+                if !self.requester.collectors.is_eligible(context, signing) => {}
+            (LeaseProofMessage::Collect { hash }, Route::Link(connection), Some(_))
+                if !self.requester.is_collecting(context, signing) =>
             {
+                self.requester.receive_request(context, connection, hash, 0);
+            }
+            (LeaseProofMessage::Collect { hash }, _, Some(_)) => {
                 let queue = &mut self.collector.queue;
                 if queue.is_empty() {
                     queue.align_batch(context.now, Stage::Collector.get_next_time(context));
@@ -168,7 +173,7 @@ impl LeaseProofs {
                 self.requester.complete_verification(context, &hash, route, &mut self.outbox);
             }
             LeaseVerdict::Aggregated(aggregation) => {
-                self.collector.complete_aggregation(aggregation, &mut self.outbox);
+                self.collector.complete_aggregation(context.now, aggregation, &mut self.outbox);
             }
         }
     }

@@ -17,8 +17,9 @@ use super::{
     LeaseAnswer, LeaseProofMessage, LeaseVerdict, Outbox, PathStep, Route,
     batch::{Batch, RequestQueue},
     collector_choice::CollectorChoice,
+    hedge_timer::HedgeTimer,
     message::MAX_PATH_STEPS,
-    schedule::Stage,
+    schedule::{RENEWAL_PERIOD, STAGE_INTERVAL, Stage},
 };
 use crate::{
     Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
@@ -37,8 +38,6 @@ const MAX_ATTESTED_AGE: Duration = Duration::from_millis(1300);
 const MAX_POLLED_LINKS: usize = 16;
 /// A request that has been passed on this often waits for another, so that a cycle of peers becomes idle.
 const MAX_HOP_COUNT: u8 = 4;
-/// A collector's answer is overdue after this long. It covers one batch interval and two round trips.
-const COLLECTOR_TIMEOUT: Duration = Duration::from_millis(1100);
 /// A longer path may leave the requesters no room to extend it, so it completes no batch.
 const MAX_COMPLETING_PATH_STEPS: usize = MAX_PATH_STEPS / 4;
 /// For this long after a forged proof, a node verifies each proof on arrival.
@@ -64,6 +63,8 @@ struct SentBatch {
     collector: Option<(PublicKey, Route)>,
     /// When to ask other collectors, unless the batch is complete.
     hedge_at: Option<Duration>,
+    /// Whether `hedge_at` has passed without a valid proof.
+    is_overdue: bool,
     /// Whether the requesters have been sent a valid proof.
     is_complete: bool,
 }
@@ -100,6 +101,9 @@ pub(super) struct Requester {
     /// Newest first.
     committees: VecDeque<Arc<Committee>>,
     pub collectors: CollectorChoice,
+    hedge_timer: HedgeTimer,
+    /// One round can answer several batches, and its proof is verified once.
+    newest_lease: Option<Arc<SignedLease>>,
 }
 
 impl Requester {
@@ -118,6 +122,8 @@ impl Requester {
             has_new_answer: false,
             committees: VecDeque::new(),
             collectors: CollectorChoice::default(),
+            hedge_timer: HedgeTimer::default(),
+            newest_lease: None,
         }
     }
 
@@ -200,6 +206,20 @@ impl Requester {
             (!can_poll).then(|| due_time.unwrap_or(self.stage.get_next_time(context)));
     }
 
+    /// Returns whether this member collects for the others. Otherwise it passes their requests on to
+    /// its own collector, so that one member's hedge does not cost all members several signatures.
+    pub fn is_collecting<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+    ) -> bool {
+        // Without a recent batch, this node would not have noticed a failure of its collector.
+        let is_idle = context.lease_time > self.batch_sent_at + RENEWAL_PERIOD + STAGE_INTERVAL;
+        is_idle
+            || self.hedge_timer.is_hedging(context.now)
+            || self.collectors.is_preferred(context, signing)
+    }
+
     pub fn receive_request<M: BorshSerialize + Clone>(
         &mut self,
         context: &Context<M>,
@@ -258,15 +278,31 @@ impl Requester {
         if let Some(demand) = self.demand.take_if(|_| now >= self.queue.get_next_batch_time()) {
             self.send_batch(context, signing, demand, outbox);
         }
-        for (&hash, sent) in &mut self.batches {
-            // A node that is behind can use no collector's answer.
-            if sent.hedge_at.take_if(|time| now >= *time).is_none()
-                || context.checkpoints.is_behind()
-            {
-                continue;
-            }
-            let (overdue, _) = sent.collector.expect("only a batch with a collector is hedged");
-            for route in self.collectors.replace_overdue(context, signing, overdue) {
+        self.hedge_batches(context, signing, outbox);
+    }
+
+    /// Once one batch is overdue, sends all that await their collector to further ones.
+    fn hedge_batches<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: Option<&Signing>,
+        outbox: &mut Outbox,
+    ) {
+        let is_due = |sent: &SentBatch| sent.hedge_at.is_some_and(|time| context.now >= time);
+        let Some((overdue_key, overdue)) =
+            self.batches.values().find(|it| is_due(it)).and_then(|it| it.collector)
+        else {
+            return;
+        };
+        // A node that is behind can use no collector's answer.
+        let mut routes = Vec::new();
+        if !context.checkpoints.is_behind() {
+            routes = self.collectors.select_hedges(context, signing, overdue);
+            self.hedge_timer.record_hedge(context.now, overdue_key);
+        }
+        for (&hash, sent) in self.batches.iter_mut().filter(|(_, sent)| sent.hedge_at.is_some()) {
+            (sent.is_overdue, sent.hedge_at) = (is_due(sent), None);
+            for &route in &routes {
                 sent.answers.entry(route).or_insert(AnswerState::Awaited);
                 outbox.push_message(route, LeaseProofMessage::Collect { hash });
             }
@@ -311,11 +347,16 @@ impl Requester {
                 }
             }
         }
-        let (created_at, hedge_at) = (*lease_time, collector.map(|_| *now + COLLECTOR_TIMEOUT));
-        self.batches.insert(
-            hash,
-            SentBatch { batch, created_at, answers, collector, hedge_at, is_complete: false },
-        );
+        let sent = SentBatch {
+            batch,
+            created_at: *lease_time,
+            answers,
+            collector,
+            hedge_at: collector.map(|(key, _)| self.hedge_timer.compute_deadline(*now, key)),
+            is_overdue: false,
+            is_complete: false,
+        };
+        self.batches.insert(hash, sent);
     }
 
     /// Hands each usable proof to the leases, and verifies one per batch that others depend on.
@@ -337,8 +378,11 @@ impl Requester {
                 let peer = route.get_link().and_then(|link| context.peers.get(link));
                 self.has_member_answer |= peer.is_some_and(|peer| is_member(context, peer));
                 let (proof, root) = (answer.proof.clone(), answer.compute_root());
-                let lease =
-                    Arc::new(SignedLease::new(proof, root, committee.clone(), scheme.clone()));
+                let known = self.newest_lease.take().filter(|it| it.is_proof_of(&proof, &root));
+                let lease = known.unwrap_or_else(|| {
+                    Arc::new(SignedLease::new(proof, root, committee.clone(), scheme.clone()))
+                });
+                self.newest_lease = Some(lease.clone());
                 let leases = context.peers.get_leases_mut();
                 leases.add_proof(sent.created_at, route.get_link(), lease.clone());
                 *state = AnswerState::Unverified(std::mem::take(&mut answer.path), lease);
@@ -386,12 +430,16 @@ impl Requester {
         if lease.verify_proof() {
             outbox.push_answers(sent.batch.iter_answers(&path, &lease.proof));
             if path.len() <= MAX_COMPLETING_PATH_STEPS {
-                sent.is_complete = true;
-                match (sent.collector, sent.hedge_at.take()) {
-                    (Some((key, first)), _) if first != route => {
-                        self.collectors.confirm_failure(context.now, key);
+                (sent.is_complete, sent.hedge_at) = (true, None);
+                match sent.collector {
+                    Some((key, first)) if first == route => {
+                        self.collectors.confirm_success(&key, sent.is_overdue);
+                        self.hedge_timer.record_answer(context.lease_time - sent.created_at);
                     }
-                    (Some((key, _)), Some(_)) => self.collectors.confirm_success(&key),
+                    Some((key, _)) if sent.is_overdue => {
+                        self.collectors.confirm_failure(context.now, key);
+                        self.hedge_timer = HedgeTimer::default();
+                    }
                     _ => {}
                 }
             }

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use crate::Context;
 
-const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+pub(super) const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
 /// The time between two stages. It covers the one-way delay between continents.
-const STAGE_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const STAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The hops of a request, in order.
 #[derive(Clone, Copy, Default)]
@@ -25,6 +25,11 @@ pub(super) enum Stage {
 impl Stage {
     /// Returns when the next scheduled batch of this stage is due, on the monotonic clock.
     pub fn get_next_time<M>(self, context: &Context<M>) -> Duration {
-        context.find_next_phase(context.now, RENEWAL_PERIOD, STAGE_INTERVAL * self as u32)
+        self.find_time_from(context, context.now)
+    }
+
+    /// As [`Self::get_next_time`], from `start` on.
+    pub fn find_time_from<M>(self, context: &Context<M>, start: Duration) -> Duration {
+        context.find_next_phase(start, RENEWAL_PERIOD, STAGE_INTERVAL * self as u32)
     }
 }

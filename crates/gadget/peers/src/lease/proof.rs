@@ -41,6 +41,10 @@ impl SignedLease {
         Self { proof, root, committee, scheme, is_valid: OnceLock::new() }
     }
 
+    pub fn is_proof_of(&self, proof: &LeaseProof, root: &Hash) -> bool {
+        self.root == *root && self.proof == *proof
+    }
+
     /// Returns the result of [`Self::verify_proof`], if that has been called.
     pub fn get_validity(&self) -> Option<bool> {
         self.is_valid.get().copied()

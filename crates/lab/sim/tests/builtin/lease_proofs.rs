@@ -7,11 +7,13 @@ use std::{
     time::Duration,
 };
 
+use pawl_certificate::Hash;
 use pawl_engine::{LeaseProofMessage, Message};
 use pawl_sim::{Action, BuiltinChain, Config, NodeConfig, Partition, SimulatedChain, Simulation};
 
 const SIGNER_COUNT: usize = 30;
 const NODE_COUNT: usize = 40;
+const WIDE_NODE_COUNT: usize = 90;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 fn start_simulation(block_rate: f64) -> Simulation {
@@ -115,10 +117,8 @@ fn pause_of_two_seconds_of_every_signer_ends_no_lease_of_an_observer() {
     expect_current_for(&mut simulation, &Vec::from_iter(SIGNER_COUNT..NODE_COUNT), 10);
 }
 
-/// Returns the distinct hashes that collectors and that members ask to be signed in 20 s, in which every
-/// node must stay current. Messages take 100 ms, and `wrong_clock_count` nodes have a wrong wall clock.
-fn count_batches(seed: u64, wrong_clock_count: usize) -> [usize; 2] {
-    const WIDE_NODE_COUNT: usize = 90;
+/// Messages take 100 ms, and `wrong_clock_count` nodes have a wrong wall clock. The signers come last.
+fn start_wide_simulation(seed: u64, wrong_clock_count: usize) -> Simulation {
     let mut config = Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(2));
     config.nodes.resize(WIDE_NODE_COUNT, NodeConfig::create_observer());
     // The bootstrap nodes are then observers.
@@ -133,19 +133,76 @@ fn count_batches(seed: u64, wrong_clock_count: usize) -> [usize; 2] {
         simulation.apply_action(Action::SetWallClock { node, origin });
     }
     simulation.run_for(Duration::from_secs(20));
-    let hashes = Arc::new(Mutex::new([BTreeSet::new(), BTreeSet::new()]));
+    simulation
+}
+
+/// The distinct hashes that collectors have asked to be signed, and that members have sent to collectors.
+#[derive(Default)]
+struct RequestedHashes {
+    roots: BTreeSet<Hash>,
+    batches: BTreeSet<Hash>,
+}
+
+/// `select_delay` takes the sender and the receiver, and returns `None` to drop the message.
+fn record_hashes(
+    simulation: &mut Simulation,
+    select_delay: impl Fn(usize, usize, &LeaseProofMessage) -> Option<Duration> + Send + 'static,
+) -> Arc<Mutex<RequestedHashes>> {
+    let hashes = Arc::new(Mutex::new(RequestedHashes::default()));
     let sent_hashes = hashes.clone();
-    simulation.set_frame_filter(Some(Box::new(move |_, _, _, message| {
-        let [roots, collected] = &mut *sent_hashes.lock().unwrap();
+    simulation.set_frame_filter(Some(Box::new(move |_, sender, receiver, message| {
+        let Message::LeaseProof(message) = message else { return Some(Duration::ZERO) };
         match message {
-            Message::LeaseProof(LeaseProofMessage::Sign { root, .. }) => roots.insert(*root),
-            Message::LeaseProof(LeaseProofMessage::Collect { hash }) => collected.insert(*hash),
+            LeaseProofMessage::Sign { root, .. } => sent_hashes.lock().unwrap().roots.insert(*root),
+            LeaseProofMessage::Collect { hash } => {
+                sent_hashes.lock().unwrap().batches.insert(*hash)
+            }
             _ => false,
         };
-        Some(Duration::ZERO)
+        select_delay(sender, receiver, message)
     })));
+    hashes
+}
+
+/// Returns the rounds and the members' batches of 20 s, in which every node must stay current.
+fn count_batches(seed: u64, wrong_clock_count: usize) -> [usize; 2] {
+    let mut simulation = start_wide_simulation(seed, wrong_clock_count);
+    let hashes = record_hashes(&mut simulation, |_, _, _| Some(Duration::ZERO));
     expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 20);
-    hashes.lock().unwrap().each_ref().map(BTreeSet::len)
+    let hashes = hashes.lock().unwrap();
+    [hashes.roots.len(), hashes.batches.len()]
+}
+
+#[test]
+fn slow_signatures_do_not_multiply_the_rounds() {
+    for (seed, delay_ms) in (0..8).zip([1000, 1500, 3000, 6000].into_iter().cycle()) {
+        let mut simulation = start_wide_simulation(seed, 0);
+        let hashes = record_hashes(&mut simulation, move |_, _, message| {
+            let is_share = matches!(message, LeaseProofMessage::Share { .. });
+            Some(Duration::from_millis(delay_ms) * u32::from(is_share))
+        });
+        simulation.run_for(Duration::from_secs(30));
+        let round_count = hashes.lock().unwrap().roots.len();
+        assert!(round_count <= 75, "seed {seed}: {round_count} rounds in 30 s");
+        simulation.set_frame_filter(None);
+        simulation.run_for(Duration::from_secs(6));
+        expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 6);
+    }
+}
+
+#[test]
+fn no_lease_ends_when_the_collector_withholds_its_answers_from_a_third_of_the_members() {
+    for seed in 0..8 {
+        let mut simulation = start_wide_simulation(seed, 0);
+        let collector = list_collectors(&mut simulation)[0];
+        let hashes = record_hashes(&mut simulation, move |sender, receiver, message| {
+            let is_answer = matches!(message, LeaseProofMessage::Answer(_));
+            (!is_answer || sender != collector || receiver % 3 > 0).then_some(Duration::ZERO)
+        });
+        expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 20);
+        let round_count = hashes.lock().unwrap().roots.len();
+        assert!(round_count <= 55, "seed {seed}: {round_count} rounds in 20 s");
+    }
 }
 
 #[test]
