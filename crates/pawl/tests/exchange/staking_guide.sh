@@ -27,7 +27,7 @@ cp password.txt staker/
 cd operator
 pawl key new --password-file password.txt
 pawl key register --owner "$(pawl stake owner)" --password-file password.txt
-pawl stake lock --before-genesis --amount 100000000000 --duration 180days
+pawl stake lock --before-genesis --amount 10000000000 --duration 180days
 mine_blocks 1
 genesis_options=(--term-length 4)
 pawl genesis new --name example --anchor-height 141 --stake-file stake.json
@@ -41,9 +41,9 @@ select_wallet 0 none
 # BLOCK
 send_coins "$OWNER_ADDRESS" 120
 # BLOCK
-expect_error 'pass --psbt' pawl stake lock --amount 5000000000 --duration 180days --output hot.json
-expect_error 'stake.json exists' pawl stake lock --amount 5000000000 --duration 180days --psbt
-expect_error 'pawl stake send' pawl stake lock --amount 5000000000 --duration 180days
+expect_error 'pass --psbt' pawl stake lock --amount 200000000 --duration 180days --output hot.json
+expect_error 'stake.json exists' pawl stake lock --amount 200000000 --duration 180days --psbt
+expect_error 'pawl stake send' pawl stake lock --amount 200000000 --duration 180days
 expect_error 'a signature is missing' pawl stake send stake.payment.psbt stake.lock.psbt
 expect_error 'expected a PSBT' pawl stake send stake.json
 select_wallet 0 operator
@@ -58,7 +58,7 @@ expect_error 'pawl stake sign' pawl stake send --dry-run incomplete.psbt
 test "$(call_wallet watch getbalance)" = 120.00000000
 # BLOCK
 pawl stake send stake.lock.signed.psbt stake.payment.signed.psbt
-test "$(get_key_stake registration.json)" = 5000000000
+test "$(get_key_stake registration.json)" = 200000000
 expect_error 'the stake is locked until' pawl stake send stake.withdrawal.signed.psbt
 expect_error 'cannot be extended' pawl stake renew --stake-file stake.json --output renewed.json --duration 1day --psbt
 # The staker's key has no signer, so it gets seats and no credit.
@@ -98,12 +98,12 @@ sign_with_node cold.payment.psbt payment.txt
 sign_with_node cold.lock.psbt lock.txt
 base64 -d lock.txt > lock.bin
 pawl stake send --stake-file cold.json payment.txt lock.bin
-test "$(get_key_stake open-registration.json)" = 115000000000
+test "$(get_key_stake open-registration.json)" = 25000000000
 select_wallet 0 operator
 expect_error "lacks the stake's owner key" pawl stake withdraw --stake-file delegation.json
 select_wallet 0 delegator
 pawl stake withdraw --stake-file delegation.json --to "$miner_address"
-test "$(get_key_stake open-registration.json)" = 113000000000
+test "$(get_key_stake open-registration.json)" = 23000000000
 
 call_rpc pawl_getCommittee '"height":'"$(pawl status --json | jq .checkpoint_height)" > committee.json
 FIRST_TERM=0 LAST_TERM=$(($(jq .term committee.json) - 1))
