@@ -17,12 +17,12 @@ use crate::{Profile, ProfileError};
 /// In the order of [`Network::ALL`].
 static BUILT_IN_PROFILES: LazyLock<[Profile; 6]> = LazyLock::new(|| {
     [
-        include_str!("../assets/litecoin.toml"),
-        include_str!("../assets/litecoin-testnet.toml"),
-        include_str!("../assets/litecoin-regtest.toml"),
-        include_str!("../assets/bitcoin.toml"),
-        include_str!("../assets/bitcoin-testnet4.toml"),
-        include_str!("../assets/bitcoin-regtest.toml"),
+        include_str!("profiles/litecoin.toml"),
+        include_str!("profiles/litecoin-testnet.toml"),
+        include_str!("profiles/litecoin-regtest.toml"),
+        include_str!("profiles/bitcoin.toml"),
+        include_str!("profiles/bitcoin-testnet4.toml"),
+        include_str!("profiles/bitcoin-regtest.toml"),
     ]
     .map(|text| Profile::from_toml(text).expect("each built-in profile is valid"))
 });
