@@ -205,6 +205,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} registers no new address of a file. Its log names the line."
 
+      - alert: PawlWebhookBehind
+        expr: pawl_deposits_webhook_lag_seconds > 240
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The webhook's receiver has not acknowledged a credit of {{ $labels.instance }} for five minutes."
+
       - alert: PawlDepositsMissingRows
         expr: pawl_deposits_missing_rows > 0
         labels: { severity: critical }

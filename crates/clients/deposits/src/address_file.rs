@@ -146,8 +146,9 @@ impl Additions {
             .unwrap_or_default()
             .1;
         let (role, end) = (self.record.role, total.min(start + REGISTRATION_CHUNK_SIZE));
-        let mut changed_addresses = Vec::new();
+        let (mut changed_addresses, mut derivations) = (Vec::new(), Vec::new());
         update_entries(store, state, &self.addresses[start..end], |(address, _), entry| {
+            derivations.extend(entry.as_ref().and_then(|it| it.derivation));
             Ok(match entry {
                 // An internal transfer can become a credit, but a credit may already be withdrawn.
                 Some(entry)
@@ -162,6 +163,7 @@ impl Additions {
                 entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
             })
         })?;
+        state.mark_registered(derivations, Position::MIN);
         if let Some(first_address) = changed_addresses.first() {
             tracing::warn!(
                 address_count = changed_addresses.len(),

@@ -100,11 +100,12 @@ impl Operator {
                 let is_internal = internal_keys.contains(&key);
                 // The caller would reverse a credit that the backfill is about to write again.
                 ensure!(
-                    is_internal || state.unscanned.is_empty(),
-                    "{}:{} has no row, but {} checkpoints are unscanned; repeat the comparison after the backfill",
+                    is_internal || state.require_scanned().is_ok(),
+                    "{}:{} has no row, but {} checkpoints are unscanned and {} addresses are to be derived; repeat the comparison after the backfill",
                     key.0,
                     key.1,
-                    count_checkpoints(state.unscanned.iter().cloned())
+                    count_checkpoints(state.unscanned.iter().cloned()),
+                    state.count_missing_addresses()
                 );
                 add_difference(if is_internal { DifferenceKind::Internal } else { DifferenceKind::Absent }, key);
             }

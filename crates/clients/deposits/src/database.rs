@@ -91,6 +91,11 @@ pub(crate) trait Database {
     /// The transaction can continue after an error with the context [`DuplicateKey`].
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()>;
 
+    /// Tells the listeners of `channel` about `payload` when the transaction commits, if the system can.
+    fn notify_listeners(&mut self, _channel: &str, _payload: &str) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns the SQL for the bytes of `column` in hexadecimal.
     fn format_hex_expression(&self, column: &str) -> String;
 

@@ -10,6 +10,24 @@ use rusqlite::ErrorCode;
 #[error("{0}")]
 pub struct TemporaryFailure(pub String);
 
+/// A request that has changed nothing, and that a repetition would not help.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Refusal {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    /// It contradicts the database.
+    #[error("{0}")]
+    Conflict(String),
+}
+
+impl Refusal {
+    pub fn from_invalid(error: anyhow::Error) -> Self {
+        Self::Invalid(format!("{error:#}"))
+    }
+}
+
 /// The prefixes of the SQLSTATE codes of a lost connection, a standby, an ended session or transaction, a
 /// deadlock, exhausted resources, an object in use, a lock timeout, a shutdown, an I/O error and an old snapshot.
 const TEMPORARY_SQL_STATES: [&str; 11] =

@@ -4,7 +4,8 @@
 //!    transfer, no clock and no node's height.
 //! 2. A registration only adds. A late or lost one delays credits, and falsifies none.
 //! 3. Each checkpoint from the database's first position up to its cursor is either scanned for the
-//!    whole registry, or in the stored set `State::unscanned`.
+//!    whole registry, or in the stored set `State::unscanned`. `lookahead` says which addresses of a
+//!    descriptor that includes.
 //! 4. One transaction writes the rows of checkpoints and removes them from that set. New checkpoints,
 //!    registrations, rescans, missing rows and recoveries only add to it.
 //! 5. A doubtful transfer is held, and crediting continues.
@@ -15,13 +16,18 @@ mod backfill;
 mod block_range;
 mod comparison;
 mod credit_limit;
+mod credit_page;
 mod database;
+mod descriptor;
+mod descriptor_registration;
 mod enforcing_node_check;
 mod export;
 mod export_source;
 mod failure;
 mod first_column;
+mod http_api;
 mod live_stream;
+mod lookahead;
 mod metrics;
 mod metrics_server;
 mod migration;
@@ -40,6 +46,7 @@ mod registry;
 mod row_audit;
 mod scan;
 mod schema;
+mod secrets;
 mod service;
 mod spreadsheet;
 mod sqlite;
@@ -48,8 +55,11 @@ mod state;
 mod statement;
 mod stock_node;
 mod store;
+mod wallet_export;
 mod wallet_history;
 mod watchdog;
+mod webhook;
+mod webhook_cursor;
 mod worker;
 
 pub use comparison::{Difference, DifferenceKind, parse_transfer_key, read_transfer_keys};
@@ -57,6 +67,7 @@ pub use credit_limit::MaxUnconfirmedAmount;
 pub use database::{DatabaseConfig, TransferKey};
 pub use export::PeriodBound;
 pub use failure::{TemporaryFailure, is_temporary_failure};
+pub use http_api::{ApiConfig, create_openapi_document};
 pub use operator::{Operator, RegistrationStart};
 pub use pending::{PendingDeposit, PendingState};
 pub use position::CheckpointName;
@@ -65,9 +76,12 @@ pub use reconciliation::ReconciledBlocks;
 pub use recovery::RecoveryConfig;
 pub use registry::Role;
 pub use scan::Credit;
+pub use secrets::{ApiTokens, WebhookKeys};
 pub use service::{RescanRequest, ServiceConfig, run_service};
 pub use spreadsheet::{ListedAddress, parse_address, read_address_list, read_balance_list};
 pub use statement::{Category, Cause, Discrepancy, Statement, Total};
 pub use stock_node::{StockNode, StockNodeCall};
 pub use store::TransferRow;
+pub use wallet_export::{WalletDescriptor, read_descriptors, resembles_descriptor};
 pub use wallet_history::{OutputId, WalletHistory, WalletOutput, WalletTransaction};
+pub use webhook::{DEFAULT_WEBHOOK_TIMEOUT, WebhookConfig};

@@ -12,7 +12,10 @@ use prometheus_client::{
     encoding::prometheus_text::encode, metrics::gauge::ConstGauge, registry::Registry,
 };
 
-use crate::state::{State, count_checkpoints};
+use crate::{
+    state::{State, count_checkpoints},
+    webhook::WebhookStatus,
+};
 
 /// The service is not ready while the nodes are more checkpoints ahead.
 const MAX_READY_LAG: u64 = 30;
@@ -34,6 +37,7 @@ pub(crate) struct Values {
     pub unavailable_count: u64,
     pub invalid_file_count: u64,
     pub limit: Option<LimitReport>,
+    pub webhook: Option<WebhookStatus>,
 }
 
 /// The state of a database's credit limit.
@@ -143,6 +147,7 @@ impl Metrics {
         let commit_age = checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
         let certified_time_ms = checkpoint.map(|(_, time_ms)| time_ms).filter(|it| *it > 0);
         let limit = values.limit.as_ref();
+        let webhook = values.webhook.unwrap_or_default();
         let mut registry = Registry::with_prefix("pawl_deposits");
         for (name, help, value) in [
             ("ready", "1 while the service passes /ready", Some(is_ready.into())),
@@ -203,6 +208,21 @@ impl Metrics {
                 "watched_addresses",
                 "Addresses with the role deposit or own",
                 state.map(|it| it.address_count),
+            ),
+            (
+                "underived_addresses",
+                "Addresses that descriptors have yet to register",
+                state.map(State::count_missing_addresses),
+            ),
+            (
+                "webhook_lag_seconds",
+                "Age of the oldest credit that the webhook's receiver has not acknowledged",
+                state.map(|it| webhook.compute_lag(it.credits.last_id).as_secs()),
+            ),
+            (
+                "webhook_failures",
+                "Failed deliveries of this instance since the last acknowledged one",
+                Some(webhook.failure_count.into()),
             ),
             (
                 "unconfirmed_amount",

@@ -1,16 +1,22 @@
 //! The operator's changes to a database. Each is one of the service's transactions, needs no node, and
 //! is safe to repeat.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result, bail, ensure};
+use pawl_certificate::Address;
 
 use crate::{
     CheckpointName, DatabaseConfig, ListedAddress, Role, TransferKey, TransferRow,
+    WalletDescriptor,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
-    network_check::check_network,
+    descriptor_registration::BUILT_IN_CHAIN_ERROR,
+    failure::Refusal,
+    network_check::{check_network, find_network},
     position::Position,
     registry::{
-        Entry, REGISTRATION_CHUNK_SIZE, load_entries, pause_registration, sort_addresses,
-        update_entries,
+        Entry, REGISTRATION_CHUNK_SIZE, check_label, load_entries, pause_registration,
+        sort_addresses, update_entries,
     },
     schema::LOST_REVIEW_VALUE,
     state::{State, count_checkpoints},
@@ -28,13 +34,38 @@ pub enum RegistrationStart {
     From(CheckpointName),
 }
 
+impl RegistrationStart {
+    fn find_position(self, state: &State) -> Result<Position> {
+        Ok(match self {
+            Self::Earliest => Position::MIN,
+            Self::Unused => state.get_next_position(),
+            // A history can give that chain another index.
+            Self::From(name) if is_on_placeholder(name, state) => Position::MIN,
+            Self::From(name) => state.find_position(name).map_err(Refusal::from_invalid)?,
+        })
+    }
+}
+
 /// A connection to a database that the service has created.
 pub struct Operator {
     pub(crate) store: Store,
 }
 
 fn check_addresses(addresses: &[ListedAddress], state: &State) -> Result<()> {
-    state.network_name.as_ref().map_or(Ok(()), |name| check_network(addresses, name))
+    let result = state.network_name.as_ref().map_or(Ok(()), |name| check_network(addresses, name));
+    Ok(result.map_err(Refusal::from_invalid)?)
+}
+
+fn index_labels(labels: Vec<(Address, String)>) -> Result<HashMap<Address, String>> {
+    let mut index = HashMap::new();
+    for (address, label) in labels {
+        let previous = index.insert(address, check_label(&label)?);
+        ensure!(
+            previous.is_none_or(|it| it == label),
+            "the address with the label {label:?} has two labels"
+        );
+    }
+    Ok(index)
 }
 
 fn is_on_placeholder(name: CheckpointName, state: &State) -> bool {
@@ -68,12 +99,25 @@ impl Operator {
     /// leave a part of it registered.
     pub fn register_addresses(
         &mut self,
+        addresses: Vec<ListedAddress>,
+        role: Role,
+        start: RegistrationStart,
+    ) -> Result<CheckpointName> {
+        self.register_labeled_addresses(addresses, Vec::new(), role, start)
+    }
+
+    /// As [`Self::register_addresses`], and gives `labels` to those of `addresses` that have none. Fails at an
+    /// address with another label, because it may then have two customers.
+    pub fn register_labeled_addresses(
+        &mut self,
         mut addresses: Vec<ListedAddress>,
+        labels: Vec<(Address, String)>,
         role: Role,
         start: RegistrationStart,
     ) -> Result<CheckpointName> {
         let mut state = self.store.run_transaction(false, Store::load_state)?;
         check_addresses(&addresses, &state)?;
+        let labels = index_labels(labels).map_err(Refusal::from_invalid)?;
         sort_addresses(&mut addresses);
         let mut lowest_position = state.get_next_position();
         for (index, chunk) in addresses.chunks(REGISTRATION_CHUNK_SIZE).enumerate() {
@@ -81,29 +125,65 @@ impl Operator {
                 pause_registration();
             }
             ((), state) = self.store.update_state(|store, state| {
-                let position = match start {
-                    RegistrationStart::Earliest => Position::MIN,
-                    RegistrationStart::Unused => state.get_next_position(),
-                    // A history can give that chain another index.
-                    RegistrationStart::From(name) if is_on_placeholder(name, state) => Position::MIN,
-                    RegistrationStart::From(name) => state.find_position(name)?,
-                };
+                let (position, mut derivations) = (start.find_position(state)?, Vec::new());
                 state.has_own_addresses |= role == Role::Own;
                 update_entries(store, state, chunk, |(address, text), entry| {
                     let entry = entry.unwrap_or(Entry::new(role, position));
+                    let get_name = || text.as_deref().map_or(address.to_string(), Into::into);
                     ensure!(
                         entry.role == role,
-                        "{} has the role {}, expected {role}; only `pawl deposits set-role` changes it",
-                        text.as_deref().map_or(address.to_string(), Into::into),
-                        entry.role
+                        Refusal::Conflict(format!(
+                            "{} has the role {}, expected {role}; only `pawl deposits set-role` changes it",
+                            get_name(),
+                            entry.role
+                        ))
                     );
+                    let label = labels.get(address).cloned().or(entry.label.clone());
+                    if let Some(stored) = entry.label.as_ref().filter(|it| label.as_ref() != Some(it)) {
+                        bail!(Refusal::Conflict(format!("{} already has the label {stored:?}", get_name())));
+                    }
+                    derivations.extend(entry.derivation);
                     let first_position = entry.first_position.min(position);
                     lowest_position = lowest_position.min(first_position);
-                    Ok(Entry { first_position, ..entry })
-                })
+                    Ok(Entry { first_position, label, ..entry })
+                })?;
+                state.mark_registered(derivations, position);
+                Ok(())
             })?;
         }
         Ok(state.name_position(lowest_position.max(state.first_position)))
+    }
+
+    /// Stores `descriptors`, whose addresses the service then registers from `start`, and returns that position.
+    pub fn register_descriptors(
+        &mut self,
+        descriptors: &[WalletDescriptor],
+        start: RegistrationStart,
+    ) -> Result<CheckpointName> {
+        let (position, state) = self.store.update_state(|_, state| {
+            let name = state
+                .network_name
+                .as_deref()
+                .context("the service has yet to store its network")?;
+            let network = find_network(name).context(BUILT_IN_CHAIN_ERROR)?;
+            // Every scan finds a derived address.
+            ensure!(
+                !matches!(start, RegistrationStart::From(_)),
+                "a descriptor does not take --from"
+            );
+            let position = start.find_position(state)?;
+            descriptors.iter().try_for_each(|it| state.add_descriptor(it, network, position))?;
+            Ok(position)
+        })?;
+        Ok(state.name_position(position.max(state.first_position)))
+    }
+
+    /// Has the service give the addresses of each of the stored `descriptors` its role.
+    pub fn set_descriptor_roles(&mut self, descriptors: &[WalletDescriptor]) -> Result<()> {
+        let set_roles = |_: &mut Store, state: &mut State| {
+            descriptors.iter().try_for_each(|it| state.set_descriptor_role(it.id, it.role))
+        };
+        self.store.update_state(set_roles).map(drop)
     }
 
     /// Gives `role` to `address`. Returns its held transfers if that is `deposit`, and otherwise its credits.
@@ -148,18 +228,22 @@ impl Operator {
             if let Some(row) = find_row(store, CREDITS_TABLE, key)? {
                 ensure!(
                     should_credit,
-                    "the transfer is the credit {}, and a credit is permanent",
-                    row.id
+                    Refusal::Conflict(format!(
+                        "the transfer is the credit {}, and a credit is permanent",
+                        row.id
+                    ))
                 );
                 return Ok(row);
             }
             let row = find_row(store, INTERNAL_TRANSFERS_TABLE, key)?
-                .context("the transfer has no row")?;
+                .ok_or(Refusal::NotFound("the transfer has no row".into()))?;
             let query =
                 format!("SELECT is_reviewed FROM pawl_internal_transfers WHERE id = {}", row.id);
             ensure!(
                 !should_credit || store.scan_number(&query)? != Some(LOST_REVIEW_VALUE),
-                "a recovery has lost the transfer, so the chain does not have its money"
+                Refusal::Conflict(
+                    "a recovery has lost the transfer, so the chain does not have its money".into()
+                )
             );
             let role =
                 load_entries(store, state, [row.recipient])?.get(&row.recipient).map(|it| it.role);
@@ -172,10 +256,10 @@ impl Operator {
                 let held_count = store.query_rows(&statement, &[])?.len();
                 state.held_count = state.held_count.saturating_sub(held_count as u64);
             } else if should_credit {
-                bail!(
+                bail!(Refusal::Conflict(format!(
                     "the recipient {} is no deposit address; see `pawl deposits set-role`",
                     row.recipient
-                );
+                )));
             }
             if !should_credit {
                 return Ok(row);

@@ -223,6 +223,10 @@ impl Database for PostgresDatabase {
         }
     }
 
+    fn notify_listeners(&mut self, channel: &str, payload: &str) -> Result<()> {
+        self.query_rows("SELECT CAST(pg_notify($1, $2) AS text)", &[channel, payload]).map(drop)
+    }
+
     fn format_hex_expression(&self, column: &str) -> String {
         format!("encode({column}, 'hex')")
     }

@@ -65,15 +65,20 @@ fn connect_with_timeout(config: Config, root_file: Option<String>) -> Result<Cli
         .map_err(|_| TemporaryFailure(format!("no response within {timeout:?}")))?
 }
 
+pub(crate) fn create_tls_config(roots: RootCertStore) -> Result<ClientConfig> {
+    #[allow(deprecated, reason = "post-quantum key exchange would need a second crypto library")]
+    let builder = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
+    Ok(builder
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth())
+}
+
 fn connect_server(config: &Config, root_file: Option<String>) -> Result<Client> {
     if config.get_ssl_mode() == SslMode::Disable {
         return Ok(config.connect(NoTls)?);
     }
-    #[allow(deprecated, reason = "post-quantum key exchange would need a second crypto library")]
-    let mut tls = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()))
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(load_roots(root_file.as_deref())?)
-        .with_no_client_auth();
+    let mut tls = create_tls_config(load_roots(root_file.as_deref())?)?;
     tls.alpn_protocols = vec![b"postgresql".to_vec()];
     (config.connect(MakeRustlsConnect::new(tls)))
         .context("with sslmode=verify-full, which checks the certificate against sslrootcert")

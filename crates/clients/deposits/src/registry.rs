@@ -5,8 +5,9 @@
 
 use std::{collections::HashMap, fmt, mem, str::FromStr, thread, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pawl_certificate::Address;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,12 +24,16 @@ pub(crate) const REGISTRATION_CHUNK_SIZE: usize = 4000;
 const REGISTRATION_PAUSE: Duration = Duration::from_millis(3);
 /// Rows of a statement that has a parameter for each.
 const STATEMENT_ROW_COUNT: usize = 250;
+const MAX_LABEL_BYTES: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum Role {
     /// A customer's deposit address. Only a transfer to such an address is credited.
+    #[serde(alias = "Deposit")]
     Deposit,
     /// The exchange's hot, cold or change address. A transfer to it is internal.
+    #[serde(alias = "Own")]
     Own,
     /// Not the exchange's address. A transfer to it gets no row.
     Foreign,
@@ -74,11 +79,24 @@ pub(crate) struct Entry {
     /// Copied to the rows of transfers. The crediting rule reads neither it nor `derivation`.
     pub label: Option<String>,
     pub derivation: Option<Derivation>,
+    /// The present label of the descriptor of `derivation`, which the state has.
+    pub descriptor_label: Option<String>,
 }
 
 impl Entry {
     pub fn new(role: Role, first_position: Position) -> Self {
-        Self { role, first_position, is_explicit: false, label: None, derivation: None }
+        Self {
+            role,
+            first_position,
+            is_explicit: false,
+            label: None,
+            derivation: None,
+            descriptor_label: None,
+        }
+    }
+
+    pub fn get_row_label(&self) -> Option<String> {
+        self.label.as_ref().or(self.descriptor_label.as_ref()).cloned()
     }
 
     pub fn get_derivation_index(&self) -> Option<u32> {
@@ -89,6 +107,15 @@ impl Entry {
     fn get_first_covered(&self) -> Position {
         if self.role == Role::Foreign { Position::MAX } else { self.first_position }
     }
+}
+
+/// Returns `label`, if it is valid.
+pub(crate) fn check_label(label: &str) -> Result<String> {
+    ensure!(
+        (1..=MAX_LABEL_BYTES).contains(&label.len()) && !label.contains(char::is_control),
+        "expected a label of 1 to {MAX_LABEL_BYTES} bytes without control characters"
+    );
+    Ok(label.into())
 }
 
 /// Returns the entry of each of `addresses` that is registered.
@@ -120,6 +147,11 @@ pub(crate) fn load_entries(
             is_explicit: row[2] == "set-role",
             label: Some(mem::take(&mut row[6])).filter(|it| !it.is_empty()),
             derivation,
+            descriptor_label: derivation
+                .and_then(|it| {
+                    state.descriptors.iter().find(|record| record.id == it.descriptor_id)
+                })
+                .and_then(|record| record.label.clone()),
         };
         // Releases before 0.4.0 removed addresses.
         Ok((row[1].parse::<i64>()?, parse_address(&row[0])?, (row[2] != "remove").then_some(entry)))
@@ -157,8 +189,20 @@ pub(crate) fn update_entries(
     store: &mut Store,
     state: &mut State,
     addresses: &[ListedAddress],
-    mut select_entry: impl FnMut(&ListedAddress, Option<Entry>) -> Result<Entry>,
+    select_entry: impl FnMut(&ListedAddress, Option<Entry>) -> Result<Entry>,
 ) -> Result<()> {
+    let first_unscanned = write_entries(store, state, addresses, select_entry)?;
+    state.add_unscanned_for_registry(first_unscanned);
+    Ok(())
+}
+
+/// As [`update_entries`], but only returns the first of those positions. Calls `select_entry` in order.
+pub(crate) fn write_entries(
+    store: &mut Store,
+    state: &mut State,
+    addresses: &[ListedAddress],
+    mut select_entry: impl FnMut(&ListedAddress, Option<Entry>) -> Result<Entry>,
+) -> Result<Position> {
     let old_entries = load_entries(store, state, addresses.iter().map(|(address, _)| *address))?;
     let (mut rows, mut first_unscanned) = (Vec::new(), Position::MAX);
     // The addresses that lose the role `deposit`, and those that gain it.
@@ -201,17 +245,13 @@ pub(crate) fn update_entries(
     store
         .call_database(|it| it.insert_rows("pawl_address_changes", columns, &mut rows.drain(..)))?;
     [state.address_changes.last_id] = store.find_last_ids(["pawl_address_changes"])?;
-    // Under the wildcard, every recipient but a foreign one already has its rows.
-    for range in Vec::from_iter(state.wildcard_ranges.gaps(&(first_unscanned..Position::MAX))) {
-        state.add_unscanned(range);
-    }
     if state.internal_transfers.row_count > 0 {
         let query = "SELECT recipient FROM pawl_internal_transfers WHERE recipient = $1 AND is_reviewed = 0";
         let [released, held] = changed_addresses.map(|it| store.query_each(query, it));
         state.held_count =
             (state.held_count + held?.len() as u64).saturating_sub(released?.len() as u64);
     }
-    insert_texts(store, addresses)
+    insert_texts(store, addresses).map(|()| first_unscanned)
 }
 
 /// Makes every entry cover all positions. Call it if the stored ones may refer to other checkpoints

@@ -74,6 +74,7 @@ fn correct_state(state: &mut State, expected: RowCounts, actual: RowCounts) {
     );
     if actual.tables[2] != expected.tables[2] {
         state.file_records.clear();
+        state.restart_descriptors();
         state.registry_digest = create_digest();
         state.missing_change_count += change_count;
         state.address_count = state.address_count.saturating_sub(change_count);

@@ -24,7 +24,7 @@ use crate::{
 };
 
 pub(crate) const OWN_ADDRESSES_ADVICE: &str = "add --own-addresses FILE, which lists every hot, cold and \
-    change address that --addresses has ever listed, and may be empty. Sweeps and change must go to \
+    change address that --addresses has ever listed, and may be empty, or your change descriptor as --own-descriptor. Sweeps and change must go to \
     addresses that are not deposit addresses";
 
 /// A new row of `pawl_credits`.
@@ -167,7 +167,7 @@ pub(crate) fn scan_batch(
         let entry = recipients.get(&deposit.receipt.recipient);
         Credit {
             address: texts.get(&deposit.receipt.recipient).cloned(),
-            label: entry.and_then(|it| it.label.clone()),
+            label: entry.and_then(Entry::get_row_label),
             derivation_index: entry.and_then(Entry::get_derivation_index),
             block_height: find_block(&deposit).map(|block| block.height),
             block_hash: find_block(&deposit).map(|block| block.hash),

@@ -14,8 +14,9 @@ use tokio::{
 };
 
 use crate::{
-    CheckpointName, Credit, DatabaseConfig, MaxUnconfirmedAmount, RecoveryConfig, StockNode,
-    metrics::Metrics, metrics_server::serve_metrics, watchdog::Watchdog, worker::run_worker,
+    ApiConfig, CheckpointName, Credit, DatabaseConfig, MaxUnconfirmedAmount, RecoveryConfig, Role,
+    StockNode, WalletDescriptor, WebhookConfig, metrics::Metrics, metrics_server::serve_metrics,
+    watchdog::Watchdog, worker::run_worker,
 };
 
 /// How long a transaction in progress may delay the exit after a signal.
@@ -29,6 +30,8 @@ pub struct ServiceConfig {
     pub address_file: Option<PathBuf>,
     /// A file whose addresses get the role `own`, unless `set-role` has chosen another.
     pub own_address_file: Option<PathBuf>,
+    /// The database stores them, so every instance keeps their addresses registered.
+    pub descriptors: Vec<WalletDescriptor>,
     /// Whether every unregistered address has the role `deposit`.
     pub has_wildcard: bool,
     /// Drops the indexes of `pawl_credits` until a start without this setting. An index on random
@@ -69,6 +72,8 @@ pub struct ServiceConfig {
     /// Fills `pawl_pending_deposits`. It is off because a node then sends each transfer up to three times. Turn
     /// it on to show customers their deposits. See `journal/pending-deposits.md`.
     pub should_track_pending: bool,
+    pub api: Option<ApiConfig>,
+    pub webhook: Option<WebhookConfig>,
 }
 
 impl ServiceConfig {
@@ -80,6 +85,7 @@ impl ServiceConfig {
             database,
             address_file: None,
             own_address_file: None,
+            descriptors: Vec::new(),
             has_wildcard: false,
             should_defer_indexes: false,
             initial_cursor: StreamCursor::from_committee(committee),
@@ -98,7 +104,13 @@ impl ServiceConfig {
             stall_timeout: Duration::from_secs(30),
             metrics_address: None,
             should_track_pending: false,
+            api: None,
+            webhook: None,
         }
+    }
+
+    pub(crate) fn names_own_addresses(&self) -> bool {
+        self.own_address_file.is_some() || self.descriptors.iter().any(|it| it.role == Role::Own)
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use pawl_client::{RecoveryHistory, StreamCursor};
 
 use crate::{
-    RescanRequest, ServiceConfig,
+    RescanRequest, Role, ServiceConfig,
     credit_limit::CreditLimit,
     migration::{find_rescan_start, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
@@ -47,7 +47,7 @@ pub(crate) fn initialize_database(
     watchdog: &Watchdog,
 ) -> Result<(State, bool)> {
     let network_name =
-        fetch_agreed_network(nodes, config.own_address_file.is_none() && !config.has_wildcard);
+        fetch_agreed_network(nodes, !config.names_own_addresses() && !config.has_wildcard);
     let mut startup = Startup { config, histories, network_name, proven_cursors: HashMap::new() };
     loop {
         // Other instances must not wait for this one's nodes, so the transaction is repeated.
@@ -84,7 +84,10 @@ pub(crate) fn check_settings(
         "the database credits all addresses; pass --all-addresses, or end that with `pawl deposits set-role all foreign`"
     );
     ensure!(
-        state.has_own_addresses || !state.needs_own_addresses || config.own_address_file.is_some(),
+        state.has_own_addresses
+            || !state.needs_own_addresses
+            || config.names_own_addresses()
+            || state.descriptors.iter().any(|it| it.role == Role::Own),
         "the database has internal transfers, or its chain is of the Bitcoin family; {OWN_ADDRESSES_ADVICE}"
     );
     state.credit_limit.check_settings(config)?;

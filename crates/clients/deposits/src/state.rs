@@ -14,6 +14,7 @@ use crate::{
     block_range::BlockRange,
     credit_limit::CreditLimit,
     failure::TemporaryFailure,
+    lookahead::DescriptorRecord,
     position::{CheckpointName, Position},
 };
 
@@ -54,6 +55,8 @@ pub(crate) struct State {
     pub address_count: u64,
     /// The contents of address files that the registry includes, oldest first.
     pub file_records: Vec<FileRecord>,
+    #[serde(default)]
+    pub descriptors: Vec<DescriptorRecord>,
     /// Whether the operator has named the exchange's own addresses, if only by an empty file.
     pub has_own_addresses: bool,
     /// Whether nothing may be scanned without `has_own_addresses`.
@@ -140,6 +143,7 @@ impl State {
             held_count: 0,
             address_count: 0,
             file_records: Vec::new(),
+            descriptors: Vec::new(),
             has_own_addresses: false,
             needs_own_addresses: false,
             network_name: None,
@@ -197,10 +201,23 @@ impl State {
     /// Fails while a transfer that the database covers may lack its row.
     pub fn require_scanned(&self) -> Result<(), TemporaryFailure> {
         match count_checkpoints(self.unscanned.iter().cloned()) {
+            0 if self.descriptors.iter().any(|it| it.rescan_position.is_some()) => {
+                Err(TemporaryFailure(
+                    "a descriptor is being registered; try again after its backfill".into(),
+                ))
+            }
             0 => Ok(()),
             count => Err(TemporaryFailure(format!(
                 "{count} checkpoints are unscanned; try again after the backfill"
             ))),
+        }
+    }
+
+    /// Makes the positions from `start` unscanned for new addresses. Under the wildcard, every recipient but a
+    /// foreign one already has its rows.
+    pub fn add_unscanned_for_registry(&mut self, start: Position) {
+        for range in Vec::from_iter(self.wildcard_ranges.gaps(&(start..Position::MAX))) {
+            self.add_unscanned(range);
         }
     }
 

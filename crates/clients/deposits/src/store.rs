@@ -139,6 +139,10 @@ impl Store {
             if state != stored {
                 store.save_state(&state)?;
             }
+            if state.credits.last_id > stored.credits.last_id {
+                let last_id = state.credits.last_id.to_string();
+                store.call_database(|it| it.notify_listeners(CREDITS_TABLE, &last_id))?;
+            }
             Ok((value, state))
         })
     }
@@ -344,7 +348,7 @@ fn create_row(
         receipt.memo.as_bytes().to_vec().into(),
         get_transfer_key(transfer).1.into(),
         certified_time_ms.map(pawl_audit::format_time).into(),
-        recipient.and_then(|it| it.label.clone()).into(),
+        recipient.and_then(Entry::get_row_label).into(),
         recipient.and_then(Entry::get_derivation_index).into(),
         block.map(|block| block.height as i64).into(),
         block.map(|block| block.hash.to_string()).into(),

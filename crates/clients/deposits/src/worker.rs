@@ -6,20 +6,24 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use pawl_client::StreamError;
 use tokio::{
+    net::TcpListener,
     runtime::Handle,
     sync::watch,
     time::{Instant, sleep},
 };
 
 use crate::{
-    Credit, Role, ServiceConfig,
+    CheckpointName, Credit, Role, ServiceConfig,
     address_file::AddressFile,
     address_filter::advance_filter,
     backfill::{Backfill, Delivery},
     credit_limit::{ConfirmedPrefix, CreditLimit, admit_checkpoints},
+    descriptor_registration::DescriptorRegistration,
     enforcing_node_check::EnforcingNodeCheck,
     failure::is_temporary_failure,
+    http_api::start_api,
     live_stream::{LiveStream, receive_checkpoints},
+    lookahead::admit_recipients,
     metrics::{LimitReport, Metrics},
     network_check::UnconfirmedNetwork,
     nodes::Nodes,
@@ -33,6 +37,7 @@ use crate::{
     stock_node::{Observation, StockNodeMonitor},
     store::{Store, create_conflict_error},
     watchdog::Watchdog,
+    webhook::WebhookSender,
 };
 
 /// How often the address files and the stored state are examined while no checkpoint arrives.
@@ -53,6 +58,9 @@ struct Worker {
     row_audit: RowAudit,
     /// The file of own addresses is first.
     files: Vec<AddressFile>,
+    descriptors: DescriptorRegistration,
+    /// The id of the last credit, which wakes the webhook.
+    newest_credit_id: watch::Sender<i64>,
     live: LiveStream,
     backfill: Backfill,
     /// Whether this start has added halted chains, whose credits should precede those of the current chain.
@@ -93,6 +101,26 @@ fn iter_valid_files(files: &[AddressFile]) -> impl Iterator<Item = &AddressFile>
     files.iter().take_while(|file| file.get_error().is_none())
 }
 
+fn find_start(batch: &Batch, state: &State) -> Result<Position> {
+    state.find_position(CheckpointName {
+        chain_id: Some(batch.chain_id),
+        height: batch.first_height,
+    })
+}
+
+/// Scans `batch`. A late row may show an index to have been used earlier than the scans of the following
+/// checkpoints assumed, so those become unscanned.
+fn scan_and_reopen(store: &mut Store, state: &mut State, batch: Batch) -> Result<Vec<Credit>> {
+    let start = find_start(&batch, state)?;
+    let end = Position { height: start.height + batch.transfers.len() as u64, ..start };
+    let summaries = state.list_summaries();
+    let credits = scan_batch(store, state, batch)?;
+    if !state.descriptors.is_empty() && state.list_summaries() != summaries {
+        state.add_unscanned_for_registry(end);
+    }
+    Ok(credits)
+}
+
 impl Worker {
     fn start(
         config: ServiceConfig,
@@ -109,6 +137,15 @@ impl Worker {
             .filter_map(|(path, role)| Some(AddressFile::open(path.as_ref()?, role)));
         let files = watchdog
             .run_operation("an address file", Duration::MAX, || files.collect::<Result<_>>())?;
+        let webhook =
+            config.webhook.clone().map(|it| WebhookSender::new(it, metrics.clone())).transpose()?;
+        let api = config.api.as_ref().map(|api| {
+            (runtime
+                .block_on(TcpListener::bind(&api.address))
+                .map(|listener| (listener, api.tokens.clone())))
+            .with_context(|| format!("cannot listen on --api-address {}", api.address))
+        });
+        let api = api.transpose()?;
         let mut store = Store::open(&config.database, true, watchdog.clone())?;
         store.has_indexes = !config.should_defer_indexes;
         let histories = open_histories(&config)?;
@@ -116,6 +153,11 @@ impl Worker {
             initialize_database(&config, &mut store, &nodes, &histories, &watchdog)?;
         let row_audit = RowAudit::start(config.database.clone(), &mut store, &state)?;
         let live = LiveStream::new(&config, &state)?;
+        let newest_credit_id = watch::Sender::new(state.credits.last_id);
+        webhook
+            .map(|it| it.start(config.database.clone(), newest_credit_id.subscribe()))
+            .transpose()?;
+        api.map(|(listener, tokens)| start_api(listener, tokens, &config, &runtime)).transpose()?;
         let state = watch::Sender::new(state);
         let backfill =
             Backfill::start(config.clone(), nodes.clone(), histories, state.subscribe(), &runtime);
@@ -133,6 +175,8 @@ impl Worker {
             state,
             row_audit,
             files,
+            descriptors: DescriptorRegistration::default(),
+            newest_credit_id,
             live,
             backfill,
             should_await_history,
@@ -193,7 +237,13 @@ impl Worker {
                 report_time = Instant::now();
             }
             let is_busy = iter_valid_files(&self.files).any(AddressFile::is_busy)
-                || self.store.address_filter.is_loading();
+                || self.store.address_filter.is_loading()
+                || self.state.borrow().count_missing_addresses() > 0;
+            let poll_interval = match is_busy {
+                true if self.descriptors.has_ready_work(&self.state.borrow()) => Duration::ZERO,
+                true => BUSY_POLL_INTERVAL,
+                false => POLL_INTERVAL,
+            };
             let should_receive = self.live.pending.is_empty() && !self.has_reached_end();
             let (live, backfill) = (&mut self.live, &mut self.backfill);
             let should_continue = self.runtime.block_on(async {
@@ -205,7 +255,7 @@ impl Worker {
                     result = backfill.deliveries.recv(), if delivery.is_none() => delivery = Some(result.context("the backfill panicked")??),
                     _ = backfill.unavailable.changed() => {}
                     () = self.stock_node.wait_for_change() => {}
-                    () = sleep(if is_busy { BUSY_POLL_INTERVAL } else { POLL_INTERVAL }) => {}
+                    () = sleep(poll_interval) => {}
                 }
                 anyhow::Ok(true)
             })?;
@@ -219,6 +269,8 @@ impl Worker {
         require_own_chain(&self.config, &state)?;
         self.metrics.lock_values().state = Some(state.clone());
         self.live.align_stream(&self.config, &state)?;
+        let last_id = state.credits.last_id;
+        self.newest_credit_id.send_if_modified(|id| std::mem::replace(id, last_id) != last_id);
         self.state.send_replace(state);
         Ok(())
     }
@@ -233,6 +285,15 @@ impl Worker {
     /// Without a valid file of own addresses, one of them could be registered as a deposit address.
     fn register_files(&mut self) -> Result<()> {
         let mut state = self.state.borrow().clone();
+        let descriptors = &self.config.descriptors;
+        while let Err(error) =
+            self.descriptors.store_options(descriptors, &mut self.store, &mut state, &self.nodes)
+        {
+            ensure!(error.is::<UnconfirmedNetwork>(), error);
+            tracing::warn!("the descriptors are not registered yet: {error:#}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        self.descriptors.advance_registration(&mut self.store, &mut state)?;
         for file in &mut self.files {
             file.advance_registration(&mut self.store, &mut state, &self.nodes)?;
             if file.get_error().is_some() {
@@ -279,13 +340,14 @@ impl Worker {
             check_settings(&self.config, store, state)?;
             // A restore may have undone the role of an own address.
             if iter_valid_files(&self.files).any(|file| file.is_record_lost(state))
+                || !state.has_descriptors(&self.config.descriptors)
                 || (state.needs_own_addresses && !state.has_own_addresses)
             {
                 return Ok(None);
             }
             advance_filter(store, state)?;
             let batch = get_batch(store, &mut self.live, &self.config, state)?;
-            batch.map(|batch| scan_batch(store, state, batch)).transpose()
+            batch.map(|batch| scan_and_reopen(store, state, batch)).transpose()
         })?;
         self.publish_state(state)?;
         Ok(credits)
@@ -298,7 +360,12 @@ impl Worker {
         confirmed: ConfirmedPrefix,
     ) -> Result<Option<Vec<Credit>>> {
         let mut held_count = 0;
-        let credits = self.commit_batch(|store, _, _, state| {
+        let credits = self.commit_batch(|store, _, config, state| {
+            let start = (find_start(batch, state)?, true);
+            let recipients = batch.transfers.iter().flatten().map(|it| it.receipt.recipient);
+            if !admit_recipients(store, state, &config.descriptors, start, recipients)? {
+                return Ok(None);
+            }
             let receipts =
                 batch.transfers.iter().map(|it| it.iter().map(|deposit| &deposit.receipt));
             let checkpoints = batch.pivots.iter().copied().zip(receipts);
@@ -334,10 +401,15 @@ impl Worker {
         let (mut last_checkpoint, mut is_held) = (None, false);
         let credits = self.commit_batch(|store, live, config, state| {
             network_names.map(|names| state.credit_limit.select_default(&names)).transpose()?;
+            let height = live.get_passed_height() + 1;
             let checkpoints = live.pending[..count].iter();
+            let start = (Position::new(state.chain_index, height), false);
+            let recipients = checkpoints.clone().flat_map(|it| &it.receipts).map(|it| it.recipient);
+            if !admit_recipients(store, state, &config.descriptors, start, recipients)? {
+                return Ok(None);
+            }
             let checkpoints =
                 checkpoints.map(|it| (it.certificate.checkpoint.get_pivot(), it.receipts.iter()));
-            let height = live.get_passed_height() + 1;
             let admitted =
                 &live.pending[..admit_checkpoints(store, state, confirmed, height, checkpoints)?];
             is_held = admitted.len() < count;
@@ -381,7 +453,8 @@ impl Worker {
         self.config.until_height.is_some_and(|height| self.live.get_passed_height() >= height)
     }
 
-    /// Returns whether the files are registered, and every unscanned checkpoint lacks a source.
+    /// Returns whether all addresses are registered, every unscanned checkpoint lacks a source, and the
+    /// webhook has delivered every credit or has failed.
     fn is_finished(&mut self) -> Result<bool> {
         let wait = || self.row_audit.wait_for_count();
         self.watchdog.run_operation("a count of the rows", Duration::MAX, wait)?;
@@ -390,6 +463,10 @@ impl Worker {
         let state = self.state.borrow();
         Ok(self.has_reached_end()
             && !iter_valid_files(&self.files).any(AddressFile::is_busy)
+            && state.count_missing_addresses() == 0
+            && self.metrics.lock_values().webhook.is_none_or(|it| {
+                it.failure_count > 0 || it.last_credit_id >= Some(state.credits.last_id)
+            })
             && state.unscanned.iter().eq(&self.backfill.list_unavailable(&state)))
     }
 
@@ -422,7 +499,10 @@ impl Worker {
             )
         });
         let errors = self.files.iter().filter_map(AddressFile::get_error);
-        errors.map(|error| format!("{error:#}")).chain(ranges).collect()
+        let webhook = self.metrics.lock_values().webhook.filter(|it| it.failure_count > 0);
+        let webhook =
+            webhook.map(|_| "the webhook's receiver has not acknowledged every credit".into());
+        errors.map(|error| format!("{error:#}")).chain(ranges).chain(webhook).collect()
     }
 
     /// Returns whether it logged a warning.

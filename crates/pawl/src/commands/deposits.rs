@@ -13,6 +13,7 @@ use pawl_node::recovery::read_first_chain_id;
 
 use super::{
     credit_output::CreditOutput,
+    deposits_interfaces::{DescriptorArguments, InterfaceArguments},
     deposits_operator::{Command, DatabaseArguments, run_command},
 };
 use crate::work_chain::stock_node::StockNodeOptions;
@@ -55,11 +56,13 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     addresses: Option<PathBuf>,
     /// Your hot, cold and change addresses, which are never credited. Required beside a Bitcoin-family
-    /// chain, and may be empty
+    /// chain unless a descriptor has them, and may be empty
     #[arg(long, value_name = "FILE")]
     own_addresses: Option<PathBuf>,
+    #[command(flatten)]
+    descriptors: DescriptorArguments,
     /// Treat every unregistered address as a deposit address
-    #[arg(long, conflicts_with = "addresses")]
+    #[arg(long, conflicts_with_all = ["addresses", "descriptor"])]
     all_addresses: bool,
     /// Credit faster, without the indexes by hash and by recipient. A start without it builds them
     #[arg(long, requires = "all_addresses", conflicts_with_all = ["addresses", "rescan", "rescan_from", "recovery_history"])]
@@ -90,7 +93,7 @@ pub struct Arguments {
     #[arg(long, value_name = "HEIGHT")]
     until_height: Option<u64>,
     /// Log a warning whenever the nodes or the database delay crediting for this long
-    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_stall_timeout)]
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_timeout)]
     stall_timeout: Duration,
     /// List the deposits that are not final in pawl_pending_deposits, for display
     #[arg(long, conflicts_with = "defer_indexes")]
@@ -98,9 +101,11 @@ pub struct Arguments {
     /// Serve /metrics and /ready on this address
     #[arg(long, value_name = "HOST:PORT")]
     metrics_address: Option<String>,
+    #[command(flatten)]
+    interfaces: InterfaceArguments,
 }
 
-fn parse_stall_timeout(text: &str) -> anyhow::Result<Duration> {
+pub fn parse_timeout(text: &str) -> anyhow::Result<Duration> {
     let duration = humantime::parse_duration(text)?;
     anyhow::ensure!(duration >= Duration::from_secs(1), "expected at least 1s");
     Ok(duration)
@@ -141,6 +146,9 @@ fn credit_deposits(arguments: Arguments) -> anyhow::Result<()> {
         metrics_address: arguments.metrics_address,
         address_file: arguments.addresses,
         own_address_file: arguments.own_addresses,
+        descriptors: arguments.descriptors.read_descriptors()?,
+        api: arguments.interfaces.read_api_config()?,
+        webhook: arguments.interfaces.read_webhook_config()?,
         has_wildcard: arguments.all_addresses,
         should_defer_indexes: arguments.defer_indexes,
         rescan: (arguments.rescan_from.map(RescanRequest::From))

@@ -10,12 +10,14 @@ use anyhow::{Context, Result, ensure};
 use pawl_client::SecretUrl;
 use pawl_deposits::{
     CheckpointName, DatabaseConfig, Operator, RegistrationStart, Role, TransferKey, export_history,
-    parse_address, parse_transfer_key, read_address_list, read_transfer_keys,
+    parse_address, parse_transfer_key, read_address_list, read_descriptors, read_transfer_keys,
+    resembles_descriptor,
 };
 
 use super::deposits_audit::{
     ExportArguments, ReconcileArguments, export_bundle, reconcile_wallets,
 };
+use super::deposits_interfaces::LookaheadArguments;
 
 /// The exit status of `compare` and `reconcile` if they have found a difference.
 pub const DIFFERENCE_STATUS: u8 = 3;
@@ -66,6 +68,12 @@ pub enum Command {
         /// A list of addresses. Without it or an ADDRESS, the list is read from standard input
         #[arg(long, conflicts_with = "addresses")]
         file: Option<PathBuf>,
+        /// Copied to the rows of later transfers, such as a customer's id
+        #[arg(long)]
+        label: Option<String>,
+        #[command(flatten)]
+        lookaheads: LookaheadArguments,
+        /// Addresses, or descriptors
         #[arg(value_name = "ADDRESS")]
         addresses: Vec<String>,
         #[command(flatten)]
@@ -73,7 +81,7 @@ pub enum Command {
     },
     /// Correct the role of an address, and print its held transfers or invalid credits
     SetRole {
-        /// An address, or `all` with the role foreign, which ends --all-addresses
+        /// An address, a descriptor, or `all` with the role foreign, which ends --all-addresses
         address: String,
         /// deposit, own or foreign
         role: Role,
@@ -85,6 +93,17 @@ pub enum Command {
         #[arg(value_name = "HASH:INDEX", value_parser = parse_transfer_key)]
         key: TransferKey,
         decision: Decision,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
+    /// Make a webhook continue with the credits after an id
+    Replay {
+        /// The --webhook-url of the service
+        #[arg(long, value_name = "URL", env = "PAWL_WEBHOOK_URL", hide_env_values = true)]
+        webhook_url: SecretUrl,
+        /// The id of the last credit that the receiver has, or 0
+        #[arg(long, value_name = "ID")]
+        after_id: i64,
         #[command(flatten)]
         database: DatabaseArguments,
     },
@@ -138,8 +157,20 @@ fn print_json_lines(values: &[impl serde::Serialize]) -> Result<()> {
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Register { role, unused, from, file, addresses, database } => {
+        Command::Register { role, unused, from, file, label, lookaheads, addresses, database } => {
             let mut operator = database.open_operator()?;
+            let start = match from {
+                Some(name) => RegistrationStart::From(name),
+                None if unused => RegistrationStart::Unused,
+                None => RegistrationStart::Earliest,
+            };
+            if addresses.iter().any(|it| resembles_descriptor(it)) {
+                let mut descriptors =
+                    lookaheads.read_descriptors("descriptor", &addresses, role)?;
+                descriptors.iter_mut().for_each(|it| it.label = label.clone().or(it.label.take()));
+                writeln!(io::stdout(), "{}", operator.register_descriptors(&descriptors, start)?)?;
+                return Ok(ExitCode::SUCCESS);
+            }
             let addresses = if addresses.is_empty() {
                 let path = file.unwrap_or("-".into());
                 read_address_list(&path)
@@ -150,12 +181,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
                 };
                 (1..).zip(&addresses).map(parse_argument).collect::<Result<_>>()?
             };
-            let start = match from {
-                Some(name) => RegistrationStart::From(name),
-                None if unused => RegistrationStart::Unused,
-                None => RegistrationStart::Earliest,
-            };
-            writeln!(io::stdout(), "{}", operator.register_addresses(addresses, role, start)?)?;
+            let labels =
+                Vec::from_iter(addresses.iter().map_while(|it| Some((it.0, label.clone()?))));
+            let position = operator.register_labeled_addresses(addresses, labels, role, start)?;
+            writeln!(io::stdout(), "{position}")?;
         }
         Command::SetRole { address, role, database } if address == "all" => {
             ensure!(
@@ -164,6 +193,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             );
             database.open_operator()?.end_wildcard()?;
         }
+        Command::SetRole { address, role, database } if resembles_descriptor(&address) => {
+            database.open_operator()?.set_descriptor_roles(&read_descriptors(&address, role)?)?;
+        }
         Command::SetRole { address, role, database } => {
             print_json_lines(&database.open_operator()?.set_role(parse_address(&address)?, role)?)?;
         }
@@ -171,6 +203,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             let row =
                 database.open_operator()?.resolve_transfer(key, decision == Decision::Credit)?;
             print_json_lines(&[row])?;
+        }
+        Command::Replay { webhook_url, after_id, database } => {
+            database.open_operator()?.replay_webhook(&webhook_url, after_id)?;
         }
         Command::Skip { below, database } => {
             let count = database.open_operator()?.skip_checkpoints(below)?;

@@ -7,6 +7,7 @@ mod credit_output;
 pub mod demo;
 pub mod deposits;
 mod deposits_audit;
+mod deposits_interfaces;
 mod deposits_operator;
 pub mod genesis;
 mod genesis_recover;

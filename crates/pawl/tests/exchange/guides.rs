@@ -43,6 +43,7 @@ fn run_script(commands: &str) {
         .env("PATH", format!("{binary_directory}:{}", std::env::var("PATH").unwrap()))
         .env("BASE_PORT", ports.base_port.to_string())
         .env("GUIDE_DIRECTORY", Path::new(REPOSITORY).join("docs"))
+        .env("PAWL_SOURCE", REPOSITORY)
         .env("XDG_DATA_HOME", directory.path())
         .env_remove("PAWL_DATABASE")
         .current_dir(&directory)
@@ -99,6 +100,24 @@ fn run_litecoin_guide(script: &str, name: &str) {
 #[ignore = "needs litecoind, python3, curl and jq"]
 fn the_profile_guide_credits_a_deposit_on_a_fork() {
     run_litecoin_guide(include_str!("profile_guide.sh"), "profiles.md");
+}
+
+fn run_integration_guide(prefix: &str) {
+    let commands = read_blocks("integration.md").concat();
+    run_script(&format!("{prefix}\n{commands}{}", include_str!("integration_guide.sh")));
+}
+
+#[test]
+#[ignore = "needs litecoind, curl, jq, openssl and python3"]
+fn the_integration_guide_pushes_each_credit_of_a_descriptor_on_sqlite() {
+    run_integration_guide("");
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL, litecoind, curl, jq, openssl and python3"]
+fn the_integration_guide_pushes_each_credit_of_a_descriptor_on_postgres() {
+    let database = pawl_fixtures::TestDatabase::create_postgres();
+    run_integration_guide(&format!("export PAWL_DATABASE='{}'", database.location));
 }
 
 #[test]

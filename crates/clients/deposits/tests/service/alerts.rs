@@ -69,6 +69,8 @@ const SERVICE_CASES: &[Case] = &[
     ("PawlDepositsBackfillStalled", 1800, &["pawl_deposits_rescan_checkpoints 5x60", "pawl_deposits_unavailable_checkpoints 0x60"]),
     ("", 1800, &["pawl_deposits_rescan_checkpoints 900-5x60", "pawl_deposits_unavailable_checkpoints 0x60"]),
     ("PawlDepositsInvalidFile", 60, &["pawl_deposits_invalid_address_files 1x2"]),
+    ("PawlWebhookBehind", 360, &["pawl_deposits_webhook_lag_seconds 0+30x12"]),
+    ("", 360, &["pawl_deposits_webhook_lag_seconds 0+30x8 0x4"]),
 ];
 
 fn assert_case(job: &str, case @ (alert, seconds, series): &Case) {

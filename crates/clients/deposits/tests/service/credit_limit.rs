@@ -37,13 +37,13 @@ struct PublicChain {
 }
 
 #[derive(Debug)]
-struct MockStockNode {
+pub struct MockStockNode {
     heights: HashMap<Hash, u64>,
     chain: Mutex<PublicChain>,
 }
 
 impl MockStockNode {
-    fn new(chain: &TestChain) -> Arc<Self> {
+    pub fn new(chain: &TestChain) -> Arc<Self> {
         let heights = chain.headers.iter().map(|it| (it.compute_hash(), it.height)).collect();
         Arc::new(Self { heights, chain: Mutex::default() })
     }

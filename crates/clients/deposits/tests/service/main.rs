@@ -4,17 +4,21 @@ mod alerts;
 mod comparison;
 mod credit_limit;
 mod credits;
+mod descriptors;
 mod export;
+mod http_api;
 mod migration;
 mod min_delay;
 mod model;
 mod monitoring;
 mod pending;
 mod postgres_sessions;
+mod push;
 mod reconciliation;
 mod recovery;
 mod registration;
 mod roles;
+mod wallet_exports;
 
 use std::{fmt::Debug, fs, sync::mpsc, thread};
 

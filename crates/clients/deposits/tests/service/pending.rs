@@ -23,7 +23,7 @@ test_on_each_database!(
 const WAIT_MS: u64 = 600_000;
 
 #[track_caller]
-fn wait_until(mut is_true: impl FnMut() -> bool) {
+pub fn wait_until(mut is_true: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !is_true() {
         assert!(Instant::now() < deadline, "timeout");

@@ -1,0 +1,146 @@
+//! The pages of transfers that the HTTP API and the webhook deliver.
+
+use anyhow::Result;
+use pawl_certificate::{Address, Hash};
+use schemars::JsonSchema;
+use serde::Serialize;
+
+use crate::{
+    Role,
+    database::CREDITS_TABLE,
+    registry::{load_entries, load_texts},
+    schema::format_held_query,
+    store::{Store, parse_address, parse_key},
+};
+
+/// A row of `pawl_credits` or `pawl_held_transfers`.
+#[derive(Serialize, JsonSchema)]
+pub(crate) struct Transfer {
+    /// Grows in commit order, with gaps. It is below 2^53. A restore of the database can change it.
+    pub id: i64,
+    /// `transaction_hash:output_index`, which identifies the transfer for good. Book each key once.
+    key: String,
+    transaction_hash: Hash,
+    output_index: u32,
+    /// A decimal number in the chain's smallest unit.
+    amount: String,
+    recipient: Address,
+    /// The recipient in Base58 or Bech32, if it was registered so.
+    address: Option<String>,
+    /// The label of the recipient, or else of its descriptor, at the time of the transfer's row.
+    label: Option<String>,
+    /// The index of the recipient in its descriptor.
+    derivation_index: Option<u32>,
+    sender: Address,
+    /// On the built-in chain, the sender chooses it.
+    memo: String,
+    checkpoint_height: u64,
+    receipt_index: u32,
+    /// The block that has the transaction. On the built-in chain, the checkpoint's pivot block.
+    block_height: Option<u64>,
+    block_hash: Option<Hash>,
+    /// The time that the checkpoint certifies, in RFC 3339.
+    certified_at: Option<String>,
+}
+
+#[derive(Serialize, JsonSchema)]
+pub(crate) struct CreditPage {
+    pub credits: Vec<Transfer>,
+    /// The `after_id` of the next page. Store it in the transaction that books these credits.
+    pub last_id: i64,
+    /// Whether later rows exist already.
+    pub has_more: bool,
+}
+
+#[derive(Serialize, JsonSchema)]
+pub(crate) struct HeldTransferPage {
+    held_transfers: Vec<Transfer>,
+    /// The `after_id` of the next page.
+    last_id: i64,
+    has_more: bool,
+}
+
+/// Returns up to `limit` rows of `source` that meet `condition` and follow `after_id`, the last one's id, and
+/// whether more follow.
+fn load_rows(
+    store: &mut Store,
+    source: &str,
+    condition: &str,
+    after_id: i64,
+    limit: usize,
+) -> Result<(Vec<Transfer>, i64, bool)> {
+    let (memo, time) = store.call_database(|it| {
+        (it.format_hex_expression("memo"), it.format_time_expression("certified_at"))
+    });
+    let query = format!(
+        "SELECT CAST(id AS text) AS id_text, transaction_hash, CAST(output_index AS text), CAST(amount AS text),
+             recipient, coalesce(label, ''), coalesce(CAST(derivation_index AS text), ''), sender, {memo},
+             CAST(checkpoint_height AS text), CAST(receipt_index AS text), coalesce({time}, ''),
+             coalesce(CAST(block_height AS text), ''), coalesce(block_hash, '')
+         FROM {source} WHERE id > {after_id} {condition} ORDER BY id LIMIT {}",
+        limit + 1
+    );
+    let parse_row = |row: &Vec<String>| {
+        let (transaction_hash, output_index) = parse_key(&row[1], &row[2])?;
+        let get_text = |index: usize| Some(row[index].clone()).filter(|it| !it.is_empty());
+        Ok(Transfer {
+            id: row[0].parse()?,
+            key: format!("{transaction_hash}:{output_index}"),
+            transaction_hash,
+            output_index,
+            amount: row[3].clone(),
+            recipient: parse_address(&row[4])?,
+            address: None,
+            label: get_text(5),
+            derivation_index: row[6].parse().ok(),
+            sender: parse_address(&row[7])?,
+            memo: String::from_utf8_lossy(&const_hex::decode(&row[8])?).into(),
+            checkpoint_height: row[9].parse()?,
+            receipt_index: row[10].parse()?,
+            block_height: row[12].parse().ok(),
+            block_hash: row[13].parse().ok(),
+            certified_at: get_text(11),
+        })
+    };
+    let rows = store.query_rows(&query, &[])?;
+    let mut transfers = rows.iter().take(limit).map(parse_row).collect::<Result<Vec<_>>>()?;
+    let texts = load_texts(store, transfers.iter().map(|it| it.recipient))?;
+    for transfer in &mut transfers {
+        transfer.address = texts.get(&transfer.recipient).cloned();
+    }
+    let last_id = transfers.last().map_or(after_id, |it| it.id);
+    Ok((transfers, last_id, rows.len() > limit))
+}
+
+/// Returns the credits after `after_id`, of `recipient` or of all. Omits those that must not be booked: the
+/// ones that a recovery has lost, and the ones whose recipient is no longer a deposit address.
+pub(crate) fn load_credit_page(
+    store: &mut Store,
+    recipient: Option<Address>,
+    after_id: i64,
+    limit: usize,
+) -> Result<CreditPage> {
+    let condition = recipient.map(|it| format!("AND recipient = '{it}'")).unwrap_or_default();
+    store.run_transaction(false, |store| {
+        let state = store.load_state()?;
+        let (mut credits, last_id, has_more) =
+            load_rows(store, CREDITS_TABLE, &condition, after_id, limit)?;
+        let entries = load_entries(store, &state, credits.iter().map(|it| it.recipient))?;
+        credits.retain(|credit| {
+            !state.lost_credit_ids.contains(&credit.id)
+                && entries.get(&credit.recipient).is_none_or(|it| it.role == Role::Deposit)
+        });
+        Ok(CreditPage { credits, last_id, has_more })
+    })
+}
+
+pub(crate) fn load_held_page(
+    store: &mut Store,
+    after_id: i64,
+    limit: usize,
+) -> Result<HeldTransferPage> {
+    let source = format!("({}) AS held", format_held_query());
+    let (held_transfers, last_id, has_more) =
+        store.run_transaction(false, |store| load_rows(store, &source, "", after_id, limit))?;
+    Ok(HeldTransferPage { held_transfers, last_id, has_more })
+}

@@ -1,0 +1,237 @@
+//! How far each descriptor of a database is registered. The state has this, so instances share it, and a
+//! restore moves it back together with the cursor.
+//!
+//! An index is *used* once a transfer pays it, or the exchange registers its address. Invariant: a checkpoint
+//! is scanned only while each descriptor is registered for its lookahead beyond every index that is used up to
+//! and including that checkpoint. Otherwise the checkpoint is scanned again once that holds.
+
+use anyhow::{Context, Result, ensure};
+use pawl_bitcoin_types::Network;
+use pawl_certificate::Address;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Role, WalletDescriptor,
+    descriptor::INDEX_COUNT,
+    position::Position,
+    registry::{Derivation, REGISTRATION_CHUNK_SIZE, check_label, load_entries},
+    state::State,
+    store::Store,
+};
+
+/// Every transaction stores the descriptors again.
+const MAX_DESCRIPTOR_COUNT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DescriptorRecord {
+    pub id: i64,
+    pub text: String,
+    /// The network in whose format the addresses are stored.
+    pub network_name: String,
+    pub role: Role,
+    /// The role that `set-role` has replaced, until every address has the new one.
+    pub previous_role: Option<Role>,
+    pub label: Option<String>,
+    pub lookahead: u32,
+    /// One more than the greatest used index.
+    pub used_count: u32,
+    /// The number of addresses to register even if none is used.
+    pub min_count: u32,
+    /// Every index below it is registered.
+    pub registered_count: u32,
+    /// The end of the following indexes that are being registered, and the number of those that are done.
+    pub progress: Option<(u32, usize)>,
+    /// The checkpoints from here on become unscanned once no address is missing.
+    pub rescan_position: Option<Position>,
+}
+
+impl DescriptorRecord {
+    pub fn get_required_count(&self) -> u32 {
+        self.used_count.saturating_add(self.lookahead).max(self.min_count).min(INDEX_COUNT)
+    }
+
+    pub fn count_missing_addresses(&self) -> u32 {
+        self.get_required_count().saturating_sub(self.registered_count)
+    }
+
+    /// Returns whether one transaction registers all missing addresses.
+    pub fn is_nearly_complete(&self) -> bool {
+        self.count_missing_addresses() as usize <= REGISTRATION_CHUNK_SIZE
+    }
+
+    fn request_rescan(&mut self, position: Position) {
+        self.rescan_position = Some(self.rescan_position.map_or(position, |it| it.min(position)));
+    }
+
+    /// Has every address registered again.
+    pub fn restart_registration(&mut self) {
+        (self.min_count, self.registered_count, self.progress) =
+            (self.get_required_count(), 0, None);
+    }
+
+    /// Returns whether this record has all addresses that `descriptor` asks for.
+    fn covers_descriptor(&self, descriptor: &WalletDescriptor) -> bool {
+        self.id == descriptor.id
+            && self.role == descriptor.role
+            && self.lookahead >= descriptor.lookahead
+            && self.used_count >= descriptor.used_count
+            && self.min_count >= descriptor.min_count
+    }
+}
+
+impl State {
+    pub fn find_descriptor(&mut self, id: i64) -> Option<&mut DescriptorRecord> {
+        self.descriptors.iter_mut().find(|it| it.id == id)
+    }
+
+    /// Returns false if a restore has undone [`Self::add_descriptor`] for one of `descriptors`.
+    pub fn has_descriptors(&self, descriptors: &[WalletDescriptor]) -> bool {
+        descriptors
+            .iter()
+            .all(|it| self.descriptors.iter().any(|record| record.covers_descriptor(it)))
+    }
+
+    pub fn count_missing_addresses(&self) -> u64 {
+        self.descriptors.iter().map(|it| u64::from(it.count_missing_addresses())).sum()
+    }
+
+    /// Stores `descriptor`, or widens its record. The checkpoints from `start` are scanned for new addresses.
+    pub fn add_descriptor(
+        &mut self,
+        descriptor: &WalletDescriptor,
+        network: Network,
+        start: Position,
+    ) -> Result<()> {
+        let WalletDescriptor { id, role, lookahead, used_count, min_count, .. } = *descriptor;
+        descriptor.descriptor.check_network(network)?;
+        ensure!(lookahead > 0, "the lookahead is 0, expected at least 1");
+        if self.find_descriptor(id).is_none() {
+            ensure!(
+                self.descriptors.len() < MAX_DESCRIPTOR_COUNT,
+                "a database has at most {MAX_DESCRIPTOR_COUNT} descriptors"
+            );
+            self.descriptors.push(DescriptorRecord {
+                id,
+                text: descriptor.descriptor.format_text(),
+                network_name: network.to_string(),
+                role,
+                previous_role: None,
+                label: None,
+                lookahead: 0,
+                used_count: 0,
+                min_count: 0,
+                registered_count: 0,
+                progress: None,
+                rescan_position: None,
+            });
+        }
+        let record = self.find_descriptor(id).expect("it is stored");
+        ensure!(
+            record.role == role,
+            "the descriptor whose first address is {} has the role {}, expected {role}; only \
+             `pawl deposits set-role` changes it",
+            descriptor.derive_address(0, network),
+            record.role
+        );
+        // A wallet that has merely issued more of the registered addresses needs no scan.
+        if lookahead > record.lookahead || used_count.max(min_count) > record.get_required_count() {
+            record.request_rescan(start);
+        }
+        record.label =
+            descriptor.label.as_deref().map(check_label).transpose()?.or(record.label.take());
+        record.lookahead = record.lookahead.max(lookahead);
+        record.used_count = record.used_count.max(used_count);
+        record.min_count = record.min_count.max(min_count);
+        self.apply_complete_descriptors();
+        Ok(())
+    }
+
+    /// Has each address of the descriptor `id` registered again with `role`, unless it has a role of its own.
+    pub fn set_descriptor_role(&mut self, id: i64, role: Role) -> Result<()> {
+        let record =
+            self.find_descriptor(id).context("the database does not have the descriptor")?;
+        if record.role != role {
+            ensure!(
+                record.previous_role.is_none(),
+                "the service has yet to apply the descriptor's last change of role"
+            );
+            (record.previous_role, record.role) = (Some(record.role), role);
+            record.restart_registration();
+            record.request_rescan(Position::MIN);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the index of `derivation` is above all that were used.
+    pub fn mark_used(&mut self, derivation: Derivation) -> bool {
+        let record = self.find_descriptor(derivation.descriptor_id);
+        let record = record.filter(|it| it.used_count <= derivation.index);
+        record.map(|it| it.used_count = derivation.index + 1).is_some()
+    }
+
+    /// Records that the exchange has registered the addresses of `derivations` from `start`. They may have been
+    /// paid while they were beyond the lookahead.
+    pub fn mark_registered(&mut self, derivations: Vec<Derivation>, start: Position) {
+        if !derivations.is_empty() {
+            self.add_unscanned_for_registry(start);
+        }
+        for derivation in derivations {
+            self.mark_used(derivation);
+        }
+    }
+
+    /// Does what was deferred until a descriptor lacks no address.
+    pub fn apply_complete_descriptors(&mut self) {
+        let mut start = Position::MAX;
+        for record in self.descriptors.iter_mut().filter(|it| it.count_missing_addresses() == 0) {
+            start = start.min(record.rescan_position.take().unwrap_or(start));
+            record.previous_role = None;
+            self.has_own_addresses |= record.role == Role::Own;
+        }
+        self.add_unscanned_for_registry(start);
+    }
+
+    /// Has the descriptors registered again after `pawl_address_changes` has lost rows.
+    pub fn restart_descriptors(&mut self) {
+        for record in &mut self.descriptors {
+            record.restart_registration();
+            record.request_rescan(Position::MIN);
+        }
+    }
+}
+
+/// Marks the indexes of `recipients` as used, and returns whether the checkpoints from `start` that pay them
+/// may be scanned in this transaction. `descriptors` are those of this instance's options.
+///
+/// New checkpoints do not wait for a bulk registration of deposit addresses, which can take minutes.
+pub(crate) fn admit_recipients(
+    store: &mut Store,
+    state: &mut State,
+    descriptors: &[WalletDescriptor],
+    (start, is_backfill): (Position, bool),
+    recipients: impl IntoIterator<Item = Address>,
+) -> Result<bool> {
+    if state.descriptors.is_empty() {
+        return Ok(true);
+    }
+    let mut is_extended = false;
+    for entry in load_entries(store, state, recipients)?.into_values() {
+        is_extended |= entry.derivation.is_some_and(|it| state.mark_used(it));
+    }
+    // Later checkpoints were scanned without the new addresses.
+    if is_extended {
+        state.add_unscanned_for_registry(start);
+    }
+    let should_wait_for_all = is_backfill || state.is_unused();
+    for record in state.descriptors.iter_mut().filter(|it| it.count_missing_addresses() > 0) {
+        if should_wait_for_all
+            || record.is_nearly_complete()
+            || record.previous_role.is_some()
+            || (record.role == Role::Own && descriptors.iter().any(|it| it.id == record.id))
+        {
+            return Ok(false);
+        }
+        record.request_rescan(start);
+    }
+    Ok(true)
+}

@@ -1,0 +1,95 @@
+//! The row of `pawl_webhooks` that has a receiver's position.
+//!
+//! Invariant: `last_credit_id` passes a credit only after the receiver has acknowledged it, or by the
+//! operator's command. A claim keeps instances from sending the same page, and needs no common clock.
+//! No statement here takes PostgreSQL's crediting lock.
+
+use anyhow::Result;
+use pawl_certificate::hash_value;
+use pawl_client::SecretUrl;
+use postgres::error::SqlState;
+
+use crate::{Operator, store::Store};
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct WebhookCursor {
+    pub last_credit_id: i64,
+    /// Unique for each delivery, and empty while none is in progress.
+    pub claim: String,
+}
+
+/// Returns the `id` of the row of `url`. The URL itself may have a secret.
+pub(crate) fn compute_webhook_id(url: &SecretUrl) -> String {
+    hash_value("pawl/webhook", &url.expose_secret()).to_string()
+}
+
+/// Returns the cursor of the webhook `id`, which starts before the first credit, and the id of the next credit.
+pub(crate) fn load_cursor(store: &mut Store, id: &str) -> Result<(WebhookCursor, Option<i64>)> {
+    let query = "
+        SELECT CAST(last_credit_id AS text), claim,
+            coalesce(CAST((SELECT min(id) FROM pawl_credits WHERE id > last_credit_id) AS text), '')
+        FROM pawl_webhooks WHERE id = $1";
+    loop {
+        if let Some(row) =
+            store.run_transaction(false, |store| store.query_rows(query, &[id]))?.pop()
+        {
+            let cursor = WebhookCursor { last_credit_id: row[0].parse()?, claim: row[1].clone() };
+            return Ok((cursor, row[2].parse().ok()));
+        }
+        change_rows(
+            store,
+            "INSERT INTO pawl_webhooks VALUES ($1, 0, '') ON CONFLICT DO NOTHING RETURNING id",
+            &[id],
+        )?;
+    }
+}
+
+/// Commits `statement`, and returns whether it has returned a row. A concurrent change counts as none.
+fn change_rows(store: &mut Store, statement: &str, parameters: &[&str]) -> Result<bool> {
+    let is_concurrent = |error: &anyhow::Error| {
+        error.downcast_ref().and_then(postgres::Error::code)
+            == Some(&SqlState::T_R_SERIALIZATION_FAILURE)
+    };
+    match store.run_transaction(false, |store| store.query_rows(statement, parameters)) {
+        Err(error) if is_concurrent(&error) => Ok(false),
+        result => Ok(!result?.is_empty()),
+    }
+}
+
+/// Stores `new` if the row still is `old`, and returns whether it did.
+pub(crate) fn replace_cursor(
+    store: &mut Store,
+    id: &str,
+    old: &WebhookCursor,
+    new: &WebhookCursor,
+) -> Result<bool> {
+    let statement = format!(
+        "UPDATE pawl_webhooks SET last_credit_id = {}, claim = $1
+         WHERE id = $2 AND claim = $3 AND last_credit_id = {} RETURNING id",
+        new.last_credit_id, old.last_credit_id
+    );
+    change_rows(store, &statement, &[&new.claim, id, &old.claim])
+}
+
+impl Operator {
+    /// Makes the webhook `url` continue with the credits after `after_id`. A delivery in progress cannot undo it.
+    pub fn replay_webhook(&mut self, url: &SecretUrl, after_id: i64) -> Result<()> {
+        let statement = format!(
+            "INSERT INTO pawl_webhooks VALUES ($1, {after_id}, '')
+             ON CONFLICT (id) DO UPDATE SET last_credit_id = {after_id}, claim = ''"
+        );
+        let id = compute_webhook_id(url);
+        let replace = |store: &mut Store, state: &mut crate::state::State| {
+            // A greater id would also skip credits that do not exist yet.
+            let last_id = state.credits.last_id;
+            anyhow::ensure!(
+                (0..=last_id).contains(&after_id),
+                crate::failure::Refusal::Invalid(format!(
+                    "after_id is {after_id}, expected 0 to the id of the last credit, {last_id}"
+                ))
+            );
+            store.query_rows(&statement, &[&id])
+        };
+        self.store.update_state(replace).map(drop)
+    }
+}

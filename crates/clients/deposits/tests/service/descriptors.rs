@@ -1,0 +1,352 @@
+//! No payment within the lookahead is missed, and no coin of the wallet's own is credited.
+
+use std::{collections::BTreeSet, thread};
+
+use pawl_bitcoin_types::map_script;
+use pawl_certificate::{Amount, hash_value};
+use pawl_deposits::{WalletDescriptor, read_descriptors};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    wallet_exports::{create_key, create_p2wpkh, derive_key},
+    *,
+};
+
+test_on_each_database!(
+    edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond,
+    registered_or_listed_address_counts_as_used,
+    late_payment_of_an_earlier_checkpoint_has_the_later_ones_scanned_again,
+    credit_limit_counts_the_payments_beyond_the_first_lookahead,
+    bulk_registration_resumes_and_does_not_hold_new_checkpoints,
+    only_set_role_changes_the_role_of_a_descriptor,
+    lost_rows_of_derived_addresses_are_registered_again,
+    unused_descriptor_needs_no_backfill,
+);
+
+pub const CUSTOMER: Address = Address([9; 32]);
+
+pub fn derive_address(branch: u32, index: u32) -> Address {
+    map_script(&create_p2wpkh(derive_key(create_key(1), branch, index)))
+}
+
+/// The amount is the recipient's index, and the memo distinguishes equal payments.
+pub fn create_payment(sender: Address, branch: u32, index: u32, memo: impl ToString) -> Receipt {
+    let (recipient, memo) = (derive_address(branch, index), memo.to_string());
+    let transaction_hash = hash_value("test/payment", &(sender, recipient, &memo));
+    Receipt {
+        transaction_hash,
+        sender,
+        recipient,
+        amount: Amount(index.into()),
+        memo,
+        output_index: Some(0),
+        ..create_receipt(0)
+    }
+}
+
+pub fn create_setup(checkpoints: impl IntoIterator<Item = Vec<Receipt>>) -> Setup {
+    let mut chain = TestChain::new("descriptors", SKEWED_STAKES, 3);
+    checkpoints.into_iter().for_each(|receipts| chain.append_checkpoint(receipts));
+    let setup = Setup::new(chain);
+    setup.node.set_network("litecoin-regtest");
+    setup
+}
+
+/// Each checkpoint has a customer's payments to these indexes of the receiving path.
+pub fn create_deposits(checkpoints: &[&[u32]]) -> Setup {
+    let create_receipts = |(height, indexes): (u64, &&[u32])| {
+        Vec::from_iter(indexes.iter().map(|index| create_payment(CUSTOMER, 0, *index, height)))
+    };
+    create_setup((1..).zip(checkpoints).map(create_receipts))
+}
+
+/// Returns the receiving and the change descriptor.
+fn create_wallet(lookahead: u32) -> Vec<WalletDescriptor> {
+    let mut wallet =
+        read_descriptors(&format!("main=wpkh({}/<0;1>/*)", create_key(1)), Role::Deposit).unwrap();
+    (wallet[0].lookahead, wallet[1].lookahead) = (lookahead, lookahead.min(3));
+    wallet
+}
+
+pub fn create_config(
+    setup: &Setup,
+    database: &TestDatabase,
+    height: u64,
+    lookahead: u32,
+) -> ServiceConfig {
+    let descriptors = create_wallet(lookahead);
+    ServiceConfig {
+        address_file: None,
+        own_address_file: None,
+        descriptors,
+        ..setup.create_config(database, height)
+    }
+}
+
+fn run_config(config: ServiceConfig) -> Result<Vec<u64>> {
+    let mut indexes = Vec::from_iter(run_with(config, |_| {})?.iter().map(|it| it.amount.0));
+    indexes.sort_unstable();
+    Ok(indexes)
+}
+
+/// Returns the indexes of the new credits.
+fn run_wallet(setup: &Setup, database: &TestDatabase, height: u64, lookahead: u32) -> Vec<u64> {
+    run_config(create_config(setup, database, height, lookahead)).unwrap()
+}
+
+fn edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond(
+    database: TestDatabase,
+) {
+    let setup = create_deposits(&[&[14, 9, 4, 20], &[19], &[27], &[40]]);
+    assert_eq!(run_wallet(&setup, &database, 1, 5), [4, 9, 14]);
+    assert_eq!(run_wallet(&setup, &database, 4, 5), [19]);
+    let rescan = Some(RescanRequest::Complete);
+    assert_eq!(
+        run_config(ServiceConfig { rescan, ..create_config(&setup, &database, 4, 5) }).unwrap(),
+        [20]
+    );
+    assert_eq!(run_wallet(&setup, &database, 4, 13), [27, 40]);
+    let query = "SELECT label, CAST(count(*) AS text) FROM pawl_credits JOIN pawl_addresses USING (recipient)
+        WHERE CAST(derivation_index AS text) = CAST(amount AS text) AND address LIKE 'rltc1q%' GROUP BY label";
+    assert_eq!(database.query_rows(query), [["main", "7"]]);
+}
+
+fn registered_or_listed_address_counts_as_used(database: TestDatabase) {
+    let setup = create_deposits(&[&[8], &[4], &[13], &[18, 23]]);
+    assert_eq!(run_wallet(&setup, &database, 1, 5), [0; 0]);
+    assert_eq!(run_wallet(&setup, &database, 2, 5), [4]);
+    let (address, label) = (derive_address(0, 8), "a \\N 'customer' é");
+    let register_label = |label: &str| {
+        let labels = vec![(address, label.into())];
+        open_operator(&database).register_labeled_addresses(
+            vec![(address, None)],
+            labels,
+            Role::Deposit,
+            RegistrationStart::Earliest,
+        )
+    };
+    register_label(label).unwrap();
+    assert_error(register_label("another customer"), "already has the label");
+    write_addresses(&setup.address_file, [derive_address(0, 18)]);
+    let address_file = Some(setup.address_file.path().into());
+    assert_eq!(
+        run_config(ServiceConfig { address_file, ..create_config(&setup, &database, 4, 5) })
+            .unwrap(),
+        [8, 13, 18, 23]
+    );
+    assert_eq!(
+        database.query_rows("SELECT label FROM pawl_credits WHERE derivation_index = 8"),
+        [[label]]
+    );
+}
+
+/// Checkpoint 5 has extended the registry before checkpoint 3 shows that index 7 was within the lookahead.
+fn late_payment_of_an_earlier_checkpoint_has_the_later_ones_scanned_again(database: TestDatabase) {
+    let setup = create_deposits(&[&[], &[], &[3], &[7], &[4]]);
+    let run_from = |start_height, height| {
+        run_config(ServiceConfig {
+            start_height: Some(start_height),
+            ..create_config(&setup, &database, height, 5)
+        })
+        .unwrap()
+    };
+    assert_eq!([run_from(4, 4), run_from(4, 5), run_from(1, 5)], [vec![], vec![4], vec![3, 7]]);
+}
+
+fn credit_limit_counts_the_payments_beyond_the_first_lookahead(database: TestDatabase) {
+    let setup = create_deposits(&[&[9, 4]]);
+    let config = ServiceConfig {
+        max_unconfirmed_amount: Some(MaxUnconfirmedAmount::Amount(100)),
+        min_confirmation_count: Some(6),
+        stock_node: Some(crate::credit_limit::MockStockNode::new(&setup.chain)),
+        ..create_config(&setup, &database, 1, 5)
+    };
+    assert_eq!(run_config(config).unwrap(), [4, 9]);
+    assert_eq!(read_state(&database)["credit_limit"]["limited"]["entries"][0]["amount"], 13);
+}
+
+fn bulk_registration_resumes_and_does_not_hold_new_checkpoints(database: TestDatabase) {
+    let setup = create_deposits(&[&[0], &[1, 20_001], &[]]);
+    assert_eq!(run_wallet(&setup, &database, 1, 5), [0]);
+    let count_registered = || read_state(&database)["descriptors"][0]["registered_count"].clone();
+    let stop_at_credit = move |credits: &[pawl_deposits::Credit]| match credits {
+        [] => Ok(()),
+        _ => Err(anyhow::anyhow!("stopped")),
+    };
+    assert_error(
+        run_service(create_config(&setup, &database, 2, 20_000), stop_at_credit),
+        "stopped",
+    );
+    assert_eq!((database.read_credits().len(), count_registered()), (2, 6.into()));
+    // Neither instance has the descriptors in its options.
+    let config =
+        ServiceConfig { descriptors: Vec::new(), ..create_config(&setup, &database, 3, 1) };
+    let instances =
+        [config.clone(), config].map(|config| thread::spawn(|| run_config(config).unwrap()));
+    assert_eq!(instances.map(|it| it.join().unwrap()).concat(), [20_001]);
+    assert_eq!(count_registered(), 40_002);
+    assert_eq!(
+        database.query_rows("SELECT CAST(count(*) AS text) FROM pawl_address_changes"),
+        [["40005"]]
+    );
+}
+
+fn only_set_role_changes_the_role_of_a_descriptor(database: TestDatabase) {
+    let setup = create_deposits(&[&[4, 9], &[14]]);
+    let own_wallet =
+        read_descriptors(&format!("wpkh([d34db33f/84h]{}/<0;1>/*)", create_key(1)), Role::Own)
+            .unwrap();
+    let own_config = |height| ServiceConfig {
+        descriptors: own_wallet.clone(),
+        ..create_config(&setup, &database, height, 5)
+    };
+    assert_eq!(run_wallet(&setup, &database, 1, 5), [4, 9]);
+    assert_error(run_config(own_config(2)), "has the role deposit, expected own");
+    open_operator(&database).set_descriptor_roles(&own_wallet).unwrap();
+    assert_eq!(run_config(own_config(2)).unwrap(), [0; 0]);
+    assert_eq!(database.read_transfers("pawl_invalid_credits").len(), 2);
+    open_operator(&database).set_descriptor_roles(&create_wallet(5)).unwrap();
+    assert_eq!(run_wallet(&setup, &database, 2, 5), [0; 0]);
+    assert_eq!(database.read_transfers("pawl_invalid_credits"), []);
+    assert_eq!(database.read_transfers("pawl_held_transfers").len(), 1);
+}
+
+fn lost_rows_of_derived_addresses_are_registered_again(database: TestDatabase) {
+    let setup = create_deposits(&[&[4], &[2]]);
+    run_wallet(&setup, &database, 1, 5);
+    database.execute_sql("DELETE FROM pawl_address_changes WHERE derivation_index = 2");
+    assert_eq!(run_wallet(&setup, &database, 2, 5), [2]);
+}
+
+fn unused_descriptor_needs_no_backfill(database: TestDatabase) {
+    let setup = create_deposits(&[&[], &[], &[], &[4, 9]]);
+    setup.run_until(&database, 3).unwrap();
+    setup.node.set_first_retained_height(3);
+    let start =
+        open_operator(&database).register_descriptors(&create_wallet(5), RegistrationStart::Unused);
+    assert_eq!(start.unwrap().height, 4);
+    assert_eq!(run_wallet(&setup, &database, 4, 5), [4, 9]);
+}
+
+#[test]
+fn descriptor_of_another_network_or_without_change_is_refused() {
+    let setup = create_deposits(&[&[0]]);
+    let run_on_new_database = |descriptor_count| {
+        let database = TestDatabase::create_sqlite();
+        let mut config = create_config(&setup, &database, 1, 5);
+        config.descriptors.truncate(descriptor_count);
+        run_config(config)
+    };
+    assert_error(run_on_new_database(1), "--own-descriptor");
+    setup.node.set_network("litecoin");
+    assert_error(run_on_new_database(2), "litecoin expects an xpub");
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    assert_error(run_config(create_config(&setup, &database, 1, 5)), "the built-in chain");
+}
+
+#[test]
+fn export_with_a_next_index_covers_the_issued_addresses() {
+    let (setup, database) = (create_deposits(&[&[704]]), TestDatabase::create_sqlite());
+    assert_eq!(run_wallet(&setup, &database, 1, 5), [0; 0]);
+    let export =
+        serde_json::json!({"desc": format!("wpkh({}/0/*)", create_key(1)), "next_index": 700});
+    fs::write(&setup.address_file, export.to_string()).unwrap();
+    let mut descriptors =
+        read_descriptors(setup.address_file.path().to_str().unwrap(), Role::Deposit).unwrap();
+    descriptors[0].lookahead = 5;
+    assert_eq!(
+        run_config(ServiceConfig { descriptors, ..create_config(&setup, &database, 1, 5) })
+            .unwrap(),
+        [704]
+    );
+}
+
+const MODEL_HEIGHT: u64 = 18;
+const MAX_LOOKAHEAD: u32 = 5;
+
+/// Customers pay near, at and beyond the edge. The wallet spends each new change output at once, to a deposit address.
+fn create_random_checkpoints(random: &mut ChaCha8Rng) -> Vec<Vec<Receipt>> {
+    let (mut used_count, mut change_count) = (0, 0);
+    let create_receipts = |height| {
+        let mut receipts = Vec::new();
+        for number in 0..random.random_range(0..5) {
+            let (memo, offset) =
+                (format!("{height}-{number}"), random.random_range(0..MAX_LOOKAHEAD + 3));
+            receipts.push(create_payment(CUSTOMER, 0, used_count + offset, &memo));
+            used_count += if offset < MAX_LOOKAHEAD { offset + 1 } else { 0 };
+            if random.random_bool(0.5) {
+                change_count += random.random_range(1..=3);
+                receipts.push(create_payment(CUSTOMER, 1, change_count - 1, &memo));
+                receipts.push(create_payment(derive_address(1, change_count - 1), 0, 0, &memo));
+            }
+        }
+        receipts.shuffle(random);
+        receipts
+    };
+    Vec::from_iter((1..=MODEL_HEIGHT).map(create_receipts))
+}
+
+/// Returns the customers' deposits, and those of them that are within the lookahead at their checkpoint.
+fn list_deposits(checkpoints: &[Vec<Receipt>]) -> [BTreeSet<TransferKey>; 2] {
+    let (mut all, mut required, mut used_count) = (BTreeSet::new(), BTreeSet::new(), 0);
+    for receipts in checkpoints {
+        let is_deposit = |it: &&Receipt| it.recipient == derive_address(0, it.amount.0 as u32);
+        let mut receipts = Vec::from_iter(receipts.iter().filter(is_deposit));
+        receipts.sort_by_key(|it| it.amount);
+        for receipt in receipts {
+            let key = Some(get_transfer_key(receipt)).filter(|_| receipt.sender == CUSTOMER);
+            all.extend(key);
+            if receipt.amount.0 < used_count + u64::from(MAX_LOOKAHEAD) {
+                required.extend(key);
+                used_count = used_count.max(receipt.amount.0 + 1);
+            }
+        }
+    }
+    [all, required]
+}
+
+/// Two instances run with random lookaheads, with and without the receiving descriptor, and through restores.
+fn run_model(seed: u64, database: TestDatabase) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let checkpoints = create_random_checkpoints(&mut random);
+    let (setup, mut height, mut backup_count) = (create_setup(checkpoints.clone()), 0, 0);
+    while height < MODEL_HEIGHT {
+        height = MODEL_HEIGHT.min(height + random.random_range(1..6));
+        let instances = [(); 2].map(|()| {
+            let lookahead = if height == MODEL_HEIGHT {
+                MAX_LOOKAHEAD
+            } else {
+                random.random_range(3..=MAX_LOOKAHEAD)
+            };
+            let mut config = create_config(&setup, &database, height, lookahead);
+            config
+                .descriptors
+                .drain(..usize::from(height < MODEL_HEIGHT && random.random_bool(0.5)));
+            thread::spawn(|| run_config(config).unwrap())
+        });
+        instances.into_iter().for_each(|it| drop(it.join().unwrap()));
+        if backup_count > 0 && height < MODEL_HEIGHT && random.random_bool(0.3) {
+            restore_backup(&database, random.random_range(0..backup_count));
+        }
+        create_backup(&database, backup_count);
+        backup_count += 1;
+    }
+    let credited = BTreeSet::from_iter(database.read_credits().iter().map(get_transfer_key));
+    let [all, required] = list_deposits(&checkpoints);
+    assert!(credited.is_subset(&all), "seed {seed} has credited an own coin");
+    assert!(required.is_subset(&credited), "seed {seed} has missed a deposit");
+}
+
+#[test]
+fn model_on_sqlite() {
+    let seed_count = std::env::var("PAWL_SEED_COUNT").map_or(12, |it| it.parse().unwrap());
+    (0..seed_count).for_each(|seed| run_model(seed, TestDatabase::create_sqlite()));
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn model_on_postgres() {
+    (100..104).for_each(|seed| run_model(seed, TestDatabase::create_postgres()));
+}
