@@ -21,6 +21,7 @@ from pathlib import Path
 PAWL, ADDRESS_COUNT, BASE_PORT = os.path.abspath(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
 DATABASE = sys.argv[4] if len(sys.argv) > 4 else "deposits.sqlite"
 RPC_URL = f"http://127.0.0.1:{BASE_PORT + 1}"
+METRICS_PORT = BASE_PORT + 18
 REGISTER_COUNT = 300
 
 
@@ -46,13 +47,13 @@ def start_pawl(arguments: str) -> Iterator[subprocess.Popen[bytes]]:
 def start_service(index: int) -> contextlib.AbstractContextManager[subprocess.Popen[bytes]]:
     return start_pawl(
         f"deposits --committee net/committee.json --addresses addresses.txt --rpc-url {RPC_URL} "
-        f"--database {DATABASE} --metrics-address 127.0.0.1:{BASE_PORT + 5 + index}"
+        f"--database {DATABASE} --metrics-address 127.0.0.1:{METRICS_PORT + index}"
     )
 
 
 def read_metric(index: int, name: str) -> float:
     try:
-        with urllib.request.urlopen(f"http://127.0.0.1:{BASE_PORT + 5 + index}/metrics") as answer:
+        with urllib.request.urlopen(f"http://127.0.0.1:{METRICS_PORT + index}/metrics") as answer:
             match = re.search(rf"\npawl_deposits_{name} (\S+)", answer.read().decode())
     except OSError:
         return 0
