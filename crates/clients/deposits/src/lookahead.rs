@@ -17,6 +17,7 @@ use crate::{
     registry::{Derivation, REGISTRATION_CHUNK_SIZE, check_label, load_entries},
     state::State,
     store::Store,
+    wallet_export::DEFAULT_LOOKAHEAD,
 };
 
 /// Every transaction stores the descriptors again.
@@ -226,6 +227,8 @@ pub(crate) fn admit_recipients(
     for record in state.descriptors.iter_mut().filter(|it| it.count_missing_addresses() > 0) {
         if should_wait_for_all
             || record.is_nearly_complete()
+            // Payments cause no greater lack with the default lookahead.
+            || (record.rescan_position.is_none() && record.count_missing_addresses() <= DEFAULT_LOOKAHEAD)
             || record.previous_role.is_some()
             || (record.role == Role::Own && descriptors.iter().any(|it| it.id == record.id))
         {

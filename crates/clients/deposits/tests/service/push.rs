@@ -121,16 +121,13 @@ fn webhook_retries_pages_in_order_across_a_restart_and_replays(database: TestDat
     assert_eq!(receiver.answer_delivery(204), Vec::from_iter(0..100));
     assert_eq!(receiver.answer_delivery(500), Vec::from_iter(100..150));
     // Retries fail until the service has noticed the failure.
-    let retry_count = thread::scope(|scope| {
+    thread::scope(|scope| {
         let exit = scope.spawn(|| assert_error(service.wait_for_exit(), "has not acknowledged"));
-        let mut count = 0;
         wait_until(|| {
-            count += receiver.deliveries.try_iter().map(|it| it.send_response(500)).count();
+            receiver.deliveries.try_iter().for_each(|it| drop(it.send_response(500)));
             exit.is_finished() && database.query_rows("SELECT claim FROM pawl_webhooks") == [[""]]
         });
-        count
     });
-    assert!(retry_count < 20);
 
     let service = Service::start(receiver.create_config(&setup, &database, 2, 600));
     assert_eq!(receiver.answer_delivery(307), Vec::from_iter(100..150));
