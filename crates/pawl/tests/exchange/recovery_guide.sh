@@ -82,6 +82,16 @@ pawl wallet send --rpc-url "$RPC_URL" --test-account 1 --to "$DEPOSIT_ADDRESS" -
 get_balance() { pawl wallet balance "$1" --rpc-url "$RPC_URL" --json | jq -r .finalized.balance; }
 test "$(get_balance "$CUSTOMER")" = 400
 until [ "$(sqlite3 deposits.sqlite 'SELECT count(*) FROM pawl_credits')" = "$(get_balance "$DEPOSIT_ADDRESS")" ]; do sleep 0.1; done
+# A bundle has the credits of both chains, unless it starts at a height. Each credit has the amount 1.
+total_bundle() {
+  command pawl deposits export --committee recovery/committee.json --rpc-url "$RPC_URL" "$@" > bundle.jsonl
+  pawl verify --committee recovery/committee.json bundle.jsonl | awk '$1 == "total" { print $3 }'
+}
+test "$(total_bundle)" = "$(get_balance "$DEPOSIT_ADDRESS")"
+halted_count=$(jq -s 'reduce .[] as $line ([false, 0];
+  if $line.checkpoint then .[0] = $line.checkpoint.recovery elif $line.deposit and .[0] then .[1] += 1 else . end) | .[1]' bundle.jsonl)
+test "$halted_count" -gt 0
+test "$(total_bundle --from 1)" = $(($(get_balance "$DEPOSIT_ADDRESS") - halted_count))
 
 # A second recovery replaces a parameter, and keeps the history of the first.
 kill "${node_ids[0]}"

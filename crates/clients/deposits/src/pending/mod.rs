@@ -4,10 +4,11 @@
 //!    a deposit as both pending and credited, and the crediting transaction does no work for that.
 //! 2. A thread with its own connections writes the table behind the view. It takes no lock of crediting
 //!    on PostgreSQL, and SQLite's for about a millisecond at a time. Its failures stop nothing else.
-//! 3. A round costs a lookup for each new unfinalized transfer and each pending deposit, whatever the number
-//!    of addresses.
+//! 3. A round costs a lookup for each new unfinalized transfer and a write for each change, whatever the
+//!    number of addresses.
 
 mod node_view;
+mod stored_rows;
 mod table;
 mod tracker;
 
@@ -18,6 +19,7 @@ use std::{
 };
 
 use anyhow::Result;
+use stored_rows::StoredRows;
 pub(crate) use table::{CACHE_COLUMNS, CACHE_TABLE, VIEW_COLUMNS, format_view_query};
 pub use table::{PendingDeposit, PendingState};
 use tracker::Tracker;
@@ -44,16 +46,20 @@ impl PendingMonitor {
         thread::Builder::new().name("pending".into()).spawn(move || {
             let (mut connection, mut report_time) = (None, Instant::now());
             loop {
-                let start_time = Instant::now();
-                let store = connection
-                    .take()
-                    .map_or_else(|| Store::open(&database, false, Watchdog::default()), Ok);
-                let pause = match store
-                    .and_then(|mut store| tracker.run_round(&mut store).map(|()| store))
-                {
-                    Ok(store) => {
-                        (connection, report_time) = (Some(store), Instant::now());
-                        (start_time.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)
+                let open_store = || {
+                    Ok((Store::open(&database, false, Watchdog::default())?, StoredRows::default()))
+                };
+                let result = connection.take().map_or_else(open_store, Ok).and_then(
+                    |(mut store, mut stored)| {
+                        let duration = tracker.run_round(&mut store, &mut stored)?;
+                        connection = Some((store, stored));
+                        anyhow::Ok(duration)
+                    },
+                );
+                let pause = match result {
+                    Ok(duration) => {
+                        report_time = Instant::now();
+                        (duration * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE)
                     }
                     Err(error) if report_time.elapsed() >= stall_timeout => {
                         tracing::warn!(

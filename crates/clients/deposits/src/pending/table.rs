@@ -9,6 +9,7 @@ use pawl_certificate::{Address, Amount, Hash};
 use schemars::JsonSchema;
 use serde::{Serialize, Serializer};
 
+use super::stored_rows::Change;
 use crate::{
     Operator, TransferKey,
     database::Value,
@@ -229,10 +230,7 @@ pub(super) fn load_cache(store: &mut Store) -> Result<Vec<PendingDeposit>> {
 }
 
 /// Replaces the row of each key, or deletes it for `None`.
-pub(super) fn write_cache(
-    store: &mut Store,
-    changes: &[(TransferKey, Option<PendingDeposit>)],
-) -> Result<()> {
+pub(super) fn write_cache(store: &mut Store, changes: &[Change]) -> Result<()> {
     for chunk in changes.chunks(WRITE_CHUNK_SIZE) {
         let keys = chunk.iter().map(|((hash, index), _)| {
             format!("(transaction_hash = '{hash}' AND output_index = {index})")

@@ -21,11 +21,10 @@ use tokio::{
 use super::{
     PendingDeposit, PendingState,
     node_view::NodeView,
-    table::{load_cache, write_cache},
+    stored_rows::{Change, StoredRows},
 };
 use crate::{
     Role, ServiceConfig, TransferKey,
-    database::TRANSFER_TABLES,
     registry::load_entries,
     state::State,
     store::{CHUNK_ROW_COUNT, Store, parse_address},
@@ -44,6 +43,9 @@ const DROPPED_RETENTION_MS: u64 = 24 * 3600 * 1000;
 /// An expected time is written again if it has moved by this much, and by this fraction of the wait.
 const MIN_TIME_CHANGE_MS: u64 = 1000;
 const TIME_CHANGE_DIVISOR: u64 = 20;
+/// The insertions, the changes of state and the deletions of one round, and its changes of only the time.
+const MAX_WRITES: usize = 10_000;
+const MAX_TIME_UPDATES: usize = 1000;
 
 pub(super) struct Tracker {
     runtime: Runtime,
@@ -83,16 +85,67 @@ fn select_deposit_addresses(
     Ok(addresses.into_iter().filter(is_deposit).collect())
 }
 
-/// Returns whether `new` differs enough from the stored `old` to be written.
-fn has_changed(old: &PendingDeposit, new: &PendingDeposit, now_ms: u64) -> bool {
-    let has_moved = match (old.expected_final_ms, new.expected_final_ms) {
+/// Returns whether the expected time of `new` differs enough from that of the stored `old` to be written.
+fn has_time_moved(old: &PendingDeposit, new: &PendingDeposit, now_ms: u64) -> bool {
+    match (old.expected_final_ms, new.expected_final_ms) {
         (Some(old_ms), Some(new_ms)) => {
             old_ms.abs_diff(new_ms)
                 > MIN_TIME_CHANGE_MS.max(new_ms.saturating_sub(now_ms) / TIME_CHANGE_DIVISOR)
         }
         (old_ms, new_ms) => old_ms != new_ms,
-    };
-    has_moved || *old != PendingDeposit { expected_final_ms: old.expected_final_ms, ..new.clone() }
+    }
+}
+
+/// Returns the writes of a round, and the stored deposits whose state only a lookup can tell.
+fn compare_listing(
+    stored: &StoredRows,
+    mut listed: HashMap<TransferKey, PendingDeposit>,
+    now_ms: u64,
+) -> (Vec<Change>, Vec<PendingDeposit>) {
+    listed.retain(|key, _| !stored.settled_keys.contains(key));
+    let (mut updates, mut deletions, mut time_updates, mut unlisted) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for (key, old) in &stored.rows {
+        match listed
+            .remove(key)
+            .map(|new| PendingDeposit { first_seen_ms: old.first_seen_ms, ..new })
+        {
+            // A mempool's listing can outlast the block, so only a lookup shows that this was displaced.
+            Some(new) if (old.state, new.state) == (PendingState::Mined, PendingState::Seen) => {
+                unlisted.push(old.clone())
+            }
+            Some(new)
+                if new
+                    != (PendingDeposit {
+                        expected_final_ms: new.expected_final_ms,
+                        ..old.clone()
+                    }) =>
+            {
+                updates.push((*key, Some(new)))
+            }
+            Some(new) if has_time_moved(old, &new, now_ms) => {
+                time_updates.push((old.expected_final_ms, new))
+            }
+            Some(_) => {}
+            None if stored.settled_keys.contains(key) => deletions.push((*key, None)),
+            None => match old.dropped_ms {
+                Some(time_ms) if time_ms + DROPPED_RETENTION_MS < now_ms => {
+                    deletions.push((*key, None))
+                }
+                Some(_) => {}
+                None => unlisted.push(old.clone()),
+            },
+        }
+    }
+    time_updates.sort_unstable_by_key(|(old_ms, _)| *old_ms);
+    let time_updates =
+        time_updates.into_iter().take(MAX_TIME_UPDATES).map(|(_, new)| (new.get_key(), Some(new)));
+    let insertions = listed.into_iter().map(|(key, deposit)| (key, Some(deposit)));
+    // Each kind has its own limit, so that none starves another.
+    let changes = (insertions.take(MAX_WRITES))
+        .chain(updates.into_iter().take(MAX_WRITES))
+        .chain(deletions.into_iter().take(MAX_WRITES));
+    (changes.chain(time_updates).collect(), unlisted)
 }
 
 impl Tracker {
@@ -179,51 +232,31 @@ impl Tracker {
         })
     }
 
-    pub fn run_round(&mut self, store: &mut Store) -> Result<()> {
+    /// Returns for how long the round has kept the nodes and this thread busy, without its writes.
+    pub fn run_round(&mut self, store: &mut Store, stored: &mut StoredRows) -> Result<Duration> {
+        let start_time = Instant::now();
         self.update_view()?;
         let now_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let (state, stored, mut listed, settled_keys) = store.run_transaction(false, |store| {
+        let (state, listed) = store.run_transaction(false, |store| {
             let state = store.load_state()?;
             self.classify_recipients(store, &state)?;
-            let (stored, listed, mut settled_keys) =
-                (load_cache(store)?, self.list_deposits(now_ms), HashSet::new());
-            for table in TRANSFER_TABLES {
-                let hashes = listed
-                    .keys()
-                    .map(|key| key.0)
-                    .chain(stored.iter().map(|it| it.transaction_hash));
-                settled_keys.extend(store.find_keys(table, hashes)?);
-            }
-            Ok((state, stored, listed, settled_keys))
+            let listed = self.list_deposits(now_ms);
+            stored.update(store, &state, &listed).map(|()| (state, listed))
         })?;
-        listed.retain(|key, _| !settled_keys.contains(key));
+        let (changes, unlisted) = compare_listing(stored, listed, now_ms);
+        let duration = start_time.elapsed();
+        stored.apply_changes(store, changes)?;
+        stored.apply_changes(store, self.resolve_unlisted(&state, unlisted, now_ms))?;
+        Ok(duration)
+    }
 
-        // Each key with its new row, or with `None` for a deletion.
-        let (mut changes, mut unlisted) = (Vec::new(), Vec::new());
-        for old in stored {
-            let key = old.get_key();
-            match listed.remove(&key) {
-                // A mempool's listing can outlast the block, so only a lookup shows that this was displaced.
-                Some(new)
-                    if (old.state, new.state) == (PendingState::Mined, PendingState::Seen) =>
-                {
-                    unlisted.push(old)
-                }
-                Some(new) => {
-                    let new = PendingDeposit { first_seen_ms: old.first_seen_ms, ..new };
-                    changes.extend(has_changed(&old, &new, now_ms).then_some((key, Some(new))));
-                }
-                None if settled_keys.contains(&key) => changes.push((key, None)),
-                None => match old.dropped_ms {
-                    Some(time_ms) => changes
-                        .extend((time_ms + DROPPED_RETENTION_MS < now_ms).then_some((key, None))),
-                    None => unlisted.push(old),
-                },
-            }
-        }
-        changes.extend(listed.into_iter().map(|(key, deposit)| (key, Some(deposit))));
-        write_cache(store, &changes)?;
-
+    /// Asks the nodes what has become of `unlisted`. `state` precedes the lookups.
+    fn resolve_unlisted(
+        &mut self,
+        state: &State,
+        mut unlisted: Vec<PendingDeposit>,
+        now_ms: u64,
+    ) -> Vec<Change> {
         // Until the cursor reaches the listing's checkpoint, a mined deposit that has left it is about to be credited.
         let listing = &self.view.listing;
         let (is_behind, pending_wait_ms) = (
@@ -251,8 +284,9 @@ impl Tracker {
                     old.with_state(PendingState::Mined, old.expected_final_ms, now_ms)
                 }
             };
-            has_changed(old, &new, now_ms).then(|| (old.get_key(), Some(new)))
+            (new.state != old.state || has_time_moved(old, &new, now_ms))
+                .then(|| (old.get_key(), Some(new)))
         });
-        write_cache(store, &Vec::from_iter(changes))
+        changes.collect()
     }
 }

@@ -203,11 +203,11 @@ fn failing_cache_delays_no_credit(database: TestDatabase) {
         setup.list_receipts(3).into_iter().map(|it| (it.transaction_hash, it)).collect();
     let service = start_service(&setup, setup.create_config(&database, 3));
     wait_until(|| list_states(&database).len() == 6);
-    database.execute_sql("UPDATE pawl_unfinalized_cache SET state = 'unknown'");
-    wait_for_rounds(&setup, 1);
+    database.execute_sql("ALTER TABLE pawl_unfinalized_cache RENAME COLUMN dropped_at TO other");
     setup.node.set_final_height(3);
     assert_eq!(service.join().unwrap().unwrap(), setup.list_receipts(3));
     // No round has deleted the rows.
     assert_eq!(database.query_rows("SELECT state FROM pawl_unfinalized_cache").len(), 6);
+    database.execute_sql("ALTER TABLE pawl_unfinalized_cache RENAME COLUMN other TO dropped_at");
     assert_eq!(database.query_rows("SELECT state FROM pawl_pending_deposits").len(), 0);
 }
