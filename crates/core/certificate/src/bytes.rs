@@ -1,6 +1,6 @@
 //! Fixed-size values, their text forms and domain-separated hashing.
 
-use std::{fmt, io, str::FromStr};
+use std::{cmp::Ordering, fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -28,13 +28,29 @@ macro_rules! impl_text_serde {
 macro_rules! define_hex_bytes {
     ($(#[$documentation:meta])* $name:ident, $length:literal $(, $check_text:ident)?) => {
         $(#[$documentation])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, Hash)]
         #[derive(BorshSerialize, BorshDeserialize)]
         pub struct $name(pub [u8; $length]);
 
         impl $name {
             /// All bytes zero.
             pub const ZERO: Self = Self([0; $length]);
+        }
+
+        /// The order of the bytes. The first eight nearly always decide, which saves a call of `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                let read_prefix = |value: &Self| value.0.first_chunk().copied().map(u64::from_be_bytes);
+                read_prefix(self).cmp(&read_prefix(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
         }
 
         impl Default for $name {
