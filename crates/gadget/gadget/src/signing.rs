@@ -12,7 +12,7 @@ use pawl_agreement::{
     Answer, Environment, RequestId, Voter, VoterCompletion, VoterMessage, VoterOutput, VoterState,
 };
 use pawl_certificate::{Checkpoint, Hash, PublicKey, Seats, SignatureScheme};
-use pawl_peers::ConnectionId;
+use pawl_peers::{ConnectionId, lease::get_seats};
 use pawl_signer::GuardState;
 use pawl_store::StoreResult;
 
@@ -103,14 +103,13 @@ impl Signing {
     pub fn is_term_outdated<M: BorshSerialize + Clone>(&self, context: &Context<M>) -> bool {
         let committee = context.checkpoints.get_committee();
         let last_height = committee.get_record().last_height;
-        let members_ahead = committee.get_record().members.iter().filter(|member| {
-            let links = context.peers.get_signer_links(&member.public_key).iter();
-            links.filter_map(|&it| context.peers.get(it)).any(|it| it.status_height >= last_height)
-        });
+        let peers_ahead = context.peers.iter().filter(|(_, it)| it.status_height >= last_height);
+        let keys_ahead = BTreeSet::from_iter(peers_ahead.filter_map(|(_, peer)| peer.signer));
         let max_faulty_seats = committee.get_total_seats() - committee.get_quorum();
         context.checkpoints.certificates.get_proven_height() >= last_height
             || self.voter.get_guard_record().is_some_and(|record| record.height > last_height)
-            || members_ahead.map(|it| it.seats).sum::<Seats>() > max_faulty_seats
+            || keys_ahead.iter().map(|key| get_seats(committee, key)).sum::<Seats>()
+                > max_faulty_seats
     }
 
     /// Takes the newest state of the guard.
