@@ -13,6 +13,7 @@ mod gossip;
 mod lease_proofs;
 mod lost_guards;
 mod lost_required_block;
+mod mass_restart;
 mod overload;
 mod parameters;
 mod rare_honest_blocks;
