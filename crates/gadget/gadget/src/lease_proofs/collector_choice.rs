@@ -42,6 +42,7 @@ pub(super) struct CollectorChoice {
     failures: BTreeMap<PublicKey, (Duration, Duration)>,
     /// How many candidates the next hedge skips.
     hedge_offset: usize,
+    last_hedge_offset: usize,
 }
 
 impl CollectorChoice {
@@ -90,14 +91,12 @@ impl CollectorChoice {
         let offset = self.hedge_offset.checked_rem(routes.len()).unwrap_or(0);
         routes.rotate_left(offset);
         routes.truncate(HEDGE_COUNT);
-        self.hedge_offset = offset + HEDGE_COUNT;
+        (self.last_hedge_offset, self.hedge_offset) = (offset, offset + HEDGE_COUNT);
         routes
     }
 
     /// Records that another node has answered an overdue batch before `collector`.
     pub fn confirm_failure(&mut self, now: Duration, collector: PublicKey) {
-        // Repeats the hedge that has succeeded. The penalty moves its candidates up by one.
-        self.hedge_offset = self.hedge_offset.saturating_sub(HEDGE_COUNT + 1);
         let previous = self.failures.get(&collector);
         if previous.is_none_or(|(_, end)| now >= *end) {
             let penalty =
@@ -105,6 +104,11 @@ impl CollectorChoice {
             self.failures.insert(collector, (penalty, now + penalty));
             self.add_penalty(collector, now + penalty);
         }
+    }
+
+    /// Records that the last hedge has succeeded, so that the next asks the same candidates.
+    pub fn confirm_hedge(&mut self) {
+        self.hedge_offset = self.last_hedge_offset;
     }
 
     /// Records that `collector` has answered a batch first.

@@ -131,7 +131,9 @@ impl LeaseProofs {
             (LeaseProofMessage::Request { hash, hop_count }, Route::Link(connection), _) => {
                 self.requester.receive_request(context, connection, hash, hop_count);
             }
-            (LeaseProofMessage::Answer(answer), ..) => self.requester.receive_answer(route, answer),
+            (LeaseProofMessage::Answer(answer), ..) => {
+                self.requester.receive_answer(context.now, route, answer)
+            }
             (LeaseProofMessage::Collect { .. }, Route::Link(_), _)
                 if !self.requester.collectors.is_eligible(context, signing) => {}
             (LeaseProofMessage::Collect { hash }, Route::Link(connection), Some(_))

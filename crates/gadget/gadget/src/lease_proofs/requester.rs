@@ -17,12 +17,13 @@ use super::{
     LeaseAnswer, LeaseProofMessage, LeaseVerdict, Outbox, PathStep, Route,
     batch::{Batch, RequestQueue},
     collector_choice::CollectorChoice,
-    hedge_timer::HedgeTimer,
+    hedge_timer::{HedgeTimer, MIN_COLLECTOR_TIMEOUT},
     message::MAX_PATH_STEPS,
     schedule::{RENEWAL_PERIOD, STAGE_INTERVAL, Stage},
 };
 use crate::{
     Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
+    status::find_attested_height,
 };
 
 /// A node that can poll does so at this age. With a tick a second, it does so every 2 s.
@@ -38,6 +39,13 @@ const MAX_ATTESTED_AGE: Duration = Duration::from_millis(1300);
 const MAX_POLLED_LINKS: usize = 16;
 /// A request that has been passed on this often waits for another, so that a cycle of peers becomes idle.
 const MAX_HOP_COUNT: u8 = 4;
+/// While this node waits for a certificate, so does every proof. A hedge is then postponed by this long,
+/// until its batch is `MAX_POSTPONED_AGE` old.
+const HEDGE_POSTPONEMENT: Duration = Duration::from_millis(300);
+const MAX_POSTPONED_AGE: Duration = MIN_COLLECTOR_TIMEOUT.saturating_mul(3);
+/// An overdue collector has failed if its answer trails another's by this long. Answers that have waited
+/// for the same certificate arrive in any order.
+const FAILURE_MARGIN: Duration = Duration::from_millis(500);
 /// A longer path may leave the requesters no room to extend it, so it completes no batch.
 const MAX_COMPLETING_PATH_STEPS: usize = MAX_PATH_STEPS / 4;
 /// For this long after a forged proof, a node verifies each proof on arrival.
@@ -63,8 +71,13 @@ struct SentBatch {
     collector: Option<(PublicKey, Route)>,
     /// When to ask other collectors, unless the batch is complete.
     hedge_at: Option<Duration>,
+    /// When `collector` was asked, and when the others were.
+    sent_at: Duration,
+    hedged_at: Option<Duration>,
     /// Whether `hedge_at` has passed without a valid proof.
     is_overdue: bool,
+    /// When `collector` has failed, unless its answer is there.
+    fails_at: Option<Duration>,
     /// Whether the requesters have been sent a valid proof.
     is_complete: bool,
 }
@@ -248,10 +261,18 @@ impl Requester {
         demand.sole_source = demand.sole_source.filter(|source| Some(*source) == added.sole_source);
     }
 
-    pub fn receive_answer(&mut self, route: Route, answer: Box<LeaseAnswer>) {
-        let state = self.batches.get_mut(&answer.hash).and_then(|it| it.answers.get_mut(&route));
-        if let Some(state @ AnswerState::Awaited) = state {
+    pub fn receive_answer(&mut self, now: Duration, route: Route, answer: Box<LeaseAnswer>) {
+        let Some(sent) = self.batches.get_mut(&answer.hash) else { return };
+        if let Some(state @ AnswerState::Awaited) = sent.answers.get_mut(&route) {
             (*state, self.has_new_answer) = (AnswerState::Pending(answer), true);
+            let is_first = sent.collector.is_some_and(|(_, first)| first == route);
+            let asked_at = sent.hedged_at.filter(|_| !is_first).unwrap_or(sent.sent_at);
+            self.hedge_timer.record_answer(now - asked_at);
+            // The backoff may have ended.
+            for sent in self.batches.values_mut() {
+                let deadline = self.hedge_timer.compute_deadline(sent.sent_at);
+                sent.hedge_at = sent.hedge_at.map(|time| time.min(deadline));
+            }
         }
     }
 
@@ -267,6 +288,14 @@ impl Requester {
             self.accept_answers(context, scheme);
         }
         let now = context.now;
+        for sent in self.batches.values_mut() {
+            if sent.fails_at.take_if(|time| now >= *time).is_some()
+                && let Some((key, route)) = sent.collector
+                && !matches!(sent.answers[&route], AnswerState::Unverified(..))
+            {
+                self.collectors.confirm_failure(now, key);
+            }
+        }
         if self.scheduled_at.take_if(|time| now >= *time).is_some() {
             let age = context.peers.get_leases().get_claimed_age(context.lease_time);
             // No proof is younger than the newest batch.
@@ -288,20 +317,24 @@ impl Requester {
         signing: Option<&Signing>,
         outbox: &mut Outbox,
     ) {
-        let is_due = |sent: &SentBatch| sent.hedge_at.is_some_and(|time| context.now >= time);
-        let Some((overdue_key, overdue)) =
-            self.batches.values().find(|it| is_due(it)).and_then(|it| it.collector)
-        else {
+        let Context { now, checkpoints, .. } = context;
+        let is_due = |sent: &SentBatch| sent.hedge_at.is_some_and(|time| *now >= time);
+        let Some(due) = self.batches.values_mut().find(|sent| is_due(sent)) else { return };
+        let signed_height = signing.and_then(|it| find_attested_height(&it.voter, checkpoints));
+        if signed_height > Some(checkpoints.get_executed().height)
+            && *now < due.sent_at + MAX_POSTPONED_AGE
+        {
+            due.hedge_at = Some(*now + HEDGE_POSTPONEMENT);
             return;
-        };
+        }
         // A node that is behind can use no collector's answer.
         let mut routes = Vec::new();
-        if !context.checkpoints.is_behind() {
+        if let Some((_, overdue)) = due.collector.filter(|_| !checkpoints.is_behind()) {
             routes = self.collectors.select_hedges(context, signing, overdue);
-            self.hedge_timer.record_hedge(context.now, overdue_key);
+            self.hedge_timer.record_hedge(*now);
         }
         for (&hash, sent) in self.batches.iter_mut().filter(|(_, sent)| sent.hedge_at.is_some()) {
-            (sent.is_overdue, sent.hedge_at) = (is_due(sent), None);
+            (sent.is_overdue, sent.hedge_at, sent.hedged_at) = (is_due(sent), None, Some(*now));
             for &route in &routes {
                 sent.answers.entry(route).or_insert(AnswerState::Awaited);
                 outbox.push_message(route, LeaseProofMessage::Collect { hash });
@@ -352,8 +385,11 @@ impl Requester {
             created_at: *lease_time,
             answers,
             collector,
-            hedge_at: collector.map(|(key, _)| self.hedge_timer.compute_deadline(*now, key)),
+            hedge_at: collector.map(|_| self.hedge_timer.compute_deadline(*now)),
+            sent_at: *now,
+            hedged_at: None,
             is_overdue: false,
+            fails_at: None,
             is_complete: false,
         };
         self.batches.insert(hash, sent);
@@ -434,11 +470,10 @@ impl Requester {
                 match sent.collector {
                     Some((key, first)) if first == route => {
                         self.collectors.confirm_success(&key, sent.is_overdue);
-                        self.hedge_timer.record_answer(context.lease_time - sent.created_at);
                     }
-                    Some((key, _)) if sent.is_overdue => {
-                        self.collectors.confirm_failure(context.now, key);
-                        self.hedge_timer = HedgeTimer::default();
+                    Some(_) if sent.is_overdue => {
+                        sent.fails_at = Some(context.now + FAILURE_MARGIN);
+                        self.collectors.confirm_hedge();
                     }
                     _ => {}
                 }

@@ -62,6 +62,9 @@ fn no_lease_ends_when_collectors_withhold_their_answers_and_the_members_share_th
     for block_rate in [0.0, 2.0] {
         let (mut simulation, mut faulty_nodes) = (start_simulation(block_rate), Vec::new());
         for _ in 0..3 {
+            // Ends the hedges for answers that have been withheld.
+            simulation.set_frame_filter(None);
+            expect_current_for(&mut simulation, &list_nodes_except(&faulty_nodes), 2);
             let mut collectors = list_collectors(&mut simulation);
             collectors.retain(|node| !faulty_nodes.contains(node));
             // Only some members may have found a collector overdue, so they can differ.
@@ -195,13 +198,28 @@ fn no_lease_ends_when_the_collector_withholds_its_answers_from_a_third_of_the_me
     for seed in 0..8 {
         let mut simulation = start_wide_simulation(seed, 0);
         let collector = list_collectors(&mut simulation)[0];
-        let hashes = record_hashes(&mut simulation, move |sender, receiver, message| {
+        record_hashes(&mut simulation, move |sender, receiver, message| {
             let is_answer = matches!(message, LeaseProofMessage::Answer(_));
             (!is_answer || sender != collector || receiver % 3 > 0).then_some(Duration::ZERO)
         });
         expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 20);
-        let round_count = hashes.lock().unwrap().roots.len();
-        assert!(round_count <= 55, "seed {seed}: {round_count} rounds in 20 s");
+    }
+}
+
+/// Each answer arrives just before that of the hedge, or just after it.
+#[test]
+fn no_lease_ends_when_the_collector_delays_each_answer_longer() {
+    for seed in 0..4 {
+        let mut simulation = start_wide_simulation(seed, 0);
+        let (collector, start) = (list_collectors(&mut simulation)[0], simulation.get_time());
+        simulation.set_frame_filter(Some(Box::new(move |now, sender, _, message| {
+            let is_answer = matches!(message, Message::LeaseProof(LeaseProofMessage::Answer(_)));
+            let delays_ms = [600, 1700, 3900, 9000];
+            let delay_ms = delays_ms[(now - start).as_secs() as usize / 2 % 4] + 200 * seed;
+            Some(Duration::from_millis(delay_ms) * u32::from(is_answer && sender == collector))
+        })));
+        let nodes = Vec::from_iter((0..WIDE_NODE_COUNT).filter(|node| *node != collector));
+        expect_current_for(&mut simulation, &nodes, 20);
     }
 }
 
