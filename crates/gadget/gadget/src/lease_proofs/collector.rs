@@ -20,7 +20,9 @@ use super::{
     batch::{Batch, RequestQueue},
     schedule::Stage,
 };
-use crate::{Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict};
+use crate::{
+    Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
+};
 
 /// Between the scheduled rounds, a round starts no sooner than this many times the duration of the
 /// previous one after its start. So the members sign less often when they are slow.
@@ -73,34 +75,47 @@ impl Collector {
         }
     }
 
-    /// Starts a round that is due, and aggregates each round that has enough shares.
-    pub fn advance<M: BorshSerialize + Clone>(
+    /// Starts a round that is due. A member that hears fewer seats than a proof needs drops the batch:
+    /// it may lack the heartbeats of every better collector, as may many others after a restart.
+    pub fn start_due_round<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: &Signing,
+        outbox: &mut Outbox,
+    ) {
+        let Context { now, lease_time, checkpoints, peers, .. } = context;
+        if self.get_deadline().is_none_or(|deadline| *now < deadline) {
+            return;
+        }
+        let batch = self.queue.take_batch(*now, None);
+        let (committee, own_key) = (checkpoints.get_committee(), signing.voter.get_public_key());
+        let seats = signing.heartbeats.count_contact_seats(peers, *lease_time, committee, &own_key);
+        if !is_lease_weight(committee, seats) {
+            return;
+        }
+        let earliest_start = self.queue.get_next_batch_time();
+        self.spacing = *now..Stage::Collector.find_time_from(context, earliest_start);
+        let (root, min_height) = (batch.get_root(), checkpoints.get_executed().height);
+        let members = peers
+            .iter()
+            .filter(|(_, peer)| peer.signer.is_some_and(|key| checkpoints.is_member(&key)));
+        for route in members.map(|(link, _)| Route::Link(link)).chain([Route::Local]) {
+            outbox.push_message(route, LeaseProofMessage::Sign { root, min_height });
+        }
+        let (started_at, shares) = (*now, BTreeMap::new());
+        let round =
+            Round { batch, started_at, shares, is_aggregating: false, has_new_share: false };
+        self.rounds.entry(root).or_insert(round);
+    }
+
+    /// Aggregates each round that has enough shares.
+    pub fn aggregate_rounds<M>(
         &mut self,
         context: &mut Context<M>,
         scheme: &Arc<dyn SignatureScheme>,
         has_new_height: bool,
-        outbox: &mut Outbox,
     ) {
         let executed_height = context.checkpoints.get_executed().height;
-        if self.get_deadline().is_some_and(|deadline| deadline <= context.now) {
-            let batch = self.queue.take_batch(context.now, None);
-            let earliest_start = self.queue.get_next_batch_time();
-            self.spacing = context.now..Stage::Collector.find_time_from(context, earliest_start);
-            let root = batch.get_root();
-            let members = context.peers.iter().filter(|(_, peer)| {
-                peer.signer.is_some_and(|key| context.checkpoints.is_member(&key))
-            });
-            for route in members.map(|(link, _)| Route::Link(link)).chain([Route::Local]) {
-                outbox.push_message(
-                    route,
-                    LeaseProofMessage::Sign { root, min_height: executed_height },
-                );
-            }
-            let (started_at, shares) = (context.now, BTreeMap::new());
-            let round =
-                Round { batch, started_at, shares, is_aggregating: false, has_new_share: false };
-            self.rounds.entry(root).or_insert(round);
-        }
         for (&root, round) in &mut self.rounds {
             if round.is_aggregating || !(std::mem::take(&mut round.has_new_share) || has_new_height)
             {

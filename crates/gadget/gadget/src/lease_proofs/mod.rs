@@ -200,7 +200,10 @@ impl LeaseProofs {
         loop {
             let Self { scheme, requester, collector, outbox, .. } = self;
             requester.advance(context, signing.as_deref(), scheme, has_new_height, outbox);
-            collector.advance(context, scheme, mem::take(&mut has_new_height), outbox);
+            if let Some(signing) = signing.as_deref() {
+                collector.start_due_round(context, signing, outbox);
+            }
+            collector.aggregate_rounds(context, scheme, mem::take(&mut has_new_height));
             if outbox.0.is_empty() {
                 break;
             }

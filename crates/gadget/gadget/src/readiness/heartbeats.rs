@@ -7,7 +7,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{PublicKey, Seats};
+use pawl_certificate::{Committee, PublicKey, Seats};
 use pawl_peers::{ConnectionId, Peers, WireMessage};
 
 use crate::{CheckpointChain, Context, Message, lag::TOLERATED_LAG_HEIGHTS};
@@ -198,6 +198,20 @@ impl Heartbeats {
         member: &PublicKey,
     ) -> bool {
         self.get_member_state(peers, lease_time, member) != MemberState::Unknown
+    }
+
+    /// Returns the seats of `own_key` and of the members with a valid heartbeat.
+    pub fn count_contact_seats(
+        &self,
+        peers: &Peers<impl WireMessage>,
+        lease_time: Duration,
+        committee: &Committee,
+        own_key: &PublicKey,
+    ) -> Seats {
+        let members = committee.get_record().members.iter().filter(|member| {
+            member.public_key == *own_key || self.has_contact(peers, lease_time, &member.public_key)
+        });
+        members.map(|member| member.seats).sum()
     }
 
     /// Returns the link to the node that has the guard of `member`.

@@ -115,11 +115,8 @@ pub(crate) fn check_readiness<B: ChainBackend>(
     // A key without a seat keeps no links to the members, and its guard is not probed.
     let is_member = checkpoints.is_member(&own_key);
     let committee = checkpoints.get_committee();
-    let members = committee.get_record().members.iter().filter(|member| {
-        member.public_key == own_key
-            || heartbeats.has_contact(&context.peers, lease_time, &member.public_key)
-    });
-    let (seats, quorum) = (members.map(|member| member.seats).sum(), committee.get_quorum());
+    let seats = heartbeats.count_contact_seats(&context.peers, lease_time, committee, &own_key);
+    let quorum = committee.get_quorum();
     if is_member && seats < quorum {
         return Err(NotReadyReason::NoQuorumContact { seats, quorum });
     }

@@ -206,6 +206,24 @@ fn no_lease_ends_when_the_collector_withholds_its_answers_from_a_third_of_the_me
     }
 }
 
+#[test]
+fn members_without_recent_heartbeats_start_no_round() {
+    let mut simulation = start_simulation(2.0);
+    let collectors = Arc::new(Mutex::new(BTreeSet::new()));
+    let senders = collectors.clone();
+    simulation.set_frame_filter(Some(Box::new(move |_, sender, receiver, message| {
+        if matches!(message, Message::LeaseProof(LeaseProofMessage::Sign { .. })) {
+            senders.lock().unwrap().insert(sender);
+        }
+        (!matches!(message, Message::Heartbeat(_)) || receiver >= 9).then_some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(6));
+    collectors.lock().unwrap().clear();
+    simulation.run_for(Duration::from_secs(10));
+    let collectors = collectors.lock().unwrap();
+    assert!(collectors.first().is_some_and(|node| *node >= 9), "{collectors:?}");
+}
+
 /// Each answer arrives just before that of the hedge, or just after it.
 #[test]
 fn no_lease_ends_when_the_collector_delays_each_answer_longer() {
