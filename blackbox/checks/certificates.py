@@ -128,22 +128,33 @@ def list_seat_keys(committee: Json) -> list[str]:
     return [committee["members"][index]["public_key"] for index in committee["seat_holders"]]
 
 
-def compute_draw_seed(record: Record, term: int) -> str:
-    """Rules C2 and C20. A run has under 25 keys, so its stake table is safe for any seed."""
-    length = record.run["parameters"]["term_length"]
-    seed_height = (term - 1) * length + length // 2 if term else 0
+def compute_score(record: Record, seed_height: int) -> tuple[range, str | None]:
+    """Rules C4 and C20. Return the heights that have a proof, and the seed if the score gives it."""
+    half_length = record.run["parameters"]["term_length"] // 2
+    first_height = seed_height - min(VRF_HEIGHT_COUNT, half_length) + 1
     score, proof_hash = 0, bytes(32)
-    proof_count = min(VRF_HEIGHT_COUNT, length // 2) if term else 0
-    for height in range(seed_height - proof_count + 1, seed_height + 1):
-        checkpoint = record.checkpoints[height]
-        if checkpoint["round"] == 0:
+    for height in range(first_height, seed_height):
+        checkpoint = record.checkpoints.get(height)
+        if checkpoint and checkpoint["round"] == 0:
             seed = compute_hash("pawl/seed-proof", proof_hash + decode_hex(checkpoint["vrf_proof"]))
             score, proof_hash = score + 2, decode_hex(seed)
-            if score >= min(MAX_TARGET_SCORE, length // 2):
-                return seed
+            if score >= min(MAX_TARGET_SCORE, half_length):
+                return range(first_height, height + 1), seed
         else:
             score, proof_hash = (score - 3, proof_hash) if score > 3 else (0, bytes(32))
-    return str(record.checkpoints[seed_height]["seed"])
+    return range(first_height, seed_height + 1), None
+
+
+def compute_draw_seed(record: Record, term: int) -> str:
+    """Rules C2 and C20."""
+    length = record.run["parameters"]["term_length"]
+    seed_height = (term - 1) * length + length // 2 if term else 0
+    checkpoint = record.checkpoints[seed_height]
+    if term == 0 or length < 4:
+        return str(checkpoint["seed"])
+    return compute_score(record, seed_height)[1] or compute_hash(
+        "pawl/group-seed", decode_hex(checkpoint["participation"]["signature"])
+    )
 
 
 def check_committees(record: Record) -> Iterator[str]:
@@ -157,7 +168,8 @@ def check_committees(record: Record) -> Iterator[str]:
     for height, checkpoint in record.checkpoints.items():
         if height and checkpoint["committee_hash"] != hashes[(height - 1) // length]:
             yield f"checkpoint {height} does not name the committee record of its term"
-        needs_proof = height > 0 and 0 <= length // 2 - 1 - (height - 1) % length < VRF_HEIGHT_COUNT
+        seed_height = (height - 1) // length * length + length // 2
+        needs_proof = height > 0 and height in compute_score(record, seed_height)[0]
         if (checkpoint["vrf_proof"] != ZERO_SIGNATURE) != needs_proof:
             yield f"checkpoint {height} {'lacks a' if needs_proof else 'has a needless'} vrf_proof"
     for term, committee in record.committees.items():

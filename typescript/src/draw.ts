@@ -1,7 +1,7 @@
 /** Repeats the draw of a committee record from its stake table. */
 import { hashWithDomain, type Hex, toBytes, u32, u64 } from "./codec.js";
 import { assertEqual, assertValid } from "./errors.js";
-import { type CommitteeRecord, hashStakeTable, type StakeTable, ZERO_HASH } from "./formats.js";
+import { type CommitteeRecord, hashStakeTable, type StakeTable } from "./formats.js";
 
 const MAX_U128 = (1n << 128n) - 1n;
 
@@ -88,9 +88,7 @@ function repeatDraw({ version, term, seed, cohort_size, seat_holders }: Committe
 export function verifyDraw(record: CommitteeRecord, table: StakeTable): void {
   const { term, seat_holders, members } = record;
   assertEqual("the hash of the stake table", hashStakeTable(table), record.stake_table_hash);
-  // Rule C20.
-  const isSkipped = record.version >= 5 && record.seed === ZERO_HASH;
-  if (isSkipped || sumStake(table) === 0n) return;
+  if (sumStake(table) === 0n) return;
   const expectedKeys = repeatDraw(record, table);
   const firstSeat = seat_holders.length - expectedKeys.length;
   seat_holders.slice(firstSeat).forEach((holder, index) => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, CommitteeRecord, Hash, Seats};
-use pawl_finality::sortition::{is_draw_skipped, verify_draw};
+use pawl_finality::sortition::verify_draw;
 use rayon::prelude::*;
 
 use crate::{
@@ -215,13 +215,12 @@ impl<'a> Audit<'a> {
                 return Err(Refusal::for_invalid(source, reason));
             }
             for committee in committees {
-                let CommitteeRecord { term, version, seed, .. } = *committee.get_record();
+                let term = committee.get_record().term;
                 verify_draw(committee, stake_table).map_err(|reason| {
                     Refusal::for_invalid(source, format!("the draw for term {term}: {reason}"))
                 })?;
                 let finding = match stake_table.sum_amounts() {
                     0 => Finding::EmptyStakeTable { term },
-                    _ if is_draw_skipped(version, &seed) => Finding::SkippedDraw { term },
                     _ => Finding::Draw { term },
                 };
                 if !self.findings.contains(&finding) {

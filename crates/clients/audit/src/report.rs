@@ -60,10 +60,6 @@ pub enum Finding {
     EmptyStakeTable {
         term: u64,
     },
-    /// The previous term yielded no seed, so there is no draw to repeat.
-    SkippedDraw {
-        term: u64,
-    },
     Receipts {
         height: u64,
         count: usize,
@@ -104,9 +100,6 @@ impl fmt::Display for Finding {
             ),
             Self::Draw { term } => {
                 write!(formatter, "the draw for term {term} follows from its seed and stake table")
-            }
-            Self::SkippedDraw { term } => {
-                write!(formatter, "term {term} had no draw, so no seat was checked")
             }
             Self::EmptyStakeTable { term } => {
                 write!(

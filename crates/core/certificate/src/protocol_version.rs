@@ -72,7 +72,7 @@ define_predicates! {
         has_requirement_withdrawal,
         /// The first deep reorg is undone too, unless a parameter tolerates it (rules I3 and I6).
         has_first_reorg_defense,
-        /// The seed of the draw covers only proofs of round 0 (rule C20).
+        /// The seed of the draw covers proofs of round 0, or the signatures of a seed group (rule C20).
         has_scored_seed,
         /// The stake behind the committee falls only at a limited rate (rule C21).
         has_stake_floor,

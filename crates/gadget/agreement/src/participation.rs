@@ -1,10 +1,12 @@
 //! Evidence that members are alive: Sign signatures on the first checkpoint of the term. Rule A16.
 //!
 //! All members sign the same checkpoint, so one aggregate credits them however late each one is.
+//! The aggregate of a seed group also gives the seed of a draw (rule C20).
 
 use std::{collections::BTreeMap, task::Poll};
 
-use pawl_certificate::{MemberIndex, Participation, Signature, VerifiedCertificate};
+use pawl_certificate::{Certificate, MemberIndex, Participation, Signature, VerifiedCertificate};
+use pawl_finality::draw_seed::iter_seed_groups;
 use pawl_signer::SignRequest;
 use pawl_store::StoreResult;
 
@@ -20,6 +22,20 @@ use crate::{
 /// The proposers of this many final heights of the term get every share, for the slowest members.
 const FINAL_HEIGHT_COUNT: u64 = 4;
 
+/// Returns whether a new checkpoint of `round` may have `participation`, by its signers. Rules A16 and C20.
+pub(crate) fn is_acceptable(
+    view: &View,
+    round: u32,
+    participation: Option<&Participation>,
+) -> bool {
+    let signers = participation.map(|participation| &participation.signers);
+    if view.context.needs_seed_group() {
+        return iter_seed_groups(view.committee, round).any(|group| Some(&group) == signers);
+    }
+    let is_credited = |member| view.context.credited_members.contains(member);
+    signers.is_none_or(|signers| !signers.iter().all(is_credited))
+}
+
 /// The participation shares of one term.
 #[derive(Debug, Default)]
 pub(crate) struct ParticipationTracker {
@@ -28,6 +44,8 @@ pub(crate) struct ParticipationTracker {
     own_share: Option<Signature>,
     /// The newest height at which `own_share` was sent.
     sent_height: u64,
+    /// The newest round of the seed height in which `own_share` was sent.
+    sent_seed_round: Option<u32>,
     /// The shares that members have sent, not yet verified.
     shares: BTreeMap<MemberIndex, Signature>,
     /// A height, and the `participation` of this voter's proposals at it.
@@ -67,6 +85,31 @@ impl ParticipationTracker {
         Ok(())
     }
 
+    /// Sends this voter's share to the proposers from `round` on, once per round, if their
+    /// checkpoints need a seed group.
+    pub fn send_seed_share(
+        &mut self,
+        view: &View,
+        round: u32,
+        outbox: &mut Outbox,
+    ) -> StoreResult<()> {
+        if !view.context.needs_seed_group()
+            || self.sent_seed_round == Some(round)
+            || view.own_index.is_none()
+            || !view.may_sign()
+            || view.certificates.get_newest().height >= view.height
+        {
+            return Ok(());
+        }
+        let Some(signature) = self.own_share else { return self.request_own_share(view, outbox) };
+        self.sent_seed_round = Some(round);
+        let mut proposers = view.list_backup_collectors(round);
+        proposers.push(view.get_proposer(round));
+        let height = view.committee.get_record().first_height;
+        outbox.send_message(view, &proposers, VoterMessage::Participation { height, signature });
+        Ok(())
+    }
+
     fn request_own_share(&self, view: &View, outbox: &mut Outbox) -> StoreResult<()> {
         let first_height = view.committee.get_record().first_height;
         if let Some(certificate) = &self.first_certificate {
@@ -97,30 +140,35 @@ impl ParticipationTracker {
         }
     }
 
-    /// Returns a verified aggregate that credits at least one more member, if there is one.
+    /// Returns the verified `participation` of a new checkpoint in `round`: that of a seed group if the
+    /// height needs one, or else any that credits at least one more member.
     pub fn poll_aggregate(
         &mut self,
         view: &View,
+        round: u32,
         outbox: &mut Outbox,
     ) -> StoreResult<Poll<Option<Participation>>> {
         if let Some((height, aggregate)) = &self.aggregate
             && *height == view.height
         {
-            return Ok(Poll::Ready(aggregate.clone()));
+            if is_acceptable(view, round, aggregate.as_ref()) {
+                return Ok(Poll::Ready(aggregate.clone()));
+            } else if aggregate.is_none() {
+                // The keys of the group add up to the identity, so a repeated check would fail too.
+                return Ok(Poll::Pending);
+            }
         }
-        let credited_members = &view.context.credited_members;
-        self.shares.retain(|&member, _| !credited_members.contains(member));
         let Some(certificate) = view.get_first_certificate()? else { return Ok(Poll::Ready(None)) };
-        let mut shares = Shares::default();
-        if certificate.signers.iter().any(|member| !credited_members.contains(member)) {
-            shares =
-                Shares::from_verified(view.committee, certificate.signers, certificate.signature);
-        }
-        for (&member, &signature) in &self.shares {
-            shares.add_share(view.committee, member, signature);
-        }
+        let shares = match view.context.needs_seed_group() {
+            true => self.select_seed_group(view, round),
+            false => self.select_uncredited_shares(view, &certificate),
+        };
         if shares.get_seats() == 0 {
-            return Ok(Poll::Ready(None));
+            return Ok(if is_acceptable(view, round, None) {
+                Poll::Ready(None)
+            } else {
+                Poll::Pending
+            });
         }
         let (height, checkpoint_hash) =
             (certificate.checkpoint.height, certificate.checkpoint_hash);
@@ -128,6 +176,30 @@ impl ParticipationTracker {
         let purpose = Purpose::ParticipationShares { height: view.height };
         outbox.request_verification(view, purpose, || check);
         Ok(Poll::Pending)
+    }
+
+    fn select_uncredited_shares(&self, view: &View, certificate: &Certificate) -> Shares {
+        let is_new = |member| !view.context.credited_members.contains(member);
+        let mut shares = Shares::default();
+        if certificate.signers.iter().any(is_new) {
+            let signers = certificate.signers.clone();
+            shares = Shares::from_verified(view.committee, signers, certificate.signature);
+        }
+        for (&member, &signature) in self.shares.iter().filter(|(member, _)| is_new(**member)) {
+            shares.add_share(view.committee, member, signature);
+        }
+        shares
+    }
+
+    /// Returns the shares of the first seed group of `round` that is complete, or none.
+    fn select_seed_group(&self, view: &View, round: u32) -> Shares {
+        let group = iter_seed_groups(view.committee, round)
+            .find(|group| group.iter().all(|member| self.shares.contains_key(&member)));
+        let mut shares = Shares::default();
+        for member in group.unwrap_or_default().iter() {
+            shares.add_share(view.committee, member, self.shares[&member]);
+        }
+        shares
     }
 
     /// Takes the result of [`Self::poll_aggregate`] at `height`.

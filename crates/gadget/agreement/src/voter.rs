@@ -332,6 +332,7 @@ impl Voter {
             let view = &self.source.create_view(environment, self.get_state());
             let Self { instance, inclusion, participation, pinger, outbox, .. } = self;
             participation.send_own_share(view, outbox)?;
+            participation.send_seed_share(view, instance.rounds.round, outbox)?;
             let has_progressed = instance.apply_rules(
                 view,
                 environment.chain,

@@ -1,108 +1,105 @@
 //! The seed of a draw, which an attacker can neither search offline nor know early. Rule C20.
 //!
-//! The seed covers the proofs of round 0 only, whose proposers and messages the term fixes. It is complete
-//! once they are denser than a third of the seats can make them, so an honest proof is among the last.
-//! An attacker thus learns a candidate only while that height is open, and loses it by delaying the height.
-//! `scripts/seed_candidates.py` calculates the effect of the constants.
+//! Each candidate for the seed contains a unique signature of an honest member, and an attacker obtains a
+//! bounded number of candidates per round of agreement. There are two sources of such signatures:
 //!
-//! Beside a chain with real work, a term without such a seed uses a block's hash, so each candidate costs a block.
+//! - The proofs of round 0, whose proposers and messages the term fixes. They give the seed once they are
+//!   denser than a third of the seats can make them, so an honest proof is among the last.
+//! - Otherwise the Sign signatures of a *seed group* on the term's first checkpoint. The checkpoint at the
+//!   seed height must then have them as its `participation`, so no term ends without a seed.
+//!
+//! `scripts/seed_candidates.py` calculates the effect of the constants.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Checkpoint, Hash, Seats, StakeTable, hash_value};
+use pawl_certificate::{Checkpoint, Committee, Hash, SignerSet, hash_value};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
-use crate::{height_context::HeightContext, sortition::is_safe_for_any_seed};
+use crate::height_context::HeightContext;
 
 /// The score rises on average if over 60% of the heights are decided in round 0.
 const ROUND_0_SCORE: u64 = 2;
 const LATER_ROUND_PENALTY: u64 = 3;
-/// 201 of 300 seats reach it within any 300 heights, in which each seat proposes once.
+/// 201 of 300 seats reach it within any 299 heights, in which no seat proposes twice.
 const MAX_TARGET_SCORE: u64 = 64;
-/// Each of these heights at most doubles the candidates per block. Their proofs hide the seed from a
-/// miner with a private lead, unless it also proposes or delays all of them.
-const RECENT_HEIGHT_COUNT: u64 = 8;
+/// 20% of the seats hold all of this many sampled seats in one group of 2^32.
+const GROUP_SAMPLE_COUNT: usize = 14;
+/// With 99 of 300 seats down, 61% of the rounds have a group without one of them.
+const GROUPS_PER_ROUND: u32 = 256;
 const STATE_KEY: &[u8] = b"election/v5/draw_seed";
 
-/// The state of the current term. It is the default at each handoff, so a snapshot omits it.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct DrawSeed {
+/// Yields the groups of members whose aggregate signature can give the seed in a checkpoint of `round`.
+pub fn iter_seed_groups(committee: &Committee, round: u32) -> impl Iterator<Item = SignerSet> {
+    let record = committee.get_record();
+    let max_faulty_seats = committee.get_total_seats() - committee.get_quorum();
+    (0..GROUPS_PER_ROUND).map(move |index| {
+        let hash = hash_value("pawl/seed-group", &(record.seed, record.term, round, index));
+        let (mut group, mut seat_count) = (SignerSet::default(), 0);
+        for &sample in &hash.0.as_chunks().0[..GROUP_SAMPLE_COUNT] {
+            let seat = usize::from(u16::from_be_bytes(sample)) % record.seat_holders.len();
+            let member = record.seat_holders[seat];
+            if seat_count <= max_faulty_seats && group.insert(member) {
+                seat_count += record.members[usize::from(member)].seats;
+            }
+        }
+        group
+    })
+}
+
+/// The state of the current term. It is the default outside the heights with a proof, so a snapshot omits it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct DrawSeed {
     score: u64,
     /// Covers the proofs since `score` was last 0.
     proof_hash: Hash,
-    /// Covers the proofs of round 0 in the last `RECENT_HEIGHT_COUNT` heights up to the seed height.
-    recent_proof_hash: Hash,
 }
 
 impl DrawSeed {
-    pub fn open(store: &dyn Store) -> StoreResult<Self> {
+    pub(crate) fn open(store: &dyn Store) -> StoreResult<Self> {
         Ok(store.load(Table::Metadata, STATE_KEY)?.unwrap_or_default())
     }
 
-    /// Advances to `checkpoint`, the child in `context`.
-    pub fn apply_checkpoint(
-        &mut self,
-        context: &HeightContext,
-        checkpoint: &Checkpoint,
-        batch: &mut Batch,
-    ) {
-        if !context.has_scored_seed() || !context.needs_vrf_proof() || self.is_complete(context) {
-            return;
-        }
-        if checkpoint.round == 0 {
-            if checkpoint.height + RECENT_HEIGHT_COUNT > context.get_seed_height() {
-                self.recent_proof_hash = append_proof(self.recent_proof_hash, checkpoint);
-            }
-            self.score += ROUND_0_SCORE;
-            self.proof_hash = append_proof(self.proof_hash, checkpoint);
-        } else if self.score > LATER_ROUND_PENALTY {
-            self.score -= LATER_ROUND_PENALTY;
-        } else {
-            (self.score, self.proof_hash) = (0, Hash::ZERO);
-        }
-        batch.put(Table::Metadata, STATE_KEY, self);
-    }
-
-    /// Returns the seed for a draw of `seat_count` seats from `stake_table`, and resets the state.
-    /// `checkpoint` has the seed height. The seed is zero if the seats must keep their holders.
-    pub fn take_seed(
-        &mut self,
-        context: &HeightContext,
-        checkpoint: &Checkpoint,
-        stake_table: &StakeTable,
-        seat_count: Seats,
-        batch: &mut Batch,
-    ) -> Hash {
-        if !context.has_scored_seed() {
-            return checkpoint.seed;
-        }
-        let seed = if self.is_complete(context) {
-            self.proof_hash
-        } else if context.anchor.is_some() {
-            // Only a chain that existed before pawl has real work. The built-in chain's blocks cost nothing.
-            hash_value("pawl/work-seed", &(checkpoint.pivot_hash, self.recent_proof_hash))
-        } else if is_safe_for_any_seed(stake_table, seat_count) {
-            checkpoint.seed
-        } else {
-            tracing::warn!(
-                height = checkpoint.height,
-                "too few heights were decided in round 0 for a seed, so the next term keeps the seats"
-            );
-            Hash::ZERO
-        };
-        *self = Self::default();
-        Self::delete_state(batch);
-        seed
-    }
-
-    pub fn delete_state(batch: &mut Batch) {
+    pub(crate) fn delete_state(batch: &mut Batch) {
         batch.delete(Table::Metadata, STATE_KEY);
     }
 
-    fn is_complete(&self, context: &HeightContext) -> bool {
-        self.score >= MAX_TARGET_SCORE.min(context.parameters.term_length / 2)
+    pub(crate) fn is_complete(&self, term_length: u64) -> bool {
+        self.score >= MAX_TARGET_SCORE.min(term_length / 2)
     }
-}
 
-fn append_proof(proof_hash: Hash, checkpoint: &Checkpoint) -> Hash {
-    hash_value("pawl/seed-proof", &(proof_hash, checkpoint.vrf_proof))
+    /// Returns the state after `checkpoint`, the child in `context`, and adds it to `batch`.
+    pub(crate) fn compute_next(
+        context: &HeightContext,
+        checkpoint: &Checkpoint,
+        batch: &mut Batch,
+    ) -> Self {
+        let Self { score, proof_hash } = context.draw_seed;
+        if !context.has_scored_seed() {
+            return context.draw_seed;
+        }
+        let next = if checkpoint.height == context.get_seed_height() {
+            Self::default()
+        } else if !context.needs_vrf_proof() {
+            return context.draw_seed;
+        } else if checkpoint.round == 0 {
+            let proof_hash = hash_value("pawl/seed-proof", &(proof_hash, checkpoint.vrf_proof));
+            Self { score: score + ROUND_0_SCORE, proof_hash }
+        } else if score > LATER_ROUND_PENALTY {
+            Self { score: score - LATER_ROUND_PENALTY, proof_hash }
+        } else {
+            Self::default()
+        };
+        batch.put(Table::Metadata, STATE_KEY, &next);
+        next
+    }
+
+    /// Returns the seed of the draw at `checkpoint`, the child in `context`, which has the seed height.
+    pub(crate) fn compute_seed(context: &HeightContext, checkpoint: &Checkpoint) -> Hash {
+        match &checkpoint.participation {
+            Some(participation) if context.needs_seed_group() => {
+                hash_value("pawl/group-seed", &participation.signature)
+            }
+            _ if context.has_complete_score() => context.draw_seed.proof_hash,
+            _ => checkpoint.seed,
+        }
+    }
 }

@@ -15,7 +15,7 @@ use crate::draw_seed::DrawSeed;
 pub use crate::height_context::HeightContext;
 use crate::inclusion::{compute_window, load_window, save_window};
 use crate::legacy::{apportion_seats, draw_cohort};
-use crate::sortition::{draw_seats, is_draw_skipped, list_seat_keys, remove_small_new_keys};
+use crate::sortition::{draw_seats, list_seat_keys, remove_small_new_keys};
 
 /// Key of [`Progress`], which every checkpoint rewrites.
 const PROGRESS_KEY: &[u8] = b"election/v1/progress";
@@ -64,8 +64,6 @@ pub fn elect_next_committee(
         // Rule C6.
         seat_keys.rotate_left(record.cohort_size as usize);
         (draw_cohort(&seed, term, record.cohort_size, stake_table), record.cohort_size)
-    } else if is_draw_skipped(version, &seed) {
-        (Vec::new(), 0)
     } else {
         (draw_seats(version, &seed, term, parameters.seat_count, stake_table), 0)
     };
@@ -188,7 +186,6 @@ pub struct Election {
     genesis_committee: Arc<Committee>,
     /// Ends with `context.parent`.
     accumulator: Accumulator,
-    draw_seed: DrawSeed,
     upcoming_committee: Option<Arc<Committee>>,
     /// The final stake at the start of the current term, which the next term's draw reads.
     pending_stake: Option<StakeTable>,
@@ -232,13 +229,13 @@ impl Election {
             pending_announcement: store.load(Table::Metadata, ANNOUNCEMENT_KEY)?,
             anchor: None,
             successor: None,
+            draw_seed: DrawSeed::open(&*store)?,
             state_root: Poll::Ready(None),
             committee,
             credited_members,
         };
         let accumulator = Accumulator::open(&*store, context.parent.height, &context.parent_hash)?;
         let mut election = Self {
-            draw_seed: DrawSeed::open(&*store)?,
             store,
             context,
             genesis_committee,
@@ -336,7 +333,7 @@ impl Election {
             batch.put(Table::Metadata, ANNOUNCEMENT_KEY, announcement);
             self.context.pending_announcement = Some(**announcement);
         }
-        self.draw_seed.apply_checkpoint(&self.context, checkpoint, batch);
+        let draw_seed = DrawSeed::compute_next(&self.context, checkpoint, batch);
         if height == self.context.get_seed_height() {
             // Rules C4 and C20.
             let stake = self.pending_stake.as_ref().ok_or_else(|| report_missing("stake table"))?;
@@ -344,8 +341,7 @@ impl Election {
             let current =
                 Announcement { version: context.get_version(), parameters: context.parameters };
             let rules = context.pending_announcement.unwrap_or(current);
-            let seat_count = rules.parameters.seat_count;
-            let seed = self.draw_seed.take_seed(context, checkpoint, stake, seat_count, batch);
+            let seed = DrawSeed::compute_seed(context, checkpoint);
             let upcoming = elect_next_committee(&context.committee, &rules, seed, stake);
             self.upcoming_committee = Some(Arc::new(upcoming));
             self.save_committees(batch);
@@ -388,6 +384,7 @@ impl Election {
         let progress = Progress { parent: Some(checkpoint.clone()), credited_members };
         batch.put(Table::Metadata, PROGRESS_KEY, &progress);
         self.context.credited_members = progress.credited_members;
+        self.context.draw_seed = draw_seed;
         self.context.parent = checkpoint.clone();
         self.context.parent_hash = checkpoint.compute_hash();
         self.accumulator.append_checkpoint(&self.context.parent_hash, batch);

@@ -7,9 +7,9 @@ use pawl_certificate::{
     ProtocolVersion, Signature, SignerSet, StateRoot,
 };
 
-use crate::{ExecutionResult, election::create_committee, inclusion};
+use crate::{ExecutionResult, draw_seed::DrawSeed, election::create_committee, inclusion};
 
-/// Only this many checkpoints of a term have a `vrf_proof`. Rule C4.
+/// At most this many checkpoints of a term have a `vrf_proof`. Rule C4.
 const SEEDING_HEIGHT_COUNT: u64 = 300;
 /// The same in versions 3 and 4.
 const LEGACY_SEEDING_HEIGHT_COUNT: u64 = 32;
@@ -32,6 +32,8 @@ pub struct HeightContext {
     pub successor: Option<Arc<CommitteeRecord>>,
     /// The members of `committee` whose participation this term's checkpoints have shown.
     pub credited_members: SignerSet,
+    /// The score and the proofs of rule C20, as of `parent`.
+    pub draw_seed: DrawSeed,
     /// The `state_root` of the next checkpoint. Pending while this node lacks a root that is due.
     pub state_root: Poll<Option<StateRoot>>,
     /// The newest defense window before version 3, also after its end. No checkpoint of version 1 records it.
@@ -55,7 +57,22 @@ impl HeightContext {
         let height_count =
             if self.has_scored_seed() { SEEDING_HEIGHT_COUNT } else { LEGACY_SEEDING_HEIGHT_COUNT };
         !ProtocolVersion(self.get_version()).has_seeding_window()
-            || distance.is_some_and(|it| it < height_count)
+            || distance.is_some_and(|it| it < height_count) && !self.has_complete_score()
+    }
+
+    /// Returns whether the next checkpoint's `participation` must be that of a seed group. Rule C20.
+    ///
+    /// In a term of under 4 heights, no checkpoint precedes the seed height for a group to sign.
+    pub fn needs_seed_group(&self) -> bool {
+        let height = self.parent.height + 1;
+        self.has_scored_seed()
+            && height == self.get_seed_height()
+            && height > self.committee.get_record().first_height
+            && !self.has_complete_score()
+    }
+
+    pub(crate) fn has_complete_score(&self) -> bool {
+        self.draw_seed.is_complete(self.parameters.term_length)
     }
 
     /// Returns whether rule C20 gives the seed of this term's draw.

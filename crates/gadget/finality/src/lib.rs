@@ -4,7 +4,7 @@
 
 pub mod accumulator;
 pub mod certificate_chain;
-mod draw_seed;
+pub mod draw_seed;
 pub mod election;
 mod height_context;
 pub mod history_reader;

@@ -1,8 +1,7 @@
 //! Stake-weighted draws, which anyone can repeat.
 
 use pawl_certificate::{
-    Amount, Committee, Hash, ProtocolVersion, PublicKey, Seats, StakeTable, compute_quorum,
-    hash_value,
+    Amount, Committee, Hash, ProtocolVersion, PublicKey, Seats, StakeTable, hash_value,
 };
 
 use crate::legacy::{apportion_seats, draw_cohort};
@@ -39,34 +38,6 @@ pub fn draw_seats(
     }
     assert_eq!(seat_keys.len(), seat_count as usize);
     seat_keys
-}
-
-/// Returns whether the seats of a record with `version` and `seed` have kept their holders. Rule C20.
-pub fn is_draw_skipped(version: u16, seed: &Hash) -> bool {
-    ProtocolVersion(version).has_scored_seed() && *seed == Hash::ZERO
-}
-
-/// Returns true only if no seed gives any quarter of `stake_table` enough seats to block a quorum. Rule C20.
-pub fn is_safe_for_any_seed(stake_table: &StakeTable, seat_count: Seats) -> bool {
-    // A fractional knapsack, in which each key has the ceiling of its quota.
-    let total_stake = stake_table.sum_amounts();
-    let mut remaining_stake = total_stake / 4;
-    let amounts = stake_table.entries.iter().map(|entry| u128::from(entry.amount.0));
-    let mut items = Vec::from_iter(
-        amounts
-            .filter(|amount| (1..=remaining_stake).contains(amount))
-            .map(|amount| (amount, (amount * u128::from(seat_count)).div_ceil(total_stake))),
-    );
-    items.sort_by(|(left, left_seats), (right, right_seats)| {
-        (right_seats * left).cmp(&(left_seats * right))
-    });
-    let mut max_seats = 0;
-    for (amount, seats) in items {
-        let taken_amount = amount.min(remaining_stake);
-        max_seats += seats * taken_amount / amount;
-        remaining_stake -= taken_amount;
-    }
-    max_seats <= u128::from(seat_count - compute_quorum(seat_count))
 }
 
 /// Returns `amount` with all but its three highest significant bits cleared. The keys of one class are
@@ -113,8 +84,8 @@ pub fn list_seat_keys(committee: &Committee) -> Vec<PublicKey> {
 
 /// Repeats the draw of `committee`, or of its newest cohort, and explains any difference. Rule F17.
 ///
-/// For term 0 before version 3 it repeats the apportionment of all seats. If the table has no stake or the
-/// draw was skipped, only the table's hash is checked.
+/// For term 0 before version 3 it repeats the apportionment of all seats. If the table has no stake,
+/// only the table's hash is checked.
 pub fn verify_draw(committee: &Committee, stake_table: &StakeTable) -> Result<(), String> {
     let record = committee.get_record();
     let (table_hash, expected_hash) = (stake_table.compute_hash(), record.stake_table_hash);
@@ -125,7 +96,6 @@ pub fn verify_draw(committee: &Committee, stake_table: &StakeTable) -> Result<()
     }
     let seat_count = committee.get_total_seats();
     let expected_keys = match (record.term, record.cohort_size) {
-        _ if is_draw_skipped(record.version, &record.seed) => Vec::new(),
         (term, 0) => draw_seats(record.version, &record.seed, term, seat_count, stake_table),
         (0, cohort_size) => apportion_seats(seat_count, cohort_size, stake_table),
         (term, cohort_size) => draw_cohort(&record.seed, term, cohort_size, stake_table),

@@ -35,8 +35,8 @@ pub fn add_cases(vectors: &mut Vectors) {
     vectors.add_invalid("v5-changed-confirmation-count", "committee", chain.get_certificate(8));
 
     let record = CommitteeRecord { seed: Hash::ZERO, ..chain.committees[2].get_record().clone() };
-    vectors.trust_record("v5-skipped-draw", &record);
-    vectors.add_valid("v5-skipped-draw", "no seat was checked", &chain.stake_table);
+    vectors.trust_record("v5-zero-seed", &record);
+    vectors.add_invalid("v5-zero-seed", "but the draw gives", &chain.stake_table);
     let record = CommitteeRecord { seed: Hash::ZERO, ..chain.committees[1].get_record().clone() };
     vectors.trust_record("v4-zero-seed", &record);
     vectors.add_invalid("v4-zero-seed", "but the draw gives", &chain.stake_table);

@@ -10,7 +10,10 @@ use pawl_signer::{Evidence, Phase, Quorum, Statement};
 use pawl_store::StoreResult;
 
 use super::{InstanceRequest, rounds::RoundState};
-use crate::{Misbehavior, Proposal, VoterMessage, outbox::Outbox, verification::Check, view::View};
+use crate::{
+    Misbehavior, Proposal, VoterMessage, outbox::Outbox, participation, verification::Check,
+    view::View,
+};
 
 /// At under 1 KiB per claim, 300 members can queue 2.4 MiB.
 const MAX_CLAIMS_PER_MEMBER: usize = 8;
@@ -131,12 +134,13 @@ fn check_new_checkpoint(
     round: u32,
     checkpoint: &Checkpoint,
 ) -> StoreResult<Result<Check, Misbehavior>> {
-    let (mut first_checkpoint_hash, mut is_participation_valid) = (Hash::ZERO, true);
+    let mut first_checkpoint_hash = Hash::ZERO;
+    let mut is_participation_valid =
+        participation::is_acceptable(view, round, checkpoint.participation.as_ref());
     if let Some(participation) = &checkpoint.participation {
         let first = view.get_first_certificate()?;
         let first = first.filter(|first| first.checkpoint.height == participation.height);
-        let is_credited = |member| view.context.credited_members.contains(member);
-        is_participation_valid = first.is_some() && !participation.signers.iter().all(is_credited);
+        is_participation_valid &= first.is_some();
         first_checkpoint_hash = first.map_or(Hash::ZERO, |first| first.checkpoint_hash);
     }
     let needs_vrf_proof = view.context.needs_vrf_proof();

@@ -102,7 +102,7 @@ impl Proposer {
         } else {
             return Ok(None);
         };
-        let Poll::Ready(participation) = participation.poll_aggregate(view, outbox)? else {
+        let Poll::Ready(participation) = participation.poll_aggregate(view, round, outbox)? else {
             return Ok(None);
         };
         let Poll::Ready(execution) = chain.poll_execution(&pivot.hash)? else {

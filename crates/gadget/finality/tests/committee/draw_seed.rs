@@ -3,19 +3,18 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use pawl_certificate::{
-    BlockId, Committee, Hash, Parameters, PublicKey, Signature, StakeTable, hash_value,
+    BlockId, Committee, Hash, Parameters, Participation, Signature, SignerSet, StakeTable,
+    hash_value,
 };
 use pawl_finality::{
     ExecutionResult,
+    draw_seed::iter_seed_groups,
     election::{Election, create_genesis_committee},
-    sortition::{draw_seats, is_safe_for_any_seed, list_seat_keys, verify_draw},
+    sortition::{list_seat_keys, verify_draw},
 };
 use pawl_store::{Batch, MemoryStore, Store};
 
-use crate::{
-    capture::{create_table, get_key},
-    fixture::CHAIN_ID,
-};
+use crate::{capture::create_table, fixture::CHAIN_ID};
 
 fn draw_number(input: &impl borsh::BorshSerialize) -> u32 {
     u32::from_le_bytes(*hash_value("test", input).0.first_chunk().unwrap())
@@ -30,8 +29,8 @@ struct Term {
     key_variant: u32,
     /// Selects the blocks.
     fork_variant: u32,
-    /// Set beside a chain with real work.
-    anchor: Option<BlockId>,
+    /// Selects one of the seed groups of a round.
+    group_index: usize,
     /// Whether the election is opened from the store at each height.
     is_restarting: bool,
 }
@@ -47,15 +46,16 @@ impl Term {
             committee,
             key_variant: 0,
             fork_variant: 0,
-            anchor: None,
+            group_index: 0,
             is_restarting: false,
         }
     }
 
-    /// 1,000 equal keys, with the default term beside Litecoin.
-    fn create_beside_work_chain() -> Self {
-        let anchor = Some(BlockId { height: 0, hash: Hash::ZERO });
-        Self { anchor, ..Self::new(5, 48, &[1; 1000]) }
+    /// Returns a value that is unique for `input`, as a signature is.
+    fn create_signature(&self, input: &impl borsh::BorshSerialize) -> Signature {
+        let mut signature = Signature::ZERO;
+        signature.0[..32].copy_from_slice(&hash_value("test", &(self.key_variant, input)).0);
+        signature
     }
 
     /// Executes one checkpoint for each of `rounds`.
@@ -64,18 +64,22 @@ impl Term {
         let open_election = || {
             Election::open(store.clone(), self.parameters, self.committee.clone(), &self.table)
                 .unwrap()
-                .with_anchor(self.anchor)
         };
         let mut election = open_election();
         for (height, &round) in (1..).zip(rounds) {
-            let mut proof = Signature::ZERO;
-            proof.0[..32]
-                .copy_from_slice(&hash_value("test", &(self.key_variant, height, round)).0);
+            let proof = self.create_signature(&(height, round));
             let pivot = BlockId { height, hash: hash_value("test", &(self.fork_variant, height)) };
             let execution =
                 ExecutionResult { block_count: 1, receipt_count: 0, receipts_root: Hash::ZERO };
-            let checkpoint =
-                election.get_context().create_checkpoint(pivot, execution, round, proof);
+            let context = election.get_context();
+            let mut checkpoint = context.create_checkpoint(pivot, execution, round, proof);
+            if context.needs_seed_group() {
+                let mut groups = iter_seed_groups(&context.committee, round);
+                let signers = groups.nth(self.group_index).unwrap();
+                let height = context.committee.get_record().first_height;
+                let signature = self.create_signature(&(height, &signers));
+                checkpoint.participation = Some(Participation { height, signers, signature });
+            }
             let mut batch = Batch::default();
             election.apply_checkpoint(&checkpoint, Some(self.table.clone()), &mut batch).unwrap();
             if self.is_restarting {
@@ -88,6 +92,13 @@ impl Term {
 
     fn compute_seed(&self, rounds: &[u32]) -> Hash {
         self.run_election(rounds).get_upcoming_committee().unwrap().get_record().seed
+    }
+
+    /// Returns the seed, unless it needs the signatures of a seed group.
+    fn compute_scored_seed(&self, rounds: &[u32]) -> Option<Hash> {
+        let needs_group =
+            self.run_election(&rounds[..rounds.len() - 1]).get_context().needs_seed_group();
+        (!needs_group).then(|| self.compute_seed(rounds))
     }
 
     /// Returns the seeds that the attacker can compute after the heights with `decided_rounds`, from
@@ -107,9 +118,9 @@ impl Term {
                 if is_first { 0 } else { 1 + number % 60 }
             };
             let rounds = (decided_rounds.len()..is_malicious.len()).map(select_round);
-            self.compute_seed(&[decided_rounds, &Vec::from_iter(rounds)].concat())
+            self.compute_scored_seed(&[decided_rounds, &Vec::from_iter(rounds)].concat())
         };
-        (0..sample_count).map(compute_sample).filter(|seed| *seed != Hash::ZERO).collect()
+        (0..sample_count).filter_map(compute_sample).collect()
     }
 
     /// The attacker reads each proposal of round 0, searches the seeds that follow from it, and delays
@@ -159,13 +170,13 @@ fn version_4_keeps_the_seed_of_the_checkpoints() {
 }
 
 #[test]
-fn seed_is_complete_while_any_99_seats_are_down() {
+fn score_is_complete_while_any_99_seats_are_down() {
     let term = Term::new(5, 3600, &[1; 1000]);
     let clustered =
         [0, 30, 201].map(|first| (0..300).map(|it| (first..first + 99).contains(&it)).collect());
     for is_down in (0..20).map(|variant| shuffle_seats(99, variant)).chain(clustered) {
         let rounds = Vec::from_iter(is_down.into_iter().map(u32::from)).repeat(6);
-        assert_ne!(term.compute_seed(&rounds), Hash::ZERO);
+        assert!(term.compute_scored_seed(&rounds).is_some());
     }
 }
 
@@ -173,8 +184,8 @@ fn seed_is_complete_while_any_99_seats_are_down() {
 fn seed_depends_on_the_proofs_and_not_on_restarts_or_earlier_terms() {
     let create_term = || Term::new(5, 48, &[1; 1000]);
     let rounds = Vec::from_iter((0..72).map(|index| u32::from(index % 7 == 3)));
-    let seed = create_term().compute_seed(&rounds);
-    assert_ne!(seed, Hash::ZERO);
+    let seed = create_term().compute_scored_seed(&rounds).unwrap();
+    assert_eq!(seed, Term { fork_variant: 1, ..create_term() }.compute_seed(&rounds));
     assert_ne!(seed, Term { key_variant: 1, ..create_term() }.compute_seed(&rounds));
     let restarting = Term { is_restarting: true, ..create_term() };
     assert_eq!(seed, restarting.compute_seed(&rounds));
@@ -182,111 +193,72 @@ fn seed_depends_on_the_proofs_and_not_on_restarts_or_earlier_terms() {
 }
 
 #[test]
-fn term_without_a_seed_keeps_the_seats_until_the_next_draw() {
-    let term = Term { is_restarting: true, ..Term::new(5, 8, &[1; 1000]) };
-    let election = term.run_election(&[[1; 8], [0; 8]].concat()[..12]);
-    let committee = &election.get_context().committee;
-    assert_eq!(committee.get_record().term, 1);
-    assert_eq!(list_seat_keys(committee), list_seat_keys(&term.committee));
-    assert_eq!(verify_draw(committee, &term.table), Ok(()));
+fn checkpoints_have_no_proof_once_the_score_is_complete() {
+    let term = Term::new(5, 600, &[1; 1000]);
+    assert!(term.run_election(&[0; 31]).get_context().needs_vrf_proof());
+    assert!(!term.run_election(&[0; 32]).get_context().needs_vrf_proof());
+    assert!(term.run_election(&[0; 600]).get_context().needs_vrf_proof());
+}
+
+fn assert_term_is_drawn(term: &Term, rounds: &[u32]) {
+    let election = term.run_election(rounds);
     let upcoming = election.get_upcoming_committee().unwrap();
-    assert_ne!(list_seat_keys(upcoming), list_seat_keys(committee));
+    assert_ne!(list_seat_keys(upcoming), list_seat_keys(&term.committee), "the term has no draw");
     assert_eq!(verify_draw(upcoming, &term.table), Ok(()));
 }
 
 #[test]
-#[ignore = "any seed for such a term on the built-in chain could be searched (rule C20)"]
-#[should_panic(expected = "the term has no draw")]
-fn open_defect_term_is_drawn_after_half_of_the_first_rounds_have_failed() {
-    let seed = Term::new(5, 600, &[1; 1000]).compute_seed(&[0, 1].repeat(150));
-    assert_ne!(seed, Hash::ZERO, "the term has no draw");
+fn term_is_drawn_after_half_of_the_first_rounds_have_failed() {
+    assert_term_is_drawn(&Term::new(5, 600, &[1; 1000]), &[0, 1].repeat(150));
 }
 
 #[test]
-fn every_term_beside_a_work_chain_is_drawn() {
-    let term = Term::create_beside_work_chain();
-    for (down_count, variant) in
-        [60, 99, 300].into_iter().flat_map(|it| (0..20).map(move |variant| (it, variant)))
-    {
-        let rounds = Vec::from_iter(shuffle_seats(down_count, variant).into_iter().map(u32::from));
-        let election = term.run_election(&rounds[..24]);
-        let upcoming = election.get_upcoming_committee().unwrap();
-        assert_ne!(
-            list_seat_keys(upcoming),
-            list_seat_keys(&term.committee),
-            "{down_count} seats down"
-        );
-        assert_eq!(verify_draw(upcoming, &term.table), Ok(()));
+fn short_term_is_drawn_whichever_seats_are_late() {
+    for term_length in [2, 3, 4, 8, 48] {
+        let term = Term { is_restarting: true, ..Term::new(5, term_length, &[1; 1000]) };
+        for (late_count, variant) in
+            [60, 99, 300].into_iter().flat_map(|it| (0..8).map(move |variant| (it, variant)))
+        {
+            let rounds = shuffle_seats(late_count, variant).into_iter().map(u32::from);
+            assert_term_is_drawn(&term, &Vec::from_iter(rounds.take(term_length as usize / 2)));
+        }
     }
 }
 
 #[test]
-fn delayed_proposals_give_at_most_256_seeds_for_one_block_of_a_work_chain() {
-    let term = Term { table: create_table(&[1, 2]), ..Term::create_beside_work_chain() };
-    // At most 11 heights have round 0, so the score stays below its target.
-    let compute_seed = |sample_index: u32| {
-        let select_round = |index: u32| match draw_number(&(sample_index, index)) % 600 {
-            number if number >= 300 && index >= 13 => 0,
+fn seed_of_an_incomplete_score_depends_only_on_the_signatures_of_its_group() {
+    let create_term = || Term::new(5, 48, &[1; 1000]);
+    let seed = create_term().compute_seed(&[1; 24]);
+    assert_ne!(seed, Term { key_variant: 1, ..create_term() }.compute_seed(&[1; 24]));
+    assert_ne!(seed, Term { group_index: 1, ..create_term() }.compute_seed(&[1; 24]));
+    for variant in 0..50 {
+        // At most 11 heights have round 0, so the score stays below its target.
+        let select_round = |index: u32| match draw_number(&(variant, index)) % 600 {
+            _ if index == 23 => 1,
+            number if number >= 300 && index >= 12 => 0,
             number => 1 + number % 300,
         };
-        term.compute_seed(&Vec::from_iter((0..24).map(select_round)))
-    };
-    let seed_count = BTreeSet::from_iter((0..2000).map(compute_seed)).len();
-    assert!((250..=256).contains(&seed_count), "{seed_count} seeds");
-}
-
-#[test]
-fn incomplete_seed_beside_a_work_chain_depends_on_the_block_and_on_each_recent_proof() {
-    let create_term = Term::create_beside_work_chain;
-    for timely_index in 16..24 {
-        let rounds = Vec::from_iter((0..24).map(|index| u32::from(index != timely_index)));
-        let seed = create_term().compute_seed(&rounds);
-        assert_ne!(seed, Term { key_variant: 1, ..create_term() }.compute_seed(&rounds));
-        assert_ne!(seed, Term { fork_variant: 1, ..create_term() }.compute_seed(&rounds));
-        assert_eq!(seed, Term { is_restarting: true, ..create_term() }.compute_seed(&rounds));
+        let term = Term { fork_variant: variant, ..create_term() };
+        assert_eq!(seed, term.compute_seed(&Vec::from_iter((0..24).map(select_round))));
     }
 }
 
-#[test]
-fn complete_seed_beside_a_work_chain_is_independent_of_the_blocks() {
-    let create_term = Term::create_beside_work_chain;
-    let other_fork = Term { fork_variant: 1, ..create_term() };
-    assert_eq!(create_term().compute_seed(&[0; 24]), other_fork.compute_seed(&[0; 24]));
+/// Returns in how many of `round_count` rounds some seed group consists of `members` only.
+fn count_rounds_with_group(committee: &Committee, members: &SignerSet, round_count: u32) -> usize {
+    let is_subset = |group: SignerSet| group.iter().all(|member| members.contains(member));
+    (0..round_count).filter(|&round| iter_seed_groups(committee, round).any(is_subset)).count()
 }
 
 #[test]
-fn table_that_is_safe_for_any_seed_is_drawn_in_every_term() {
-    for amounts in [&[1, 2, 3, 4][..], &[7; 25], &[1; 300]] {
-        let election = Term::new(5, 8, amounts).run_election(&[1; 4]);
-        let seed = election.get_upcoming_committee().unwrap().get_record().seed;
-        assert_eq!(seed, election.get_context().parent.seed);
+fn a_fifth_of_the_seats_has_no_seed_group_and_a_quorum_has_one_in_most_rounds() {
+    for key_count in [5, 25, 100, 1000] {
+        let committee = Term::new(5, 48, &vec![1; key_count]).committee;
+        let member_count = committee.get_record().members.len() as u16;
+        assert_eq!(iter_seed_groups(&committee, 0).count(), 256);
+        let fifth = SignerSet::from_iter(0..member_count / 5);
+        assert_eq!(count_rounds_with_group(&committee, &fifth, 1000), 0, "{key_count} keys");
+        let quorum = SignerSet::from_iter((member_count - 1) / 3..member_count);
+        let round_count = count_rounds_with_group(&committee, &quorum, 200);
+        assert!(round_count > 100, "{round_count} of 200 rounds with {key_count} keys");
     }
-}
-
-/// The oracle tries every subset of the keys, on small tables.
-#[test]
-fn no_quarter_of_a_safe_table_blocks_a_quorum() {
-    let mut safe_count = 0;
-    for variant in 0..300u32 {
-        let amounts = Vec::from_iter((0..8).map(|it| u64::from(draw_number(&(variant, it)) % 40)));
-        let (table, seat_count) = (create_table(&amounts), 3 * (1 + variant % 12));
-        if !is_safe_for_any_seed(&table, seat_count) {
-            continue;
-        }
-        safe_count += 1;
-        let select_indexes = |mask: u32| (0..8).filter(move |index| mask >> index & 1 == 1);
-        let is_quarter = |mask: &u32| {
-            4 * select_indexes(*mask).map(|index| amounts[index]).sum::<u64>()
-                <= amounts.iter().sum()
-        };
-        for seed_index in 0..20 {
-            let seat_keys = draw_seats(5, &hash_value("test", &seed_index), 1, seat_count, &table);
-            for mask in (0..256).filter(is_quarter) {
-                let keys: Vec<PublicKey> = select_indexes(mask).map(get_key).collect();
-                let count = seat_keys.iter().filter(|key| keys.contains(key)).count() as u32;
-                assert!(3 * count < seat_count, "{count} of {seat_count} seats for {amounts:?}");
-            }
-        }
-    }
-    assert!((30..270).contains(&safe_count), "{safe_count} safe tables");
 }

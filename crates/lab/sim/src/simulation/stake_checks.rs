@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use pawl_certificate::{CommitteeRecord, PublicKey};
 use pawl_chain::ledger::Stake;
 use pawl_engine::Engine;
-use pawl_finality::sortition::is_draw_skipped;
 use pawl_store::{StoreError, StoreResult};
 
 #[derive(Default)]
@@ -34,8 +33,8 @@ impl StakeChecker {
         let load_table = |term| skip_injected_error(election.get_stake_table(term))?;
         let table = load_table(term)?;
         self.records.insert(term, record.clone());
-        // Without stake or a seed, every seat keeps its holder.
-        let is_drawn = table.sum_amounts() > 0 && !is_draw_skipped(record.version, &record.seed);
+        // Without stake, every seat keeps its holder.
+        let is_drawn = table.sum_amounts() > 0;
         let has_other_holders = |it: &CommitteeRecord| {
             it.members != record.members || it.seat_holders != record.seat_holders
         };
