@@ -58,6 +58,10 @@ pub enum VoterMessage {
         height: u64,
         block_hash: Hash,
     },
+    /// The blocks on the sender's pivot chain that a fork contests (rule I3).
+    ForkReport {
+        block_hashes: Vec<Hash>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -150,7 +154,7 @@ impl VoterMessage {
             Self::Sign { vote, .. } => Some(vote.checkpoint.height),
             Self::Participation { height, .. } => Some(height.saturating_add(1)),
             Self::Query { .. } | Self::Answer(_) | Self::Ping { .. } | Self::Pong { .. } => None,
-            Self::PivotTimeQuery(_) | Self::PivotTimeAnswer(_) => None,
+            Self::PivotTimeQuery(_) | Self::PivotTimeAnswer(_) | Self::ForkReport { .. } => None,
         }
     }
 }

@@ -319,6 +319,12 @@ impl Voter {
                     SignerCondition::WithoutQuorum
                 }
             })?;
+        if let Some(block_hashes) = self.inclusion.take_fork_report()
+            && view.own_index.is_some()
+            && view.is_active()
+        {
+            self.outbox.broadcast_message(view, VoterMessage::ForkReport { block_hashes });
+        }
         loop {
             inbox.extend(self.outbox.loopback.drain(..).map(|message| (own_key, message)));
             while let Some((sender, message)) = inbox.pop_front() {
@@ -453,6 +459,9 @@ impl Voter {
             }
             (Some(member), VoterMessage::Participation { height, signature }) => {
                 self.participation.add_share(view, member, height, signature);
+            }
+            (Some(_), VoterMessage::ForkReport { block_hashes }) => {
+                self.inclusion.receive_fork_report(&block_hashes);
             }
             (Some(_), VoterMessage::Pong { sent_at_ns }) => {
                 if let Some(time) =

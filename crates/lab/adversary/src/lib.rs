@@ -14,8 +14,8 @@ use std::time::Duration;
 
 pub use fake_signature::{FakeScheme, FakeSecretKey};
 pub use miner::{
-    ForkPoint, MaliciousMiner, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy,
-    get_favored_group, get_spender_address, is_mined_for_group,
+    ForkPoint, MaliciousMiner, MinerConfig, PrivateForkConfig, ReleaseTrigger, StackedForksConfig,
+    Stage, Strategy, get_favored_group, get_spender_address, is_mined_for_group,
 };
 pub use participant::Participant;
 use pawl_engine::{DagBackend, Engine, Protocol};

@@ -64,10 +64,11 @@ impl Attack {
     }
 
     fn is_balancing(&self) -> bool {
-        matches!(
-            self.strategy,
-            Strategy::Balance | Strategy::Rebalance | Strategy::LateBalance { .. }
-        )
+        self.strategy.includes(|strategy| match strategy {
+            Strategy::Balance | Strategy::Rebalance | Strategy::LateBalance { .. } => true,
+            Strategy::StackedForks(config) => config.is_balancing,
+            _ => false,
+        })
     }
 
     /// Returns the network, whose last node is the malicious miner.
@@ -99,7 +100,7 @@ impl Attack {
         // Without a handoff, the colluders keep exactly 99 seats.
         config.parameters.term_length = 1_000_000;
         config.parameters.max_epoch_blocks = (2048 * self.delay.as_secs().min(180) / 180) as u32;
-        if matches!(self.strategy, Strategy::FullBlocks { .. }) {
+        if self.strategy.includes(|strategy| matches!(strategy, Strategy::FullBlocks { .. })) {
             // Saves CPU time.
             config.parameters.limits.max_block_transaction_bytes = 8192;
         }
@@ -107,6 +108,14 @@ impl Attack {
         config.traffic.deposits_per_second = 0.5;
         config.heal_timeout = 20 * self.delay;
         config
+    }
+
+    /// Makes the malicious miner of `config` mine honestly until `start`. After one delay, the attack then
+    /// meets a committee that is certifying earlier blocks.
+    pub fn set_start(config: &mut Config, start: Duration) {
+        if let Some(Role::MaliciousMiner(miner)) = config.nodes.last_mut().map(|it| &mut it.role) {
+            (miner.start, miner.mines_honestly_when_idle) = (start, true);
+        }
     }
 
     /// Runs a variant of [`Self::create_config`].

@@ -133,7 +133,13 @@ impl Mempool {
                 None => false,
             };
             let resource = body.get_resource();
-            exclusion.resources.push(ExcludedResource { resource, is_certain, is_transient });
+            let is_referenced = !is_transient;
+            exclusion.resources.push(ExcludedResource {
+                resource,
+                is_certain,
+                is_transient,
+                is_referenced,
+            });
         }
 
         let merged = executor.into_changes();
@@ -159,6 +165,7 @@ impl Mempool {
                     resource,
                     is_certain: false,
                     is_transient: false,
+                    is_referenced: false,
                 });
             }
         }

@@ -299,6 +299,9 @@ impl Instance {
             for delay in forecast_delay.into_iter().chain(chain.get_time_to_next_eligible()?) {
                 outbox.schedule_wakeup(view.now + delay);
             }
+            if eligible.is_some() {
+                pacemaker.observe_eligible_block();
+            }
             let timeout_seats =
                 self.collector.count_seats(&Statement::for_timeout(view.height, round));
             if timeout_seats > view.get_max_faulty_seats() {

@@ -43,11 +43,13 @@ pub struct ExcludedResource {
     pub is_certain: bool,
     /// Whether it counts only because a new side block holds it. Any miner can cause that for a moment.
     pub is_transient: bool,
+    /// Whether an honest block consumes it by a reference, and so needs no room for it in its body.
+    pub is_referenced: bool,
 }
 
 impl From<Resource> for ExcludedResource {
     fn from(resource: Resource) -> Self {
-        Self { resource, is_certain: true, is_transient: false }
+        Self { resource, is_certain: true, is_transient: false, is_referenced: true }
     }
 }
 

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use super::{
-    contest::ContestTimer,
+    dispute::DisputeTable,
     thresholds::Thresholds,
-    tracker::{Entry, Interval, Tracker},
+    tracker::{Interval, Tracker},
 };
 
 /// The fraction of the evidence for a proposal at which a signer accepts it.
@@ -17,7 +17,7 @@ const DECAY_DIVISOR: u32 = 120;
 pub(super) struct Evidence {
     /// The total time for which some transaction had a lateness above half the grace, less the decay.
     late_time: Duration,
-    pub contest_timer: ContestTimer,
+    pub disputes: DisputeTable,
     /// The strongest kind of evidence, as a fraction of its threshold.
     level: f64,
     /// The same, without the reorgs that are too old to undo.
@@ -35,13 +35,23 @@ impl Evidence {
         self.level >= SIGNER_LEVEL
     }
 
+    /// Yields the heights of the pivot blocks whose disputes are evidence for this signer.
+    pub fn iter_disputed_heights(&self, thresholds: &Thresholds) -> impl Iterator<Item = u64> {
+        let levels = self.disputes.iter_levels(thresholds);
+        levels.filter(|(_, level)| *level >= SIGNER_LEVEL).map(|(block, _)| block.id.height)
+    }
+
     pub fn update_level(&mut self, tracker: &Tracker, thresholds: &Thresholds, elapsed: Duration) {
         let Thresholds { grace, grace_lateness, single_lateness, max_late_time, .. } = *thresholds;
         let small_lateness = Interval { duration: grace / 2, ..grace_lateness };
-        let exclusion_lateness = Interval { duration: grace * 3 / 5, ..grace_lateness };
+        let exclusion_lateness =
+            Interval { duration: grace.mul_f64(super::tune("X_EXCL", 0.6)), ..grace_lateness };
         let (mut level, mut current_level, mut has_late_entry) = (0.0_f64, 0.0_f64, false);
         for entry in tracker.iter_active() {
-            let measure = |lateness, threshold| compute_level(entry, lateness, threshold);
+            let measure = |lateness: Interval, threshold| {
+                let duration = lateness.duration.saturating_sub(entry.excused_time);
+                Interval { duration, ..lateness }.compute_level(threshold)
+            };
             let entry_level = if thresholds.tolerates_first_reorg {
                 measure(entry.get_repeated_lateness(), grace_lateness)
                     .max(measure(entry.lateness, single_lateness))
@@ -61,16 +71,9 @@ impl Evidence {
             true => self.late_time + elapsed,
             false => self.late_time.saturating_sub(elapsed / DECAY_DIVISOR),
         };
-        let contest_level = self.contest_timer.get_contest_time().div_duration_f64(grace * 2 / 3);
-        let time_level = self.late_time.div_duration_f64(max_late_time).max(contest_level);
+        let dispute_levels = self.disputes.iter_levels(thresholds).map(|(_, level)| level);
+        let time_level =
+            dispute_levels.fold(self.late_time.div_duration_f64(max_late_time), f64::max);
         (self.level, self.current_level) = (level.max(time_level), current_level.max(time_level));
     }
-}
-
-/// Returns the lesser of the fractions of `threshold` that `lateness` reaches in time and in blocks,
-/// without the excused time of `entry`.
-fn compute_level(entry: &Entry, lateness: Interval, threshold: Interval) -> f64 {
-    let duration = lateness.duration.saturating_sub(entry.excused_time);
-    let block_level = lateness.block_count as f64 / threshold.block_count as f64;
-    duration.div_duration_f64(threshold.duration).min(block_level)
 }

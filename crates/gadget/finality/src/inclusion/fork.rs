@@ -1,8 +1,8 @@
 //! Tells a fork that much of the hash power is on from one that a small miner can make.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use pawl_certificate::Hash;
+use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
 use super::{ChildBlock, InclusionChain};
@@ -30,6 +30,18 @@ fn list_subtrees(
         index += 1;
     }
     Ok(blocks)
+}
+
+/// Returns the hash and the height of the pivot block at `height`, which is that of `base` or greater.
+pub(super) fn get_pivot_block(
+    chain: &dyn InclusionChain,
+    base: (Hash, u64),
+    height: u64,
+) -> StoreResult<(Hash, u64)> {
+    match height == base.1 {
+        true => Ok(base),
+        false => Ok((chain.get_pivot_chain().get_timed_block(height)?.0.hash, height)),
+    }
 }
 
 /// Returns the pivot child of the pivot block `parent`, which is below the tip, and up to `limit` others.
@@ -89,36 +101,64 @@ pub(super) fn is_on_contesting_branch(
     Ok(false)
 }
 
-/// Returns the number of blocks in the *close* forks from `base` and above, and the number of visited blocks.
-/// Such a fork has at least `min_block_count` blocks, and two thirds of the weight of its pivot sibling.
-/// The search starts at the tip, and ends after [`MAX_VISITED_BLOCKS`].
-pub(super) fn measure_close_forks(
+/// A pivot block with siblings whose subtrees each have at least half of the weight of its own.
+#[derive(Debug)]
+pub(super) struct ContestedBlock {
+    pub id: BlockId,
+    /// Those siblings.
+    pub side_roots: BTreeSet<Hash>,
+    /// The weight of the block and of `side_roots`.
+    pub block_count: usize,
+    /// The time since the oldest of these was stored, which bounds the lateness that the fork has caused.
+    pub age: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct ContestSearch {
+    pub blocks: Vec<ContestedBlock>,
+    pub visited_count: usize,
+    /// The visited blocks that are off the pivot chain.
+    pub side_block_count: usize,
+}
+
+/// Finds the contested blocks with a `block_count` of at least `min_block_count` among the newest `depth`
+/// pivot blocks above `base`. The search starts at the tip, and ends after [`MAX_VISITED_BLOCKS`].
+pub(super) fn find_contested_blocks(
     chain: &dyn InclusionChain,
-    (base_hash, base_height): (Hash, u64),
+    base: (Hash, u64),
+    depth: u64,
     min_block_count: usize,
-) -> StoreResult<(usize, usize)> {
-    let pivot_chain = chain.get_pivot_chain();
-    let (mut close_count, mut visited_count) = (0, 0);
-    for height in (base_height..pivot_chain.get_height_range().1).rev() {
-        if visited_count >= MAX_VISITED_BLOCKS {
+) -> StoreResult<ContestSearch> {
+    let tip_height = chain.get_pivot_chain().get_height_range().1;
+    let mut search = ContestSearch::default();
+    for height in (base.1.max(tip_height.saturating_sub(depth))..tip_height).rev() {
+        if search.visited_count >= MAX_VISITED_BLOCKS {
             break;
         }
-        let parent_hash = match height == base_height {
-            true => base_hash,
-            false => pivot_chain.get_timed_block(height)?.0.hash,
-        };
+        let (parent_hash, _) = get_pivot_block(chain, base, height)?;
         // The visited blocks are then the subtree of the pivot block above `height`.
-        visited_count += 1;
-        let pivot_weight = visited_count;
-        let limit = MAX_VISITED_BLOCKS - visited_count;
-        for side_root in split_children(chain, (parent_hash, height), limit)?.1 {
-            let limit = MAX_VISITED_BLOCKS.saturating_sub(visited_count);
-            let weight = list_subtrees(chain, vec![side_root], limit)?.len();
-            visited_count += weight;
-            if weight >= min_block_count && 3 * weight >= 2 * pivot_weight {
-                close_count += weight;
+        search.visited_count += 1;
+        let pivot_weight = search.visited_count;
+        let limit = MAX_VISITED_BLOCKS - pivot_weight;
+        let (hash, siblings) = split_children(chain, (parent_hash, height), limit)?;
+        let (mut side_roots, mut block_count) = (BTreeSet::new(), pivot_weight);
+        for sibling in siblings {
+            let limit = MAX_VISITED_BLOCKS.saturating_sub(search.visited_count);
+            let weight = list_subtrees(chain, vec![sibling], limit)?.len();
+            search.visited_count += weight;
+            search.side_block_count += weight;
+            if 2 * weight >= pivot_weight {
+                side_roots.insert(sibling);
+                block_count += weight;
             }
         }
+        if !side_roots.is_empty() && block_count >= min_block_count {
+            let id = BlockId { height: height + 1, hash };
+            let children = chain.list_children(&parent_hash, MAX_VISITED_BLOCKS)?.into_iter();
+            let roots = children.filter(|it| it.hash == hash || side_roots.contains(&it.hash));
+            let age = roots.map(|root| root.age).max().unwrap_or_default();
+            search.blocks.push(ContestedBlock { id, side_roots, block_count, age });
+        }
     }
-    Ok((close_count, visited_count))
+    Ok(search)
 }

@@ -2,7 +2,7 @@
 
 mod chain;
 mod choice;
-mod contest;
+mod dispute;
 mod evidence;
 mod fork;
 mod schedule;
@@ -92,6 +92,7 @@ pub struct InclusionMonitor {
     attempted_block_count: Option<u64>,
     schedule: UpdateSchedule,
     total_work_count: u64,
+    log_times: (Duration, Duration),
     selected_block: Option<Hash>,
     /// The block and the round change count of the last check since the last update, and its result.
     last_check: Option<((Hash, u32), Result<(), Objection>)>,
@@ -135,6 +136,16 @@ impl InclusionMonitor {
         self.selected_block
     }
 
+    /// Rule I3. Returns the contested pivot blocks, if a report of them to the other members is due.
+    pub fn take_fork_report(&mut self) -> Option<Vec<Hash>> {
+        Some(self.evidence.disputes.take_report()).filter(|hashes| !hashes.is_empty())
+    }
+
+    /// Takes the result of [`Self::take_fork_report`] from another member.
+    pub fn receive_fork_report(&mut self, block_hashes: &[Hash]) {
+        self.evidence.disputes.receive_report(block_hashes);
+    }
+
     /// Returns the number of tracked transactions.
     pub fn count_tracked(&self) -> usize {
         self.tracker.count_entries()
@@ -171,6 +182,14 @@ impl InclusionMonitor {
             false => Err(Objection::NoEvidence),
         };
         if let Err(objection) = result {
+            if tune("X_LOG", 0.0) > 1.0 {
+                eprintln!(
+                    "{:.1?} n{:x} {:.6} round {round_change_count} {objection:?}",
+                    now - self.log_times.0,
+                    (self as *const Self as usize >> 4) & 0xfff,
+                    required.to_string()
+                );
+            }
             debug!(%required, round_change_count, ?objection, "deferred a required block");
         }
         self.last_check = Some((key, result));
@@ -203,7 +222,7 @@ impl InclusionMonitor {
             self.schedule.record_failure(now, thresholds.margin / IDLE_UPDATES);
             return Ok(());
         };
-        let elapsed = self.measure_interval(snapshot, &thresholds);
+        let (elapsed, new_block_count) = self.measure_interval(snapshot, &thresholds);
         // Signers on two forks certify neither, however much pivot time each fork has.
         let is_contested = fork::is_base_contested(&*chain, base)?;
         let max_pivot_time = if is_contested { thresholds.delay } else { Duration::MAX };
@@ -221,13 +240,24 @@ impl InclusionMonitor {
             self.evidence = Evidence::default();
         } else {
             if !context.tolerates_first_reorg {
-                let timer = &mut self.evidence.contest_timer;
-                work_count += timer.advance_time(&*chain, base, &thresholds, (now, elapsed))?;
+                let (disputes, time) = (&mut self.evidence.disputes, (now, elapsed));
+                work_count +=
+                    disputes.advance_time(&*chain, base, &thresholds, time, new_block_count)?;
             }
             self.evidence.update_level(&self.tracker, &thresholds, elapsed.duration);
         }
         let has_evidence = self.evidence.is_sufficient_for_proposer();
         if has_evidence && !had_evidence {
+            if tune("X_LOG", 0.0) > 0.0 {
+                eprintln!(
+                    "{now:.1?} evidence {:?} lateness {:?}",
+                    Vec::from_iter(self.evidence.disputes.iter_durations()),
+                    self.tracker
+                        .iter_active()
+                        .map(|it| (it.lateness.duration, it.is_excluded()))
+                        .max()
+                );
+            }
             warn!("mined transactions are kept from finality; proposing to start defense");
         }
         if context.is_defending || has_evidence {
@@ -249,12 +279,44 @@ impl InclusionMonitor {
         } else {
             self.cache = ConsumptionCache::default();
         }
+        if tune("X_LOG", 0.0) > 1.0 && now >= self.log_times.1 {
+            if self.log_times.1.is_zero() {
+                self.log_times.0 = now;
+            }
+            self.log_times.1 = now + Duration::from_secs(2);
+            let pivot = chain.get_pivot_chain();
+            let tip = pivot.get_height_range().1;
+            let path =
+                Vec::from_iter((base.1 + 1..=tip).take(8).map(|it| {
+                    pivot.get_timed_block(it).unwrap().0.hash.to_string()[2..4].to_string()
+                }));
+            eprintln!(
+                "{:.1?} n{:x} def={} base={} tip={tip} {} sel={:?} disp={:?} late={:.0?}",
+                now - self.log_times.0,
+                (self as *const Self as usize >> 4) & 0xfff,
+                context.is_defending,
+                base.1,
+                path.join("."),
+                self.selected_block.map(|it| (
+                    it.to_string()[2..6].to_string(),
+                    chain.get_block_height(&it).unwrap().unwrap()
+                )),
+                Vec::from_iter(
+                    self.evidence
+                        .disputes
+                        .iter_durations()
+                        .map(|it| (it.duration.as_secs(), it.block_count))
+                ),
+                self.tracker.iter_active().map(|it| (it.lateness.duration, it.is_excluded())).max()
+            );
+        }
         self.record_work(&context, now, work_count);
         Ok(())
     }
 
-    /// Rule I2. Replaces the snapshot, and returns what the time since the last one adds to an age.
-    fn measure_interval(&mut self, snapshot: Snapshot, thresholds: &Thresholds) -> Interval {
+    /// Rule I2. Replaces the snapshot, and returns what the time since the last one adds to an age,
+    /// and the number of blocks that were stored in it.
+    fn measure_interval(&mut self, snapshot: Snapshot, thresholds: &Thresholds) -> (Interval, u64) {
         let previous = self.snapshot.replace(snapshot).unwrap_or(snapshot);
         let block_count = snapshot.stored_block_count.saturating_sub(previous.stored_block_count);
         // A longer interval means that this signer was suspended, saturated or catching up.
@@ -263,9 +325,9 @@ impl InclusionMonitor {
         if [previous.condition, snapshot.condition].contains(&SignerCondition::WithoutQuorum) {
             // This takes back the time that links need to time out in a partition.
             self.tracker.reduce_ages(elapsed.duration);
-            return Interval::default();
+            return (Interval::default(), block_count);
         }
-        elapsed
+        (elapsed, block_count)
     }
 
     fn check_coverage(
@@ -295,7 +357,7 @@ impl InclusionMonitor {
         }
         work_count += tree.count_items();
         let max_lead = thresholds.compute_max_lead(tolerance);
-        let result = match tree.nodes.iter().position(|it| it.block.hash == required) {
+        let mut result = match tree.nodes.iter().position(|it| it.block.hash == required) {
             Some(index) => match choice::check_block(&tree, index, &thresholds, tolerance) {
                 Err(_) if !is_pivot && is_base_overdue(&*chain, &base.0, &thresholds)? => {
                     tree.apply_fallback();
@@ -303,7 +365,8 @@ impl InclusionMonitor {
                 }
                 result => result,
             },
-            None if round_change_count >= DEADLOCK_ROUND_CHANGES
+            None if f64::from(round_change_count)
+                >= tune("X_DEADLOCK", DEADLOCK_ROUND_CHANGES.into())
                 && fork::is_on_contesting_branch(
                     &*chain,
                     &required,
@@ -316,6 +379,15 @@ impl InclusionMonitor {
             }
             None => Err(Objection::DeepFork),
         };
+        // Either side of a dispute may win, since the members on the other have waited as long.
+        for height in self.evidence.iter_disputed_heights(&thresholds) {
+            if result.is_err() && !is_pivot && tune("X_YIELD", 1.0) > 0.0 {
+                let parent = fork::get_pivot_block(&*chain, base, height - 1)?;
+                if fork::is_on_contesting_branch(&*chain, &required, parent, height, max_lead)? {
+                    result = Ok(());
+                }
+            }
+        }
         self.record_work(context, now, work_count);
         Ok(result)
     }
@@ -342,4 +414,13 @@ fn open_chain<'a>(
     let Some(chain) = source.open_inclusion_chain()? else { return Ok(None) };
     let base_height = chain.get_block_height(&context.base_hash)?;
     Ok(base_height.map(|height| (chain, (context.base_hash, height))))
+}
+
+/// Reads a variant of the rules from the environment, for an experiment.
+fn tune(name: &'static str, default: f64) -> f64 {
+    static VALUES: std::sync::LazyLock<std::collections::BTreeMap<String, f64>> =
+        std::sync::LazyLock::new(|| {
+            std::env::vars().filter_map(|(name, text)| Some((name, text.parse().ok()?))).collect()
+        });
+    VALUES.get(name).copied().unwrap_or(default)
 }

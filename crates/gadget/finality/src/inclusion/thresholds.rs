@@ -83,7 +83,7 @@ impl Thresholds {
     /// Returns the lateness above which a transaction is late. It is a fraction of a short delay, so
     /// that a displaced block is still live then.
     pub fn get_late_threshold(&self) -> Duration {
-        self.margin.min(self.delay / 4)
+        self.margin.mul_f64(super::tune("X_LATE", 1.0)).min(self.delay / 4)
     }
 
     /// Returns the lateness of `entry` that counts against the grace.

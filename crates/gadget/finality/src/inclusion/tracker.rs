@@ -9,13 +9,13 @@ use std::{
 };
 
 use indexmap::IndexMap;
-use pawl_certificate::BlockId;
+use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
 use super::{ExcludedResource, Exclusion, InclusionChain, Resource, thresholds::Thresholds};
 use crate::pivot_time::PivotChain;
 
-/// Upper bound on the entries between updates, apart from the half template: about 6 MiB.
+/// Upper bound on the entries between updates, apart from the half template: about 8 MiB.
 pub(super) const MAX_ENTRIES: usize = 1 << 15;
 /// The entries that outlast a pause, as evidence of a deadlock after it.
 const PAUSE_ENTRY_COUNT: usize = 256;
@@ -30,8 +30,8 @@ const SATURATION_HOLD_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Position {
-    /// Listed by the update at `time`, with the flag of its [`ExcludedResource`].
-    Excluded { time: Duration, is_transient: bool },
+    /// Listed by the update at `time`, with the flags of its [`ExcludedResource`].
+    Excluded { time: Duration, is_transient: bool, is_referenced: bool },
     /// Consumed by this pivot block.
     Consumed(BlockId),
     /// Missing, since this time, from updates that had no room for it. The age is suspended.
@@ -56,6 +56,8 @@ pub(super) struct Entry {
     is_certain: Option<bool>,
     /// That of the consuming block, or zero.
     pivot_time: Duration,
+    /// Of the earlier pivot blocks that have consumed it, the one with the most pivot time, and that time.
+    pub displaced_block: Option<(Hash, Duration)>,
     /// Decides which entries a full tracker keeps. A sender cannot predict it.
     priority: u32,
 }
@@ -80,6 +82,12 @@ impl Interval {
         }
         let block_count = self.block_count as f64 * max_duration.div_duration_f64(self.duration);
         Self { duration: max_duration, block_count: block_count as u64 }
+    }
+
+    /// Returns the lesser of the fractions of `threshold` that it reaches in time and in blocks.
+    pub fn compute_level(self, threshold: Self) -> f64 {
+        let block_level = self.block_count as f64 / threshold.block_count as f64;
+        self.duration.div_duration_f64(threshold.duration).min(block_level)
     }
 
     fn saturating_sub(self, other: Self) -> Self {
@@ -134,18 +142,22 @@ impl Entry {
             self.max_increase = increase;
         }
         if is_overloaded {
-            self.excused_time = (self.excused_time + increase.duration).min(MAX_EXCUSED_TIME);
+            self.excused_time = (self.excused_time + increase.duration)
+                .min(MAX_EXCUSED_TIME.mul_f64(super::tune("X_EXCUSE", 1.0)));
         }
     }
 
-    /// Returns whether an honest block consumes it only if its own body has room. It consumes a certain
-    /// one by a reference.
+    /// Returns whether an honest block consumes it only if its own body has room.
     fn needs_room(&self) -> bool {
-        match self.position {
-            Position::Excluded { is_transient, .. } => {
-                is_transient || self.is_certain != Some(true)
-            }
-            _ => false,
+        matches!(self.position, Position::Excluded { is_referenced: false, .. })
+    }
+
+    /// Moves it to `position`, and records the block that has consumed it so far.
+    fn set_position(&mut self, position: Position) {
+        if let Position::Consumed(block) = mem::replace(&mut self.position, position)
+            && self.displaced_block.is_none_or(|(_, time)| time <= self.pivot_time)
+        {
+            self.displaced_block = Some((block.hash, self.pivot_time));
         }
     }
 
@@ -228,8 +240,8 @@ impl Tracker {
             }
             read_count += resources.len();
             for resource in resources {
-                self.insert_entry(resource, now, pivot_time.min(thresholds.delay)).position =
-                    Position::Consumed(block);
+                self.insert_entry(resource, now, pivot_time.min(thresholds.delay))
+                    .set_position(Position::Consumed(block));
             }
             if read_count >= MAX_READ_RESOURCES {
                 break;
@@ -237,11 +249,21 @@ impl Tracker {
         }
         let Exclusion { resources, cost } = chain.find_exclusion(observation.base_height)?;
         let work_count = self.entries.len() + read_count + cost;
-        for ExcludedResource { resource, is_certain, is_transient } in resources {
+        for ExcludedResource { resource, is_certain, mut is_transient, mut is_referenced } in
+            resources
+        {
             let entry = self.insert_entry(resource, now, Duration::ZERO);
-            let is_transient = is_transient
-                && entry.position != Position::Excluded { time: now, is_transient: false };
-            entry.position = Position::Excluded { time: now, is_transient };
+            if let Position::Excluded {
+                time,
+                is_transient: was_transient,
+                is_referenced: was_referenced,
+            } = entry.position
+                && time == now
+            {
+                is_transient &= was_transient;
+                is_referenced |= was_referenced;
+            }
+            entry.set_position(Position::Excluded { time: now, is_transient, is_referenced });
             entry.is_certain = entry.is_certain.max(Some(is_certain));
         }
         let max_suspension = 2 * (thresholds.delay + thresholds.grace);
@@ -271,6 +293,7 @@ impl Tracker {
             transient_time: Duration::ZERO,
             is_certain: None,
             pivot_time: Duration::ZERO,
+            displaced_block: None,
             priority: BuildHasherDefault::<DefaultHasher>::new().hash_one((resource, now)) as u32,
         })
     }
@@ -345,11 +368,12 @@ impl Tracker {
                 Position::Consumed(block) => find_pivot_time(block),
                 Position::Excluded { time, .. } => (time == now).then_some(Duration::ZERO),
             };
-            entry.pivot_time = pivot_time.unwrap_or_default();
-            if pivot_time.is_none() {
-                entry.position = Position::Suspended(now);
+            let Some(pivot_time) = pivot_time else {
+                entry.set_position(Position::Suspended(now));
+                entry.pivot_time = Duration::ZERO;
                 return may_return(resource, now);
-            }
+            };
+            entry.pivot_time = pivot_time;
             let lacks_room =
                 is_tip_full && (observation.tolerates_first_reorg || entry.needs_room());
             entry.update_lateness(observation, is_saturated || lacks_room);

@@ -114,6 +114,9 @@ impl<'a> BlockTree<'a> {
 
     /// Adds the side branches, from the tip down. A block beyond the limit on execution is left out
     /// with its descendants, and a later call continues there. Returns the number of executed transactions.
+    ///
+    /// An earlier pivot block is never left out, and has at least the entries that were seen in it. So no
+    /// cost of execution keeps a displaced chain from being restored.
     pub fn add_side_blocks(
         &mut self,
         chain: &mut dyn InclusionChain,
@@ -123,25 +126,40 @@ impl<'a> BlockTree<'a> {
         let mut previous_cache = std::mem::take(cache);
         let (mut cost, mut resource_count, mut free_count) = (0, 0, MAX_BLOCKS);
         let mut stack = Vec::from_iter((0..=self.tip_index).map(|index| (index, None)));
+        let mut displaced_entries = HashMap::<_, Vec<_>>::new();
+        for entry in tracker.iter_active() {
+            if let Some((hash, _)) = entry.displaced_block {
+                displaced_entries.entry(hash).or_default().push(entry);
+            }
+        }
         while let Some((mut index, side_block)) = stack.pop() {
             if let Some(block @ ChildBlock { hash, .. }) = side_block {
-                let consumption = match previous_cache.remove(&hash) {
-                    Some(consumption) => consumption,
-                    None if cost >= MAX_EXECUTION_COST => continue,
-                    None if resource_count >= MAX_CACHED_RESOURCES => continue,
-                    None => {
-                        let mut consumption = chain.execute_side_block(&hash)?;
-                        consumption.resources.retain(|resource| tracker.contains(resource));
-                        consumption.resources.shrink_to_fit();
-                        cost += consumption.cost;
-                        consumption
-                    }
-                };
-                let Consumption { ref resources, capacity, .. } = consumption;
-                let entries = resources.iter().filter_map(|it| tracker.get_active(it)).collect();
+                let mut consumption = previous_cache.remove(&hash);
+                if consumption.is_none()
+                    && cost < MAX_EXECUTION_COST
+                    && resource_count < MAX_CACHED_RESOURCES
+                {
+                    let consumption = consumption.insert(chain.execute_side_block(&hash)?);
+                    consumption.resources.retain(|resource| tracker.contains(resource));
+                    consumption.resources.shrink_to_fit();
+                    cost += consumption.cost;
+                }
+                if consumption.is_none() && block.pivot_time.is_zero() {
+                    continue;
+                }
+                let (mut entries, mut capacity) = (Vec::new(), usize::MAX);
+                if let Some(consumption) = consumption {
+                    entries.extend(
+                        consumption.resources.iter().filter_map(|it| tracker.get_active(it)),
+                    );
+                    capacity = consumption.capacity;
+                    resource_count += consumption.resources.len();
+                    cache.insert(hash, consumption);
+                }
+                if entries.is_empty() {
+                    entries = displaced_entries.remove(&hash).unwrap_or_default();
+                }
                 self.nodes.push(TreeNode { block, parent_index: index, capacity, entries });
-                resource_count += resources.len();
-                cache.insert(hash, consumption);
                 index = self.nodes.len() - 1;
             }
             let pivot_child = (index < self.tip_index).then(|| self.nodes[index + 1].block.hash);

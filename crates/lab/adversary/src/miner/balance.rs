@@ -21,10 +21,15 @@ pub fn is_mined_for_group(header: &Header, group: usize) -> bool {
     header.timestamp_ms % 1000 == group as u64
 }
 
+/// Returns the timestamp with which the next block favors `group`.
+pub(super) fn create_group_timestamp(context: &Context, group: usize) -> Duration {
+    let seconds = context.mining_time.saturating_sub(context.origin).as_secs();
+    Duration::from_secs(seconds) + Duration::from_millis(group as u64)
+}
+
 /// Mines an empty child of `parent` that favors `group`.
 pub(super) fn mine_for_group(context: &mut Context, parent: BlockId, group: usize) -> BlockId {
-    let seconds = context.mining_time.saturating_sub(context.origin).as_secs();
-    let timestamp = Duration::from_secs(seconds) + Duration::from_millis(group as u64);
+    let timestamp = create_group_timestamp(context, group);
     context.mine_block(parent, Vec::new(), Vec::new(), timestamp)
 }
 

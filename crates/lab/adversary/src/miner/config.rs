@@ -114,9 +114,49 @@ pub enum Strategy {
     CrowdOut { first_account: u64, sender_count: u64 },
     /// As `Censor`, with empty side blocks that all reference one body of `transaction_count` transfers.
     FanOut { transaction_count: u32 },
+    /// Releases several forks from one block, each with the deposits and just enough weight.
+    StackedForks(StackedForksConfig),
+    /// Follows each of `stages` in turn, and then starts again.
+    Sequence { stages: Vec<Stage> },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StackedForksConfig {
+    pub fork_count: usize,
+    /// For how long each fork but the last is withheld, if it has the weight by then.
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+    #[serde(with = "humantime_serde")]
+    pub last_interval: Duration,
+    /// Above zero, every third block is a leaf with this many transfers without effect.
+    pub leaf_transaction_count: u32,
+    /// Whether it keeps the last fork and the one before it at equal weight, as `Balance` does.
+    pub is_balancing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Stage {
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+    /// If absent, the miner mines nothing.
+    pub strategy: Option<Strategy>,
 }
 
 impl Strategy {
+    /// Returns whether `is_match` holds for this strategy or for one of its stages.
+    pub fn includes(&self, is_match: fn(&Self) -> bool) -> bool {
+        let Self::Sequence { stages } = self else { return is_match(self) };
+        stages.iter().flat_map(|stage| &stage.strategy).any(|it| it.includes(is_match))
+    }
+
+    /// Returns the strategy that follows each of `stages` for its duration, and pauses for a `None`.
+    pub fn create_sequence(stages: impl IntoIterator<Item = (Duration, Option<Self>)>) -> Self {
+        let stages = stages.into_iter().map(|(duration, strategy)| Stage { duration, strategy });
+        Self::Sequence { stages: stages.collect() }
+    }
+
     /// Returns every strategy that aims to keep deposits from becoming final and needs no control
     /// of the network, with its name.
     pub fn list_censoring() -> Vec<(&'static str, Self)> {

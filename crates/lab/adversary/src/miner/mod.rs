@@ -27,15 +27,19 @@ mod release;
 mod restart;
 mod rolling_reorg;
 mod selective;
+mod sequence;
 mod server;
 mod shallow_flip;
+mod stacked_forks;
 mod staged_reorg;
 mod stall;
 
 use std::time::Duration;
 
 pub use balance::{get_favored_group, is_mined_for_group};
-pub use config::{ForkPoint, MinerConfig, PrivateForkConfig, ReleaseTrigger, Strategy};
+pub use config::{
+    ForkPoint, MinerConfig, PrivateForkConfig, ReleaseTrigger, StackedForksConfig, Stage, Strategy,
+};
 use context::Context;
 use own_transfers::OwnTransfers;
 pub use own_transfers::get_spender_address;
@@ -99,6 +103,8 @@ fn create_attack(strategy: &Strategy) -> Box<dyn Attack> {
         Strategy::FullBlocks { account, withholding_time } => {
             Box::new(full_blocks::FullBlocks::new(account, withholding_time))
         }
+        Strategy::StackedForks(config) => Box::new(stacked_forks::StackedForks::new(config)),
+        Strategy::Sequence { stages } => Box::new(sequence::Sequence::new(stages)),
         Strategy::Outscore => Box::<outscore::Outscore>::default(),
         Strategy::Skip => Box::new(selective::SelectiveCensor::new(selective::select_skipped)),
         Strategy::Throttle => {

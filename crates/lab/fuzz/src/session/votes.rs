@@ -259,7 +259,7 @@ impl Session {
             }
             14 => {
                 let sent_at_ns = choices.vary_u64(self.ping_time_ns);
-                match choices.choose_index(5) {
+                match choices.choose_index(6) {
                     0 => VoterMessage::Pong { sent_at_ns },
                     1 => VoterMessage::Ping { sent_at_ns },
                     2 => VoterMessage::PivotTimeQuery(pawl_agreement::PivotTimeQuery {
@@ -267,6 +267,9 @@ impl Session {
                         base_height: choices.vary_u64(0),
                     }),
                     3 => VoterMessage::Query { nonce: choices.vary_u64(0) },
+                    5 => VoterMessage::ForkReport {
+                        block_hashes: vec![self.vary_block(choices).hash],
+                    },
                     _ => VoterMessage::Selection {
                         height,
                         block_hash: self.vary_block(choices).hash,
