@@ -56,7 +56,8 @@ impl Evidence {
                 measure(entry.get_repeated_lateness(), grace_lateness)
                     .max(measure(entry.lateness, single_lateness))
             } else if entry.is_excluded() {
-                measure(entry.lateness, exclusion_lateness)
+                measure(entry.get_excluded_lateness(), exclusion_lateness)
+                    .max(measure(entry.lateness, grace_lateness))
             } else {
                 measure(entry.lateness, grace_lateness)
             };
