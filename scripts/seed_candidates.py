@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print what rule C20 allows an attacker, and how often it yields a seed.
+"""Print what rule C20 allows an attacker, and how often its score and its groups yield a seed.
 
 Each height's first proposer is modelled as an independent sample of the seats.
 """
@@ -9,6 +9,8 @@ import math
 
 ROUND_0_SCORE = 2
 LATER_ROUND_PENALTY = 3
+GROUP_SAMPLE_COUNT = 14
+GROUPS_PER_ROUND = 256
 
 
 def compute_seed_probability(height_count: int, target: int, timely_share: float) -> float:
@@ -49,14 +51,19 @@ def count_candidates(height_count: int, target: int, share: float) -> tuple[floa
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("term_length", type=int)
-    height_count = min(parser.parse_args().term_length // 2, 300)
-    target = min(height_count, 64)
+    half_length = parser.parse_args().term_length // 2
+    height_count, target = min(half_length, 300) - 1, min(half_length, 64)
     for seat_count in (60, 70, 80, 90, 99):
         known, total = count_candidates(height_count, target, seat_count / 300)
         probability = compute_seed_probability(height_count, target, 1 - seat_count / 300)
+        own_groups = GROUPS_PER_ROUND * (seat_count / 300) ** GROUP_SAMPLE_COUNT
+        no_group = (1 - (1 - seat_count / 300) ** GROUP_SAMPLE_COUNT) ** GROUPS_PER_ROUND
         print(
-            f"{seat_count} seats: {total:.0f} candidates, 2^{math.log2(known):.0f} known early; "
-            f"if they are down, a seed in {probability:.1%} of the terms"
+            f"{seat_count} seats: the score has {total:.0f} candidates, "
+            f"2^{math.log2(known):.0f} known early; a round has {GROUPS_PER_ROUND} groups, "
+            f"2^{math.log2(own_groups):.0f} known early. If these seats are down, "
+            f"{probability:.1%} of the scores are complete, and {1 - no_group:.0%} of the rounds "
+            "have a group."
         )
 
 

@@ -129,7 +129,7 @@ def list_seat_keys(committee: Json) -> list[str]:
 
 
 def compute_score(record: Record, seed_height: int) -> tuple[range, str | None]:
-    """Rules C4 and C20. Return the heights that have a proof, and the seed if the score gives it."""
+    """Rules C4 and C20. Return the heights with a proof, and the seed of a complete score."""
     half_length = record.run["parameters"]["term_length"] // 2
     first_height = seed_height - min(VRF_HEIGHT_COUNT, half_length) + 1
     score, proof_hash = 0, bytes(32)

@@ -68,6 +68,20 @@ impl InclusionView<'_> {
         children
     }
 
+    fn describe_children(
+        &self,
+        children: Vec<(Hash, &BlockRecord)>,
+        limit: usize,
+    ) -> Vec<ChildBlock> {
+        let tree = &self.mirror.tree;
+        let blocks = children.into_iter().take(limit).map(|(hash, record)| ChildBlock {
+            hash,
+            age: tree.get_age(record),
+            pivot_time: tree.get_pivot_time(&hash).unwrap_or_default(),
+        });
+        blocks.collect()
+    }
+
     /// Probes the blocks with transactions among `roots` and their descendants. A probe also
     /// validates its block's ancestors, so empty blocks hide none.
     fn probe_branches<'a>(&'a self, roots: impl Iterator<Item = &'a (Hash, &'a BlockRecord)>) {
@@ -117,19 +131,14 @@ impl InclusionChain for InclusionView<'_> {
 
     /// A child that the node has not connected is left out until a probe has validated it.
     fn list_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>> {
-        let (tree, mut children) = (&self.mirror.tree, self.list_child_records(parent));
+        let mut children = self.list_child_records(parent);
         self.probe_branches(children.iter().filter(|it| it.1.validity == Validity::Unknown));
         children.retain(|(_, record)| record.validity == Validity::Valid);
-        let blocks = children.into_iter().take(limit).map(|(hash, record)| ChildBlock {
-            hash,
-            age: tree.get_age(record),
-            pivot_time: tree.get_pivot_time(&hash).unwrap_or_default(),
-        });
-        Ok(blocks.collect())
+        Ok(self.describe_children(children, limit))
     }
 
-    fn list_stored_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<Hash>> {
-        Ok(self.list_child_records(parent).iter().take(limit).map(|(hash, _)| *hash).collect())
+    fn list_stored_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>> {
+        Ok(self.describe_children(self.list_child_records(parent), limit))
     }
 
     fn execute_side_block(&mut self, hash: &Hash) -> StoreResult<Consumption> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, CommitteeRecord, Hash, Seats};
+use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, Seats};
 use pawl_finality::sortition::verify_draw;
 use rayon::prelude::*;
 

@@ -25,14 +25,19 @@ const MAX_TARGET_SCORE: u64 = 64;
 const GROUP_SAMPLE_COUNT: usize = 14;
 /// With 99 of 300 seats down, 61% of the rounds have a group without one of them.
 const GROUPS_PER_ROUND: u32 = 256;
+/// The groups repeat after this many rounds, and are replaced each time that the rounds have doubled. So a
+/// long pause yields few further candidates, and no set of absent members blocks every round.
+const GROUP_PERIOD: u32 = 16;
 const STATE_KEY: &[u8] = b"election/v5/draw_seed";
 
 /// Yields the groups of members whose aggregate signature can give the seed in a checkpoint of `round`.
 pub fn iter_seed_groups(committee: &Committee, round: u32) -> impl Iterator<Item = SignerSet> {
     let record = committee.get_record();
     let max_faulty_seats = committee.get_total_seats() - committee.get_quorum();
+    let (generation, phase) = ((round / GROUP_PERIOD + 1).ilog2(), round % GROUP_PERIOD);
     (0..GROUPS_PER_ROUND).map(move |index| {
-        let hash = hash_value("pawl/seed-group", &(record.seed, record.term, round, index));
+        let hash =
+            hash_value("pawl/seed-group", &(record.seed, record.term, generation, phase, index));
         let (mut group, mut seat_count) = (SignerSet::default(), 0);
         for &sample in &hash.0.as_chunks().0[..GROUP_SAMPLE_COUNT] {
             let seat = usize::from(u16::from_be_bytes(sample)) % record.seat_holders.len();

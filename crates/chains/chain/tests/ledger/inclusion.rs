@@ -1,6 +1,6 @@
 //! The gadget's inclusion rules on the real chain, with the default parameters. Rules I1 to I8.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_chain::{Parameters, Transaction, TransactionBody, inclusion::InclusionView};
@@ -662,7 +662,13 @@ fn fork_with_a_copy_is_undone_although_the_committee_takes_a_minute() {
 fn proposer_cannot_require_the_fork_that_has_displaced_an_older_chain() {
     let (mut signer, _) = displace_deposit(170, true);
     let tip = signer.node.dag.get_tip().hash;
-    assert_eq!(signer.check_block(tip, 5), Err(Objection::PreventsRestoration));
+    // Seven malicious proposers can follow each other.
+    for round_change_count in [5, 7] {
+        let result = signer.check_block(tip, round_change_count);
+        assert_eq!(result, Err(Objection::PreventsRestoration));
+    }
+    signer.mine_empty_blocks(75);
+    assert_eq!(signer.check_block(tip, 4), Err(Objection::PreventsRestoration));
     assert_eq!(signer.check_block(tip, 7), Ok(()));
 }
 
@@ -683,24 +689,117 @@ fn round_changes_do_not_let_a_withheld_fork_of_similar_weight_displace_an_old_bl
     assert_eq!(signer.check_block(fork, 6), Ok(()));
 }
 
-/// Each step adds a pivot block, and `side_count` of every four steps add one to a fork.
-#[test]
-fn fork_is_evidence_only_while_it_grows_with_two_thirds_of_the_weight() {
-    for (side_count, growth_steps, expected) in
-        [(4, 70, true), (3, 90, true), (2, 200, false), (4, 18, false)]
-    {
-        let mut signer = Signer::new(false);
-        let (mut side_tip, mut has_evidence) = (signer.node.chain_id, false);
-        for step in 0..growth_steps + 60 {
-            signer.extend_tip(&[]);
-            if step < growth_steps && step % 4 < side_count {
-                side_tip = signer.node.extend(side_tip, 1, &[]);
-            }
-            signer.advance_clock();
-            has_evidence |= signer.has_evidence();
+/// Returns a signer after `seconds` with a fork from genesis, and the tip of that fork. Each step adds a
+/// pivot block, and `side_count` of every four steps add one to the fork. A member follows the fork during
+/// the seconds of `reported_range`.
+fn run_fork(seconds: u32, side_count: u32, reported_range: Range<u32>) -> (Signer, Hash) {
+    let mut signer = Signer::new(false);
+    let side_root = signer.node.extend(signer.node.chain_id, 1, &[]);
+    let mut side_tip = side_root;
+    for step in 0..2 * seconds {
+        signer.extend_tip(&[]);
+        if step % 4 < side_count {
+            side_tip = signer.node.extend(side_tip, 1, &[]);
         }
-        assert_eq!(has_evidence, expected, "side_count = {side_count}");
+        if reported_range.contains(&(step / 2)) && step % 4 == 0 {
+            signer.monitor.receive_fork_report(&[side_root]);
+        }
+        signer.advance_clock();
     }
+    (signer, side_tip)
+}
+
+#[test]
+fn fork_is_evidence_only_if_it_is_old_and_heavy_and_a_member_keeps_following_it() {
+    for (seconds, side_count, reported_range, expected) in [
+        (32, 4, 0..32, true),
+        (32, 3, 18..32, true),
+        (20, 4, 0..20, false),
+        (100, 1, 0..100, false),
+        (100, 4, 0..0, false),
+        (100, 4, 90..94, false),
+    ] {
+        let (mut signer, _) = run_fork(seconds, side_count, reported_range.clone());
+        assert_eq!(
+            signer.has_evidence(),
+            expected,
+            "{seconds} s, {side_count}, {reported_range:?}"
+        );
+        assert_eq!(signer.monitor.get_selected_block().is_some(), expected);
+    }
+}
+
+#[test]
+fn signer_reports_a_contested_block_whose_siblings_arrive_late_and_no_stale_block() {
+    let mut signer = Signer::new(false);
+    signer.mine_empty_blocks(20);
+    signer.add_side_block(1, &[]);
+    signer.mine_empty_blocks(10);
+    assert_eq!(signer.monitor.take_fork_report(), None);
+
+    let mut side_tip = signer.node.dag.get_tip().hash;
+    let contested = signer.extend_tip(&[]);
+    signer.mine_empty_blocks(8);
+    for _ in 0..40 {
+        side_tip = signer.node.extend(side_tip, 1, &[]);
+        signer.extend_tip(&[]);
+        signer.advance_clock();
+    }
+    assert_eq!(signer.monitor.take_fork_report(), Some(vec![contested]));
+}
+
+#[test]
+fn signer_accepts_a_block_of_a_disputed_fork_in_the_first_round() {
+    let (mut signer, side_tip) = run_fork(35, 4, 0..35);
+    assert_eq!(signer.check_block(side_tip, 0), Ok(()));
+}
+
+/// The fork's first block is as old as the pivot chain, and a malicious member reports it.
+#[test]
+fn late_dispute_does_not_let_a_fork_displace_an_old_chain() {
+    let (mut signer, side_tip) = run_fork(150, 4, 136..150);
+    for round_change_count in [0, 3, 7] {
+        assert_eq!(signer.check_block(side_tip, round_change_count), Err(Objection::DeepFork));
+    }
+}
+
+#[test]
+fn displaced_chain_is_restored_whatever_its_execution_costs() {
+    for is_filler_displaced in [false, true] {
+        let mut signer = Signer::new(false);
+        let filler = vec![signer.create_transfers(2, 2).remove(1); 13_000];
+        for _ in (0..6).filter(|_| is_filler_displaced) {
+            signer.extend_tip(&filler);
+        }
+        let deposit = signer.create_transfers(1, 1);
+        let displaced = signer.extend_tip(&deposit);
+        signer.mine_empty_blocks(100);
+        signer.replace_chain(&deposit);
+        for _ in (0..20).filter(|_| !is_filler_displaced) {
+            signer.add_side_block(2, &filler);
+        }
+        for _ in 0..8 {
+            signer.mine_empty_blocks(1);
+            assert_eq!(signer.monitor.get_selected_block(), Some(displaced));
+        }
+        assert_eq!(signer.check_block(displaced, 0), Ok(()));
+    }
+}
+
+#[test]
+fn full_blocks_do_not_excuse_a_referenced_transfer_that_follows_an_unfinalized_one() {
+    let mut signer = Signer::new(false);
+    signer.context.parameters.limits.max_block_transaction_bytes = 1 << 14;
+    signer.node.dag.set_parameters(&signer.context.parameters);
+    let deposits = signer.create_transfers(1, 2);
+    signer.extend_tip(&deposits[..1]);
+    signer.mine_empty_blocks(2);
+    signer.add_side_block(2, &deposits[1..]);
+    for body in signer.create_transfers(2, 40 * 60).chunks(60) {
+        signer.extend_tip(body);
+        signer.advance_clock();
+    }
+    assert!(signer.monitor.get_selected_block().is_some());
 }
 
 #[test]

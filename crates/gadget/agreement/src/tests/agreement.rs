@@ -217,12 +217,12 @@ fn unknown_invalid_or_early_proposal_is_never_prepared() {
 }
 
 #[test]
-fn only_the_300_heights_up_to_the_seed_height_have_a_vrf_proof() {
+fn vrf_proofs_start_300_heights_before_the_seed_height_and_end_with_the_score() {
     let mut network = Network::new(Signers::new(&[1; 4], 616), 1);
     network.expect_checkpoints(626, to_seconds(1400));
     let checkpoints = network.certificates.iter().map(|it| &it.checkpoint);
     let heights = checkpoints.filter(|it| it.vrf_proof != Signature::ZERO).map(|it| it.height);
-    assert_eq!(Vec::from_iter(heights), Vec::from_iter((9..=308).chain(625..=626)));
+    assert_eq!(Vec::from_iter(heights), Vec::from_iter((9..=40).chain(625..=626)));
 }
 
 #[test]
@@ -423,4 +423,28 @@ fn keys_without_a_seat_do_not_displace_the_messages_of_an_incoming_member() {
     node.add_certificate(signers, &certificates[3]);
     assert!(list_signed(&node.advance_to(to_seconds(1))).contains(&VoteKind::Commit));
     assert_eq!(outputs, [VoterOutput::MemberAhead { member: incoming_key, height: 4 }]);
+}
+
+/// A requirement that only some members accept makes rounds fail until a block is eligible.
+#[test]
+fn rounds_that_fail_before_the_first_eligible_block_do_not_lengthen_the_timer() {
+    let signers = Signers::new(&[1; 4], 1000);
+    let index = (signers.get_proposer(1, 20) + 1) % 4;
+    let others = Vec::from_iter((0..4).filter(|other| *other != index));
+    let mut node = Node::new_active(&signers, index, 0);
+    node.chain.eligible_times = vec![to_seconds(100)];
+    others.iter().for_each(|&other| node.voter.set_reachable(signers.get_key(other), true));
+    for round in 0..20 {
+        let quorum = signers.create_quorum(&others, Statement::for_timeout(1, round));
+        node.deliver_message(
+            signers.get_key(others[0]),
+            VoterMessage::TimeoutQuorum(quorum.into()),
+        );
+    }
+    assert_eq!(node.voter.get_status().round, 20);
+    let is_timeout = |output: &VoterOutput| {
+        matches!(output, VoterOutput::Send { message: VoterMessage::Vote { vote, .. }, .. }
+            if vote.statement.phase == Phase::Timeout)
+    };
+    assert!((100..110).any(|second| node.advance_to(to_seconds(second)).iter().any(is_timeout)));
 }

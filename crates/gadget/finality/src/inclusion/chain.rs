@@ -106,8 +106,8 @@ pub trait InclusionChain {
 
     /// As [`Self::list_children`], to count work. A chain that validates a side block only on demand
     /// includes those that it has not validated, and starts no validation.
-    fn list_stored_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<Hash>> {
-        Ok(self.list_children(parent, limit)?.iter().map(|child| child.hash).collect())
+    fn list_stored_children(&self, parent: &Hash, limit: usize) -> StoreResult<Vec<ChildBlock>> {
+        self.list_children(parent, limit)
     }
 
     /// Executes a live block that is off the pivot chain. Parents are executed before their children.

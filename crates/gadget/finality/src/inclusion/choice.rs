@@ -139,7 +139,7 @@ pub(super) fn check_block(
     tree: &BlockTree,
     index: usize,
     thresholds: &Thresholds,
-    tolerance: Duration,
+    (tolerance, max_lead): (Duration, Duration),
 ) -> Result<(), Objection> {
     if find_premature_blocks(tree, 2 * thresholds.margin + tolerance)[index] {
         return Err(Objection::Premature);
@@ -163,7 +163,6 @@ pub(super) fn check_block(
         return Err(Objection::BetterBlock);
     }
     let is_restorable = find_restorable_blocks(tree, thresholds, &is_displaced);
-    let max_lead = thresholds.compute_max_lead(tolerance);
     let is_ruled_out = |other: usize| {
         if !is_restorable[other] || is_premature[other] || !late.is_sufficient(tree, other, 3) {
             return false;

@@ -1,7 +1,7 @@
 //! Measures for how long other members have followed a fork that contests this signer's pivot chain. Rule I3.
 //!
 //! Under a balancing miner each signer's own pivot chain consumes every transaction, so none is late. But the
-//! members on the fork that loses will be late by the duration of the dispute. A fork that no member follows
+//! members on the fork that loses will be late by up to its age. A fork that no member follows
 //! costs no time, whatever its weight, and only the members can tell the two apart.
 
 use std::{collections::BTreeMap, mem, time::Duration};
@@ -16,8 +16,9 @@ use super::{
     tracker::Interval,
 };
 
-/// The time between two reports of a signer, in margins.
-const REPORT_INTERVAL_MARGINS: u32 = 1;
+/// A dispute that is evidence has lasted this many margins. Honest forks on slow links, and the losing
+/// side of a partition, mostly converge sooner.
+const MIN_DISPUTE_MARGINS: u32 = 5;
 /// Upper bound on the time that one report adds to a dispute, in margins.
 const MAX_REPORT_GAP_MARGINS: u32 = 5;
 /// Exceeds the number of contested blocks that one search can find.
@@ -27,11 +28,22 @@ const MAX_REPORTED_BLOCKS: usize = 32;
 const DEPTH_PER_SIDE_BLOCK: u64 = 4;
 
 #[derive(Debug)]
-struct Dispute {
+pub(super) struct Dispute {
     block: ContestedBlock,
-    duration: Duration,
-    /// The time since a member last reported a side root of `block`.
+    /// The time for which members have reported a side root of `block`.
+    pub duration: Duration,
+    /// The time since the last such report.
     report_age: Option<Duration>,
+}
+
+impl Dispute {
+    /// Returns its fraction of the threshold for evidence.
+    pub fn compute_level(&self, thresholds: &Thresholds) -> f64 {
+        let age = Interval { duration: self.block.age, block_count: self.block.block_count as u64 };
+        let duration_level =
+            self.duration.div_duration_f64(thresholds.margin * MIN_DISPUTE_MARGINS);
+        age.compute_level(thresholds.grace_lateness).min(duration_level)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -46,28 +58,16 @@ pub(super) struct DisputeTable {
 }
 
 impl DisputeTable {
-    /// Yields the duration of each dispute, with the number of blocks in its forks.
-    pub fn iter_durations(&self) -> impl Iterator<Item = Interval> {
-        self.disputes.values().map(|Dispute { block, duration, .. }| Interval {
-            duration: *duration,
-            block_count: block.block_count as u64,
-        })
+    pub fn is_empty(&self) -> bool {
+        self.disputes.is_empty()
     }
 
-    /// Yields each contested block, and its dispute as a fraction of the threshold for evidence.
-    pub fn iter_levels(
-        &self,
-        thresholds: &Thresholds,
-    ) -> impl Iterator<Item = (&ContestedBlock, f64)> {
-        self.disputes.values().map(|Dispute { block, duration, .. }| {
-            let age = Interval { duration: block.age, block_count: block.block_count as u64 };
-            let min_duration = thresholds.grace.mul_f64(super::tune("X_DISP", 0.5));
-            let min_age = Interval {
-                duration: thresholds.grace.mul_f64(super::tune("X_AGE", 0.01)),
-                ..thresholds.grace_lateness
-            };
-            (block, age.compute_level(min_age).min(duration.div_duration_f64(min_duration)))
-        })
+    pub fn iter(&self) -> impl Iterator<Item = &Dispute> {
+        self.disputes.values()
+    }
+
+    pub fn get_dispute(&self, height: u64) -> Option<&Dispute> {
+        self.disputes.get(&height)
     }
 
     pub fn take_report(&mut self) -> Vec<Hash> {
@@ -101,6 +101,7 @@ impl DisputeTable {
         });
         let min_block_count = thresholds.grace_lateness.block_count.div_ceil(2) as usize;
         let search = find_contested_blocks(chain, base, depth, min_block_count)?;
+        // Side blocks may arrive long after their siblings, so only a complete search shows that there are few.
         let depth = match base.1.saturating_add(depth) >= tip_height {
             true => depth.min(DEPTH_PER_SIDE_BLOCK * search.side_block_count as u64),
             false => depth,
@@ -119,7 +120,7 @@ impl DisputeTable {
             self.disputes.insert(block.id.height, Dispute { block, duration, report_age });
         }
         if !self.disputes.is_empty() && now >= self.next_report_time {
-            self.next_report_time = now + thresholds.margin * REPORT_INTERVAL_MARGINS;
+            self.next_report_time = now + thresholds.margin;
             self.report = self.disputes.values().map(|it| it.block.id.hash).collect();
         }
         Ok(search.visited_count)

@@ -35,17 +35,16 @@ impl Evidence {
         self.level >= SIGNER_LEVEL
     }
 
-    /// Yields the heights of the pivot blocks whose disputes are evidence for this signer.
-    pub fn iter_disputed_heights(&self, thresholds: &Thresholds) -> impl Iterator<Item = u64> {
-        let levels = self.disputes.iter_levels(thresholds);
-        levels.filter(|(_, level)| *level >= SIGNER_LEVEL).map(|(block, _)| block.id.height)
+    /// Returns the duration of the dispute about the pivot block at `height`, if it is evidence for this signer.
+    pub fn get_dispute_time(&self, height: u64, thresholds: &Thresholds) -> Option<Duration> {
+        let dispute = self.disputes.get_dispute(height)?;
+        (dispute.compute_level(thresholds) >= SIGNER_LEVEL).then_some(dispute.duration)
     }
 
     pub fn update_level(&mut self, tracker: &Tracker, thresholds: &Thresholds, elapsed: Duration) {
         let Thresholds { grace, grace_lateness, single_lateness, max_late_time, .. } = *thresholds;
         let small_lateness = Interval { duration: grace / 2, ..grace_lateness };
-        let exclusion_lateness =
-            Interval { duration: grace.mul_f64(super::tune("X_EXCL", 0.6)), ..grace_lateness };
+        let exclusion_lateness = Interval { duration: grace * 3 / 5, ..grace_lateness };
         let (mut level, mut current_level, mut has_late_entry) = (0.0_f64, 0.0_f64, false);
         for entry in tracker.iter_active() {
             let measure = |lateness: Interval, threshold| {
@@ -56,8 +55,7 @@ impl Evidence {
                 measure(entry.get_repeated_lateness(), grace_lateness)
                     .max(measure(entry.lateness, single_lateness))
             } else if entry.is_excluded() {
-                measure(entry.get_excluded_lateness(), exclusion_lateness)
-                    .max(measure(entry.lateness, grace_lateness))
+                measure(entry.lateness, exclusion_lateness)
             } else {
                 measure(entry.lateness, grace_lateness)
             };
@@ -72,7 +70,7 @@ impl Evidence {
             true => self.late_time + elapsed,
             false => self.late_time.saturating_sub(elapsed / DECAY_DIVISOR),
         };
-        let dispute_levels = self.disputes.iter_levels(thresholds).map(|(_, level)| level);
+        let dispute_levels = self.disputes.iter().map(|it| it.compute_level(thresholds));
         let time_level =
             dispute_levels.fold(self.late_time.div_duration_f64(max_late_time), f64::max);
         (self.level, self.current_level) = (level.max(time_level), current_level.max(time_level));

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
-use super::{ChildBlock, InclusionChain};
+use super::InclusionChain;
 
 /// This many side blocks contest a pivot chain of any length.
 const MAX_CONTESTING_BLOCKS: u64 = 4096;
@@ -26,22 +26,11 @@ fn list_subtrees(
 ) -> StoreResult<Vec<Hash>> {
     let mut index = 0;
     while index < blocks.len() && blocks.len() < limit {
-        blocks.extend(chain.list_stored_children(&blocks[index], limit - blocks.len())?);
+        let children = chain.list_stored_children(&blocks[index], limit - blocks.len())?;
+        blocks.extend(children.iter().map(|child| child.hash));
         index += 1;
     }
     Ok(blocks)
-}
-
-/// Returns the hash and the height of the pivot block at `height`, which is that of `base` or greater.
-pub(super) fn get_pivot_block(
-    chain: &dyn InclusionChain,
-    base: (Hash, u64),
-    height: u64,
-) -> StoreResult<(Hash, u64)> {
-    match height == base.1 {
-        true => Ok(base),
-        false => Ok((chain.get_pivot_chain().get_timed_block(height)?.0.hash, height)),
-    }
 }
 
 /// Returns the pivot child of the pivot block `parent`, which is below the tip, and up to `limit` others.
@@ -51,7 +40,8 @@ fn split_children(
     limit: usize,
 ) -> StoreResult<(Hash, Vec<Hash>)> {
     let pivot_child = chain.get_pivot_chain().get_timed_block(parent_height + 1)?.0.hash;
-    let children = chain.list_stored_children(&parent_hash, limit + 1)?.into_iter();
+    let children =
+        chain.list_stored_children(&parent_hash, limit + 1)?.into_iter().map(|it| it.hash);
     Ok((pivot_child, children.filter(|hash| *hash != pivot_child).collect()))
 }
 
@@ -68,37 +58,46 @@ pub(super) fn is_base_contested(
     Ok(list_subtrees(chain, side_roots, block_count)?.len() >= block_count)
 }
 
-/// Returns whether `hash` is on a side branch that contests the pivot chain, and that forks from `base`
-/// or a later block below `end_height`. The pivot time of its sibling must not exceed its age by more than
-/// `max_lead`. It executes no block.
-pub(super) fn is_on_contesting_branch(
+/// A side branch that contests the pivot chain.
+pub(super) struct ContestingBranch {
+    /// The height of its first block.
+    pub height: u64,
+    /// The pivot times of that block and of its pivot sibling.
+    pub pivot_time: Duration,
+    pub displaced_time: Duration,
+}
+
+/// Returns the side branch of `hash`, if that forks from `base` or a later block and contests the pivot
+/// chain. It executes no block.
+pub(super) fn find_contesting_branch(
     chain: &dyn InclusionChain,
     hash: &Hash,
     (mut parent_hash, base_height): (Hash, u64),
-    end_height: u64,
-    max_lead: Duration,
-) -> StoreResult<bool> {
-    let mut free_count = MAX_VISITED_BLOCKS;
-    for height in (base_height..end_height).take(MAX_VISITED_BLOCKS) {
+) -> StoreResult<Option<ContestingBranch>> {
+    let (pivot_chain, mut free_count) = (chain.get_pivot_chain(), MAX_VISITED_BLOCKS);
+    for height in (base_height..pivot_chain.get_height_range().1).take(MAX_VISITED_BLOCKS) {
         let (pivot_child, side_roots) = split_children(chain, (parent_hash, height), free_count)?;
         for side_root in side_roots {
             let branch = list_subtrees(chain, vec![side_root], free_count)?;
             if branch.contains(hash) {
-                let pivot_time = chain.get_pivot_chain().get_timed_block(height + 1)?.1;
-                let is_timely = |it: &ChildBlock| {
-                    it.hash == side_root && pivot_time.saturating_sub(it.age) <= max_lead
-                };
-                return Ok(branch.len() >= count_contesting_blocks(chain, height)
-                    && chain
-                        .list_children(&parent_hash, MAX_VISITED_BLOCKS)?
-                        .iter()
-                        .any(is_timely));
+                if branch.len() < count_contesting_blocks(chain, height) {
+                    return Ok(None);
+                }
+                let displaced_time = pivot_chain.get_timed_block(height + 1)?.1;
+                let children = chain.list_children(&parent_hash, MAX_VISITED_BLOCKS)?;
+                return Ok(children.iter().find(|it| it.hash == side_root).map(|it| {
+                    ContestingBranch {
+                        height: height + 1,
+                        pivot_time: it.pivot_time,
+                        displaced_time,
+                    }
+                }));
             }
             free_count = free_count.saturating_sub(branch.len());
         }
         parent_hash = pivot_child;
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// A pivot block with siblings whose subtrees each have at least half of the weight of its own.
@@ -135,7 +134,10 @@ pub(super) fn find_contested_blocks(
         if search.visited_count >= MAX_VISITED_BLOCKS {
             break;
         }
-        let (parent_hash, _) = get_pivot_block(chain, base, height)?;
+        let parent_hash = match height == base.1 {
+            true => base.0,
+            false => chain.get_pivot_chain().get_timed_block(height)?.0.hash,
+        };
         // The visited blocks are then the subtree of the pivot block above `height`.
         search.visited_count += 1;
         let pivot_weight = search.visited_count;
@@ -154,7 +156,8 @@ pub(super) fn find_contested_blocks(
         }
         if !side_roots.is_empty() && block_count >= min_block_count {
             let id = BlockId { height: height + 1, hash };
-            let children = chain.list_children(&parent_hash, MAX_VISITED_BLOCKS)?.into_iter();
+            let children =
+                chain.list_stored_children(&parent_hash, MAX_VISITED_BLOCKS)?.into_iter();
             let roots = children.filter(|it| it.hash == hash || side_roots.contains(&it.hash));
             let age = roots.map(|root| root.age).max().unwrap_or_default();
             search.blocks.push(ContestedBlock { id, side_roots, block_count, age });

@@ -92,7 +92,8 @@ pub struct InclusionMonitor {
     attempted_block_count: Option<u64>,
     schedule: UpdateSchedule,
     total_work_count: u64,
-    log_times: (Duration, Duration),
+    /// For how long this signer has been alert at the current base.
+    alert_time: Duration,
     selected_block: Option<Hash>,
     /// The block and the round change count of the last check since the last update, and its result.
     last_check: Option<((Hash, u32), Result<(), Objection>)>,
@@ -182,14 +183,6 @@ impl InclusionMonitor {
             false => Err(Objection::NoEvidence),
         };
         if let Err(objection) = result {
-            if tune("X_LOG", 0.0) > 1.0 {
-                eprintln!(
-                    "{:.1?} n{:x} {:.6} round {round_change_count} {objection:?}",
-                    now - self.log_times.0,
-                    (self as *const Self as usize >> 4) & 0xfff,
-                    required.to_string()
-                );
-            }
             debug!(%required, round_change_count, ?objection, "deferred a required block");
         }
         self.last_check = Some((key, result));
@@ -222,7 +215,11 @@ impl InclusionMonitor {
             self.schedule.record_failure(now, thresholds.margin / IDLE_UPDATES);
             return Ok(());
         };
+        let is_still_alert = self.is_alert(&context)
+            && self.snapshot.is_some_and(|it| it.context.base_hash == context.base_hash);
         let (elapsed, new_block_count) = self.measure_interval(snapshot, &thresholds);
+        self.alert_time =
+            if is_still_alert { self.alert_time + elapsed.duration } else { Duration::ZERO };
         // Signers on two forks certify neither, however much pivot time each fork has.
         let is_contested = fork::is_base_contested(&*chain, base)?;
         let max_pivot_time = if is_contested { thresholds.delay } else { Duration::MAX };
@@ -248,16 +245,6 @@ impl InclusionMonitor {
         }
         let has_evidence = self.evidence.is_sufficient_for_proposer();
         if has_evidence && !had_evidence {
-            if tune("X_LOG", 0.0) > 0.0 {
-                eprintln!(
-                    "{now:.1?} evidence {:?} lateness {:?}",
-                    Vec::from_iter(self.evidence.disputes.iter_durations()),
-                    self.tracker
-                        .iter_active()
-                        .map(|it| (it.lateness.duration, it.is_excluded()))
-                        .max()
-                );
-            }
             warn!("mined transactions are kept from finality; proposing to start defense");
         }
         if context.is_defending || has_evidence {
@@ -278,37 +265,6 @@ impl InclusionMonitor {
             self.selected_block = (hash != context.base_hash).then_some(hash);
         } else {
             self.cache = ConsumptionCache::default();
-        }
-        if tune("X_LOG", 0.0) > 1.0 && now >= self.log_times.1 {
-            if self.log_times.1.is_zero() {
-                self.log_times.0 = now;
-            }
-            self.log_times.1 = now + Duration::from_secs(2);
-            let pivot = chain.get_pivot_chain();
-            let tip = pivot.get_height_range().1;
-            let path =
-                Vec::from_iter((base.1 + 1..=tip).take(8).map(|it| {
-                    pivot.get_timed_block(it).unwrap().0.hash.to_string()[2..4].to_string()
-                }));
-            eprintln!(
-                "{:.1?} n{:x} def={} base={} tip={tip} {} sel={:?} disp={:?} late={:.0?}",
-                now - self.log_times.0,
-                (self as *const Self as usize >> 4) & 0xfff,
-                context.is_defending,
-                base.1,
-                path.join("."),
-                self.selected_block.map(|it| (
-                    it.to_string()[2..6].to_string(),
-                    chain.get_block_height(&it).unwrap().unwrap()
-                )),
-                Vec::from_iter(
-                    self.evidence
-                        .disputes
-                        .iter_durations()
-                        .map(|it| (it.duration.as_secs(), it.block_count))
-                ),
-                self.tracker.iter_active().map(|it| (it.lateness.duration, it.is_excluded())).max()
-            );
         }
         self.record_work(&context, now, work_count);
         Ok(())
@@ -356,36 +312,35 @@ impl InclusionMonitor {
             work_count = tree.add_side_blocks(&mut *chain, &self.tracker, &mut self.cache)?;
         }
         work_count += tree.count_items();
-        let max_lead = thresholds.compute_max_lead(tolerance);
+        let max_lead = thresholds.compute_max_lead(tolerance, self.alert_time);
+        let check_index =
+            |tree: &_, index| choice::check_block(tree, index, &thresholds, (tolerance, max_lead));
         let mut result = match tree.nodes.iter().position(|it| it.block.hash == required) {
-            Some(index) => match choice::check_block(&tree, index, &thresholds, tolerance) {
+            Some(index) => match check_index(&tree, index) {
                 Err(_) if !is_pivot && is_base_overdue(&*chain, &base.0, &thresholds)? => {
                     tree.apply_fallback();
-                    choice::check_block(&tree, index, &thresholds, tolerance)
+                    check_index(&tree, index)
                 }
                 result => result,
             },
-            None if f64::from(round_change_count)
-                >= tune("X_DEADLOCK", DEADLOCK_ROUND_CHANGES.into())
-                && fork::is_on_contesting_branch(
-                    &*chain,
-                    &required,
-                    base,
-                    tree.root_height,
-                    max_lead,
-                )? =>
-            {
-                Ok(())
-            }
             None => Err(Objection::DeepFork),
         };
-        // Either side of a dispute may win, since the members on the other have waited as long.
-        for height in self.evidence.iter_disputed_heights(&thresholds) {
-            if result.is_err() && !is_pivot && tune("X_YIELD", 1.0) > 0.0 {
-                let parent = fork::get_pivot_block(&*chain, base, height - 1)?;
-                if fork::is_on_contesting_branch(&*chain, &required, parent, height, max_lead)? {
-                    result = Ok(());
-                }
+        let is_deadlocked =
+            result == Err(Objection::DeepFork) && round_change_count >= DEADLOCK_ROUND_CHANGES;
+        if result.is_err()
+            && !is_pivot
+            && (is_deadlocked || !self.evidence.disputes.is_empty())
+            && let Some(branch) = fork::find_contesting_branch(&*chain, &required, base)?
+        {
+            // The members on that branch lose as much time if this signer's own fork wins.
+            let dispute_time = self.evidence.get_dispute_time(branch.height, &thresholds);
+            let lead = branch
+                .displaced_time
+                .saturating_sub(branch.pivot_time.max(dispute_time.unwrap_or_default()));
+            if lead <= max_lead
+                && (dispute_time.is_some() || is_deadlocked && branch.height <= tree.root_height)
+            {
+                result = Ok(());
             }
         }
         self.record_work(context, now, work_count);
@@ -414,13 +369,4 @@ fn open_chain<'a>(
     let Some(chain) = source.open_inclusion_chain()? else { return Ok(None) };
     let base_height = chain.get_block_height(&context.base_hash)?;
     Ok(base_height.map(|height| (chain, (context.base_hash, height))))
-}
-
-/// Reads a variant of the rules from the environment, for an experiment.
-fn tune(name: &'static str, default: f64) -> f64 {
-    static VALUES: std::sync::LazyLock<std::collections::BTreeMap<String, f64>> =
-        std::sync::LazyLock::new(|| {
-            std::env::vars().filter_map(|(name, text)| Some((name, text.parse().ok()?))).collect()
-        });
-    VALUES.get(name).copied().unwrap_or(default)
 }

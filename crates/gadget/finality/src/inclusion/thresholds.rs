@@ -83,7 +83,7 @@ impl Thresholds {
     /// Returns the lateness above which a transaction is late. It is a fraction of a short delay, so
     /// that a displaced block is still live then.
     pub fn get_late_threshold(&self) -> Duration {
-        self.margin.mul_f64(super::tune("X_LATE", 1.0)).min(self.delay / 4)
+        (self.margin / 2).min(self.delay / 4)
     }
 
     /// Returns the lateness of `entry` that counts against the grace.
@@ -98,8 +98,13 @@ impl Thresholds {
 
     /// Returns the most time by which a signer lets a required block's branch be younger than a chain that it
     /// rules out, as the displaced chain or as the pivot chain beside a contesting branch.
-    pub fn compute_max_lead(&self, tolerance: Duration) -> Duration {
-        if self.tolerates_first_reorg { Duration::MAX } else { self.grace + tolerance }
+    ///
+    /// Malicious proposers can fail several rounds within seconds, so `tolerance` counts only up to `alert_time`.
+    pub fn compute_max_lead(&self, tolerance: Duration, alert_time: Duration) -> Duration {
+        match self.tolerates_first_reorg {
+            true => Duration::MAX,
+            false => self.grace + tolerance.min(alert_time),
+        }
     }
 
     /// Returns `T` of rule I7, which is zero in the first round and exceeds any lag eventually.

@@ -44,8 +44,6 @@ pub(super) struct Entry {
     pub age: Interval,
     /// `age` less `pivot_time`, with the blocks that had been stored when it last increased.
     pub lateness: Interval,
-    /// The part of `age` that arose while the entry was excluded.
-    excluded_time: Duration,
     /// Whether the last update increased `lateness`.
     is_increasing: bool,
     /// The greatest increase of `lateness` in one update, which is the cost of the deepest reorg.
@@ -119,15 +117,9 @@ impl Entry {
         self.lateness.saturating_sub(self.max_increase)
     }
 
-    /// Returns the lateness for which it was excluded. A reorg adds none.
-    pub fn get_excluded_lateness(&self) -> Interval {
-        Interval { duration: self.excluded_time.min(self.lateness.duration), ..self.lateness }
-    }
-
     /// Subtracts `duration` from the age, and the same fraction of its blocks.
     fn reduce_age(&mut self, duration: Duration) {
         self.age = self.age.truncate(self.age.duration.saturating_sub(duration));
-        self.excluded_time = self.excluded_time.saturating_sub(duration);
     }
 
     fn update_lateness(&mut self, observation: &Observation, is_overloaded: bool) {
@@ -150,8 +142,7 @@ impl Entry {
             self.max_increase = increase;
         }
         if is_overloaded {
-            self.excused_time = (self.excused_time + increase.duration)
-                .min(MAX_EXCUSED_TIME.mul_f64(super::tune("X_EXCUSE", 1.0)));
+            self.excused_time = (self.excused_time + increase.duration).min(MAX_EXCUSED_TIME);
         }
     }
 
@@ -234,9 +225,6 @@ impl Tracker {
         let (now, capacity) = (observation.now, chain.get_block_capacity());
         for entry in self.entries.values_mut().filter(|entry| !entry.is_suspended()) {
             entry.age.extend(observation.elapsed);
-            if entry.is_excluded() {
-                entry.excluded_time += observation.elapsed.duration;
-            }
             if matches!(entry.position, Position::Excluded { is_transient: true, .. }) {
                 entry.transient_time += observation.elapsed.duration;
             }
@@ -298,7 +286,6 @@ impl Tracker {
             position: Position::Suspended(now),
             age: Interval { duration: age, block_count: 0 },
             lateness: Interval::default(),
-            excluded_time: Duration::ZERO,
             is_increasing: false,
             max_increase: Interval::default(),
             excused_time: Duration::ZERO,

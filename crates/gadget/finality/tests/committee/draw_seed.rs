@@ -243,10 +243,11 @@ fn seed_of_an_incomplete_score_depends_only_on_the_signatures_of_its_group() {
     }
 }
 
-/// Returns in how many of `round_count` rounds some seed group consists of `members` only.
-fn count_rounds_with_group(committee: &Committee, members: &SignerSet, round_count: u32) -> usize {
+/// Returns in how many of 400 rounds with distinct seed groups some group consists of `members` only.
+fn count_rounds_with_group(committee: &Committee, members: &SignerSet) -> usize {
+    let rounds = (0..400).map(|index| (16 << (index / 16)) - 16 + index % 16);
     let is_subset = |group: SignerSet| group.iter().all(|member| members.contains(member));
-    (0..round_count).filter(|&round| iter_seed_groups(committee, round).any(is_subset)).count()
+    rounds.filter(|&round| iter_seed_groups(committee, round).any(is_subset)).count()
 }
 
 #[test]
@@ -256,9 +257,17 @@ fn a_fifth_of_the_seats_has_no_seed_group_and_a_quorum_has_one_in_most_rounds() 
         let member_count = committee.get_record().members.len() as u16;
         assert_eq!(iter_seed_groups(&committee, 0).count(), 256);
         let fifth = SignerSet::from_iter(0..member_count / 5);
-        assert_eq!(count_rounds_with_group(&committee, &fifth, 1000), 0, "{key_count} keys");
+        assert_eq!(count_rounds_with_group(&committee, &fifth), 0, "{key_count} keys");
         let quorum = SignerSet::from_iter((member_count - 1) / 3..member_count);
-        let round_count = count_rounds_with_group(&committee, &quorum, 200);
-        assert!(round_count > 100, "{round_count} of 200 rounds with {key_count} keys");
+        let round_count = count_rounds_with_group(&committee, &quorum);
+        assert!(round_count > 200, "{round_count} of 400 rounds with {key_count} keys");
     }
+}
+
+#[test]
+fn a_week_of_failed_rounds_yields_under_60000_seed_groups() {
+    let committee = Term::new(5, 48, &[1; 1000]).committee;
+    let first_groups = (0..60_000).map(|round| iter_seed_groups(&committee, round).next());
+    let group_count = 256 * BTreeSet::from_iter(first_groups).len();
+    assert!((40_000..60_000).contains(&group_count), "{group_count} groups");
 }

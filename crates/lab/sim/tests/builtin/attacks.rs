@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use pawl_adversary::{
     Activity, Behavior, ForkPoint, MinerConfig, PrivateForkConfig, Release, ReleaseTrigger,
-    SignerConfig, Strategy,
+    SignerConfig, StackedForksConfig, Strategy,
 };
 use pawl_chain::ledger::StateView;
 use pawl_history::Percentiles;
@@ -108,9 +108,9 @@ fn first_attack_of_each_kind_has_a_bounded_wait() {
         (Strategy::FullBlocks { account, withholding_time: seconds(70) }, 20.0),
         (Strategy::FullBlocks { account, withholding_time: Duration::ZERO }, 35.0),
         (Strategy::Censor, 35.0),
-        (Strategy::Balance, 65.0),
-        (Strategy::Rebalance, 65.0),
-        (Strategy::LateBalance { withholding_time: seconds(100) }, 85.0),
+        (Strategy::Balance, 45.0),
+        (Strategy::Rebalance, 45.0),
+        (Strategy::LateBalance { withholding_time: seconds(100) }, 60.0),
     ];
     cases.into_par_iter().for_each(|(strategy, max_wait)| {
         let outcome = create_attack(&strategy, true, [180, 100]).run_simulation();
@@ -118,6 +118,29 @@ fn first_attack_of_each_kind_has_a_bounded_wait() {
         assert!(outcome.defense_start.is_some(), "{strategy:?} has started no defense");
         let wait = outcome.report.compute_excess_wait(..).max;
         assert!(wait <= max_wait, "{strategy:?} has delayed a deposit by {wait} s");
+    });
+}
+
+/// Each height then ends with an earlier block before its fourth round.
+#[test]
+fn balancing_has_a_bounded_wait_while_earlier_blocks_become_final() {
+    let forks = StackedForksConfig {
+        fork_count: 1,
+        last_interval: Duration::from_secs(26),
+        is_balancing: true,
+        ..StackedForksConfig::default()
+    };
+    let strategies = [Strategy::Balance, Strategy::StackedForks(forks)];
+    let cases = Vec::from_iter(strategies.iter().flat_map(|it| (0..4).map(move |seed| (it, seed))));
+    cases.into_par_iter().for_each(|(strategy, seed)| {
+        let attack = Attack { seed, ..create_attack(strategy, true, [180, 260]) };
+        let mut config = attack.create_config();
+        Attack::set_start(&mut config, Duration::from_secs(200));
+        let outcome = attack.run_config(config);
+        assert_no_failure(&outcome, "balance");
+        assert!(outcome.defense_start.is_some(), "{strategy:?} has started no defense");
+        let wait = outcome.report.compute_excess_wait(..).max;
+        assert!(wait <= 50.0, "{strategy:?} has delayed a deposit by {wait} s for seed {seed}");
     });
 }
 

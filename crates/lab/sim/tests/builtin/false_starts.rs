@@ -25,9 +25,7 @@ fn starts_defense_beside_lagging_miner(seed: u64) -> bool {
 }
 
 #[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "defense started without an attacker")]
-fn open_defect_honest_miner_that_lags_by_5_seconds_starts_no_defense() {
+fn honest_miner_that_lags_by_5_seconds_starts_no_defense() {
     let seeds: Vec<_> =
         (0..8).into_par_iter().filter(|&seed| starts_defense_beside_lagging_miner(seed)).collect();
     assert!(seeds.is_empty(), "defense started without an attacker for the seeds {seeds:?}");
