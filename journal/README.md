@@ -73,6 +73,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [The draw, against an attacker that selects the seed](draw.md)
 - [A search among seeds, and why no key is evicted](seed-search.md)
 - [A seed that cannot be searched offline](scored-seed.md)
+- [Every term is drawn: seed groups](seed-groups.md)
 
 ## Censorship and forks
 

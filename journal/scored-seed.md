@@ -1,6 +1,6 @@
 # A seed that cannot be searched offline
 
-This replaces the chosen rule of [the search among seeds](seed-search.md). The rule is C20. Figures are calculated by `scripts/seed_candidates.py`, unless they name a test.
+This replaces the chosen rule of [the search among seeds](seed-search.md). [Seed groups](seed-groups.md) replace its fallbacks. The rule is C20. Figures are calculated by `scripts/seed_candidates.py`, unless they name a test.
 
 ## Problem
 
