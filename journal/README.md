@@ -19,6 +19,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Roles and one scan replace the crediting rule](crediting-roles.md)
 - [The registry is an index in the database, behind a filter](address-registry.md)
 - [An exchange bounds what it credits ahead of a stock node](credit-limit.md)
+- [Pending deposits are a view over a cache](pending-deposits.md)
+- [Certified blocks, reconciliation by output, and bundles](reconciliation-and-bundles.md)
 - [A new feed hashes the genesis to the chain id](chain-id-preimage.md)
 - [The verified deposit stream and the crediting service](deposit-stream.md)
 - [What the crediting service stores, and when it stops](crediting-state.md) (replaced by [Roles and one scan replace the crediting rule](crediting-roles.md))

@@ -5,12 +5,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bitcoin::SignedAmount;
 use pawl_bitcoin::{Network, map_script};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient};
 use pawl_certificate::{BlockId, Hash};
-use pawl_deposits::{OutputId, ReconciledBlocks, WalletHistory, WalletOutput, WalletTransaction};
+use pawl_deposits::{
+    OutputId, ReconciledBlocks, TemporaryFailure, WalletHistory, WalletOutput, WalletTransaction,
+};
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use serde_json::value::RawValue;
 
@@ -122,6 +124,8 @@ struct WalletReader {
     transactions: HashMap<Hash, (Status, WalletTransaction)>,
     /// Those of `transactions` that no listing has, because all of their outputs are change.
     unlisted_hashes: HashSet<Hash>,
+    /// The transactions that a complete search has not found, such as replaced ones. They start no other one.
+    unreachable_count: usize,
 }
 
 impl WalletReader {
@@ -208,7 +212,8 @@ impl WalletReader {
 
     /// A transaction whose outputs are all change is in no listing, but pays a fee. It is the parent of an
     /// unspent output or of another payment.
-    async fn find_unlisted(&mut self, transaction_count: usize) -> Result<()> {
+    async fn find_unlisted(&mut self, wallet_count: usize) -> Result<()> {
+        let transaction_count = wallet_count.saturating_sub(self.unreachable_count);
         if self.transactions.len() >= transaction_count {
             return Ok(());
         }
@@ -224,6 +229,7 @@ impl WalletReader {
                 parents.filter(|it| !self.transactions.contains_key(it)).collect::<HashSet<_>>(),
             );
             if queue.is_empty() || self.transactions.len() >= transaction_count {
+                self.unreachable_count += transaction_count.saturating_sub(self.transactions.len());
                 return Ok(());
             }
             let hashes = queue.split_off(queue.len().saturating_sub(BATCH_CALL_COUNT));
@@ -315,7 +321,9 @@ impl WalletReader {
                     - later.map(|it| it.1.compute_net_amount()).sum::<i128>());
             }
         }
-        bail!("the wallet has changed during each of {MAX_ATTEMPTS} readings of its balance")
+        let message =
+            format!("the wallet has changed during each of {MAX_ATTEMPTS} readings of its balance");
+        Err(TemporaryFailure(message).into())
     }
 }
 
@@ -357,6 +365,7 @@ pub async fn read_history(
             network,
             transactions: HashMap::new(),
             unlisted_hashes: HashSet::new(),
+            unreachable_count: 0,
         };
         reader.read_all_entries().await?;
         history.balance += reader.read_balance(block).await?;
