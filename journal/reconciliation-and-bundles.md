@@ -38,6 +38,9 @@ What Litecoin Core 0.21.2 does, as seen on regtest:
 | A replaced transaction is listed, with its fee, and has 0 confirmations until its replacement is mined. | Only the mempool's transactions count. |
 | An unsent transaction adds no output to the balance, but its inputs are spent. | Its inputs are added back. An MWEB input has no visible amount, and ends as `wallet_balance`. |
 
+An independent tester (a model) found three wrong answers, all where I had let the listing or a row stand in for the transaction. An unlisted credit in the wallet's own payment counted as change, whatever its index and amount. A payment to a bare key, which the wallet lists under an address, was a missing row. A coinbase without a row, or a row with an impossible block, fell between periods.
+My seeded test had planted faults only in the whole range. Now each difference between listing and rows is decided by the transaction's outputs, and the invariant has a second part: **each fault is in at least one of any consecutive periods.**
+
 With 120,000 entries, the command took 28 to 50 s, of which it computed for 1.5 s. The rest is the wait for the node's wallet, which is the limit. A stored opening balance would spare the old history, but would be the input that nobody checks again.
 
 ## Bundles

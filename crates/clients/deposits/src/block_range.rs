@@ -9,6 +9,9 @@ use crate::{position::Position, scan::Batch, state::State};
 pub(crate) struct BlockRange {
     /// The first position of the database when that was scanned, and the height of its first block.
     first_block: Option<(Position, u64)>,
+    /// No credit has its receipt in an earlier block. `None` if the database has credits of an earlier release.
+    #[serde(default)]
+    pub min_credit_height: Option<u64>,
     /// The pivot block of the cursor. `None` until a migrated database has passed a checkpoint.
     pub last_block: Option<BlockId>,
 }
@@ -24,6 +27,11 @@ impl State {
     pub fn record_blocks(&mut self, start: Position, batch: &Batch) {
         let first_position = find_first_position(self);
         let mut first_height = batch.first_block_height;
+        let min_height = self
+            .block_range
+            .min_credit_height
+            .or((self.credits.last_id == 0).then_some(first_height));
+        self.block_range.min_credit_height = min_height.map(|height| height.min(first_height));
         for (height, pivot) in (start.height..).zip(&batch.pivots) {
             let position = Position { height, ..start };
             if Some(position) == first_position {

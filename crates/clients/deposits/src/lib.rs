@@ -83,5 +83,5 @@ pub use statement::{Category, Cause, Discrepancy, Statement, Total};
 pub use stock_node::{StockNode, StockNodeCall};
 pub use store::TransferRow;
 pub use wallet_export::{WalletDescriptor, read_descriptors, resembles_descriptor};
-pub use wallet_history::{OutputId, WalletHistory, WalletOutput, WalletTransaction};
+pub use wallet_history::{OutputId, RawOutputs, WalletHistory, WalletOutput, WalletTransaction};
 pub use webhook::{DEFAULT_WEBHOOK_TIMEOUT, WebhookConfig};

@@ -3,15 +3,19 @@
 //! Each output that a wallet has received or paid, and each credit, enters exactly one explanation. So two
 //! errors of opposite sign do not cancel.
 
-use std::{collections::HashMap, ops::RangeInclusive};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::RangeInclusive,
+};
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin_types::{COINBASE_MATURITY, Network};
 use pawl_certificate::{Address, BlockId, Hash};
 
 use crate::{
-    Category, Cause, Discrepancy, Operator, OutputId, Role, Statement, TransferKey, WalletHistory,
-    WalletOutput, WalletTransaction,
+    Category, Cause, Discrepancy, Operator, OutputId, RawOutputs, Role, Statement, TransferKey,
+    WalletHistory, WalletOutput, WalletTransaction,
+    block_range::BlockRange,
     database::{CREDITS_TABLE, TRANSFER_TABLES},
     network_check::BUILT_IN_NETWORK_NAME,
     registry::{load_entries, load_texts},
@@ -36,12 +40,8 @@ struct Row {
     is_credit: bool,
 }
 
-/// Calls `visit` with each page of the rows of both tables, except the credits that a recovery has lost.
-fn visit_rows(
-    store: &mut Store,
-    state: &State,
-    mut visit: impl FnMut(&mut Store, Vec<Row>) -> Result<()>,
-) -> Result<()> {
+/// Calls `visit` with each row of both tables, except the credits that a recovery has lost.
+fn visit_rows(store: &mut Store, state: &State, mut visit: impl FnMut(Row)) -> Result<()> {
     for table in TRANSFER_TABLES {
         let mut last_id = 0;
         while let page @ [_, ..] = &store.scan_rows(&format!(
@@ -64,7 +64,7 @@ fn visit_rows(
             for row in &mut rows {
                 row.is_credit &= entries.get(&row.recipient).is_none_or(|it| it.role == Role::Deposit);
             }
-            visit(store, rows)?;
+            rows.into_iter().for_each(&mut visit);
         }
     }
     Ok(())
@@ -76,20 +76,22 @@ struct Movement<'a> {
     output: &'a WalletOutput,
     is_received: bool,
     is_sent: bool,
+    has_receipt: bool,
     row: Option<Row>,
 }
 
 type Movements<'a> = HashMap<(Hash, OutputId), Movement<'a>>;
 
 /// Returns the movements of `history`, and its payments out of MWEB that no wallet has received.
-fn list_movements(history: &WalletHistory) -> (Movements<'_>, Vec<Movement<'_>>) {
+fn list_movements<'a>(history: &'a WalletHistory) -> (Movements<'a>, Vec<Movement<'a>>) {
     let (mut movements, mut peg_outs) = (Movements::new(), HashMap::<_, Vec<_>>::new());
     for (hash, transaction) in &history.transactions {
-        let create_movement = |output| Movement {
+        let create_movement = |output: &'a WalletOutput| Movement {
             transaction,
             output,
             is_received: false,
             is_sent: false,
+            has_receipt: output.recipient.is_some() && output.amount > 0,
             row: None,
         };
         for output in &transaction.received {
@@ -117,31 +119,48 @@ fn list_movements(history: &WalletHistory) -> (Movements<'_>, Vec<Movement<'_>>)
     (movements, peg_outs.into_values().flatten().collect())
 }
 
-/// Adds a row of an output that no wallet lists. Returns whether it is a credit that the wallets lack.
-fn add_unlisted_row(statement: &mut Statement, history: &WalletHistory, row: &Row) -> bool {
-    let transaction = history.transactions.get(&row.key.0);
-    let heights = statement.first_block_height..=statement.last_block_height;
-    let height = transaction.map(|it| it.block_height).or(row.block_height);
-    if !row.is_credit || height.is_some_and(|it| !heights.contains(&it)) {
-        return false;
+/// The blocks that the database covers, which need not be those of the statement.
+struct Coverage {
+    /// 0 if it is unknown.
+    first_height: u64,
+    /// A credit of any other block is false, and belongs to every statement.
+    credit_heights: RangeInclusive<u64>,
+}
+
+impl Coverage {
+    fn new(state: &State) -> Self {
+        let BlockRange { min_credit_height, last_block, .. } = state.block_range;
+        Self {
+            first_height: state.get_first_block_height().unwrap_or(0),
+            credit_heights: min_credit_height.unwrap_or(0)
+                ..=last_block.map_or(u64::MAX, |it| it.height),
+        }
     }
-    statement.add_amount(Category::Credits, row.amount);
-    // A wallet lists every output of its own transaction, except change.
-    let is_change = transaction.is_some_and(|it| it.fee.is_some());
-    if is_change {
-        statement.add_amount(Category::CreditsPaidByWallet, -row.amount);
-    }
-    !is_change
+}
+
+/// Returns whether `row`, whose output no wallet lists, is a credit of the statement of `heights`.
+fn is_unlisted_credit_due(
+    row: &Row,
+    history: &WalletHistory,
+    heights: &RangeInclusive<u64>,
+    coverage: &Coverage,
+) -> bool {
+    let height =
+        history.transactions.get(&row.key.0).map(|it| it.block_height).or(row.block_height);
+    row.is_credit
+        && !history.later_hashes.contains(&row.key.0)
+        && height.is_none_or(|it| heights.contains(&it) || !coverage.credit_heights.contains(&it))
 }
 
 /// `role` is that of the recipient if the movement has no row.
 fn add_movement(
     statement: &mut Statement,
+    coverage: &Coverage,
     hash: Option<Hash>,
     movement: &Movement,
     role: Option<Role>,
 ) {
-    let Movement { transaction, output, is_received, is_sent, ref row } = *movement;
+    let Movement { transaction, output, is_received, is_sent, has_receipt, ref row } = *movement;
     let (first_height, last_height) = (statement.first_block_height, statement.last_block_height);
     let (amount, height) = (output.amount, transaction.block_height);
     let receipt_height = height + if transaction.is_coinbase { COINBASE_MATURITY } else { 0 };
@@ -150,13 +169,6 @@ fn add_movement(
             statement.add_amount(Category::ImmatureCoinbase, amount);
         }
         return;
-    }
-    if height < first_height {
-        // The opening balance has it. A coinbase up to the anchor never gets a receipt.
-        if receipt_height < first_height || row.is_none() {
-            return;
-        }
-        statement.add_amount(Category::ImmatureCoinbase, -amount);
     }
     let add_discrepancy = |statement: &mut Statement, cause, amount| {
         let output_index = if let OutputId::Index(index) = output.id { Some(index) } else { None };
@@ -169,7 +181,21 @@ fn add_movement(
             amount,
         });
     };
-    if let Some(row) = row.as_ref().filter(|row| row.is_credit) {
+    let credit = row.as_ref().filter(|row| row.is_credit);
+    if let Some(row) = credit
+        .filter(|_| height < first_height && receipt_height < *coverage.credit_heights.start())
+    {
+        statement.add_amount(Category::Credits, row.amount);
+        return add_discrepancy(statement, Cause::DifferentRow, -row.amount);
+    }
+    if height < first_height {
+        // The opening balance has it. A coinbase up to the anchor never gets a receipt.
+        if receipt_height < first_height || (row.is_none() && height < coverage.first_height) {
+            return;
+        }
+        statement.add_amount(Category::ImmatureCoinbase, -amount);
+    }
+    if let Some(row) = credit {
         statement.add_amount(Category::Credits, row.amount);
         if is_sent {
             statement.add_amount(Category::CreditsPaidByWallet, -amount);
@@ -184,13 +210,13 @@ fn add_movement(
         return;
     }
     match (is_received, is_sent, role) {
-        (true, true, Some(Role::Deposit)) => {
+        (true, true, Some(Role::Deposit)) if has_receipt => {
             statement.add_amount(Category::CreditsPaidByWallet, -amount);
             add_discrepancy(statement, Cause::MissingRow, amount);
         }
         (true, true, _) => {}
         (true, false, _) if row.is_some() => statement.add_amount(Category::OtherIncome, amount),
-        (true, false, _) if output.recipient.is_none() || amount == 0 => {
+        (true, false, _) if !has_receipt => {
             statement.add_amount(Category::IncomeWithoutReceipt, amount)
         }
         (true, false, Some(Role::Deposit | Role::Own)) => {
@@ -235,52 +261,92 @@ impl Operator {
         Ok(ReconciledBlocks { heights: first_height..=last_height, certified_block })
     }
 
-    /// Explains how the balance of `history` has changed in `blocks`.
+    /// Explains how the balance of `history` has changed in `blocks`. `fetch_outputs` reads the wallets'
+    /// transactions in which the listing and the rows differ.
     pub fn reconcile_wallet(
         &mut self,
         network: Network,
         blocks: &ReconciledBlocks,
         history: &WalletHistory,
+        fetch_outputs: impl FnOnce(Vec<Hash>) -> Result<RawOutputs>,
     ) -> Result<Statement> {
         let heights = [*blocks.heights.start(), *blocks.heights.end()];
         let mut statement = Statement::new(&network.get_profile().unit, heights, history.balance);
         let (mut movements, peg_outs) = list_movements(history);
-        let entries = self.store.run_transaction(false, |store| {
+        let mut unlisted_rows = Vec::new();
+        let (coverage, entries, texts) = self.store.run_transaction(false, |store| {
             store.call_database(|database| database.disable_idle_timeout())?;
             let state = store.load_state()?;
             state.require_scanned()?;
-            visit_rows(store, &state, |store, rows| {
-                let mut absent_rows = Vec::new();
-                for row in rows {
-                    match movements.get_mut(&(row.key.0, OutputId::Index(row.key.1))) {
-                        Some(movement) => movement.row = Some(row),
-                        None if history.later_hashes.contains(&row.key.0) => {}
-                        None => absent_rows
-                            .extend(add_unlisted_row(&mut statement, history, &row).then_some(row)),
+            let coverage = Coverage::new(&state);
+            visit_rows(store, &state, |row| {
+                match movements.get_mut(&(row.key.0, OutputId::Index(row.key.1))) {
+                    Some(movement) => movement.row = Some(row),
+                    None if is_unlisted_credit_due(&row, history, &blocks.heights, &coverage) => {
+                        unlisted_rows.push(row)
                     }
+                    None => {}
                 }
-                let texts = load_texts(store, absent_rows.iter().map(|row| row.recipient))?;
-                for Row { key, recipient, amount, .. } in absent_rows {
-                    statement.add_discrepancy(Discrepancy {
-                        cause: Cause::AbsentFromWallet,
-                        transaction_hash: Some(key.0),
-                        output_index: Some(key.1),
-                        address: Some(
-                            texts.get(&recipient).cloned().unwrap_or(recipient.to_string()),
-                        ),
-                        amount: -amount,
-                    });
-                }
-                Ok(())
             })?;
             let unmatched = movements.values().chain(&peg_outs).filter(|it| it.row.is_none());
-            load_entries(store, &state, unmatched.filter_map(|it| it.output.recipient))
+            let entries =
+                load_entries(store, &state, unmatched.filter_map(|it| it.output.recipient))?;
+            Ok((
+                coverage,
+                entries,
+                load_texts(store, unlisted_rows.iter().map(|row| row.recipient))?,
+            ))
         })?;
+
+        let is_doubtful = |movement: &Movement| {
+            let has_deposit_role =
+                |it| entries.get(&it).is_some_and(|entry| entry.role == Role::Deposit);
+            let is_expected =
+                !movement.is_sent || movement.output.recipient.is_some_and(has_deposit_role);
+            let is_in_period = movement.transaction.block_height + COINBASE_MATURITY >= heights[0];
+            movement.row.is_none()
+                && movement.is_received
+                && movement.has_receipt
+                && is_expected
+                && is_in_period
+        };
+        let is_funded =
+            |hash: &Hash| history.transactions.get(hash).is_some_and(|it| it.fee.is_some());
+        let hashes = movements.iter().filter(|(_, it)| is_doubtful(it)).map(|((hash, _), _)| *hash);
+        let hashes = BTreeSet::from_iter(
+            hashes.chain(unlisted_rows.iter().map(|row| row.key.0).filter(is_funded)),
+        );
+        let outputs = fetch_outputs(hashes.into_iter().collect())?;
+        for (&(hash, index), (recipient, _)) in &outputs {
+            if let Some(movement) = movements.get_mut(&(hash, OutputId::Index(index))) {
+                movement.has_receipt &= movement.output.recipient == Some(*recipient);
+            }
+        }
+        for Row { key, recipient, amount, .. } in unlisted_rows {
+            statement.add_amount(Category::Credits, amount);
+            // A wallet lists every output of its own transaction, except change.
+            let is_in_period = |it: &WalletTransaction| blocks.heights.contains(&it.block_height);
+            if is_funded(&key.0)
+                && is_in_period(&history.transactions[&key.0])
+                && outputs.get(&key) == Some(&(recipient, amount))
+            {
+                statement.add_amount(Category::CreditsPaidByWallet, -amount);
+                continue;
+            }
+            statement.add_discrepancy(Discrepancy {
+                cause: Cause::AbsentFromWallet,
+                transaction_hash: Some(key.0),
+                output_index: Some(key.1),
+                address: Some(texts.get(&recipient).cloned().unwrap_or(recipient.to_string())),
+                amount: -amount,
+            });
+        }
         let movements = movements.iter().map(|((hash, _), movement)| (Some(*hash), movement));
         for (hash, movement) in movements.chain(peg_outs.iter().map(|it| (None, it))) {
             let recipient = movement.output.recipient.filter(|_| movement.row.is_none());
             add_movement(
                 &mut statement,
+                &coverage,
                 hash,
                 movement,
                 recipient.and_then(|it| Some(entries.get(&it)?.role)),

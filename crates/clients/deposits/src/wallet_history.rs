@@ -53,3 +53,7 @@ impl WalletTransaction {
         sum_amounts(&self.received) - sum_amounts(&self.sent) - self.fee.unwrap_or(0)
     }
 }
+
+/// The SHA-256 of the script and the amount of each output that a transaction really has, by its key. A listing
+/// omits change, and names an output that pays a bare key by the address of that key.
+pub type RawOutputs = HashMap<crate::TransferKey, (Address, i128)>;

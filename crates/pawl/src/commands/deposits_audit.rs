@@ -14,7 +14,10 @@ use pawl_deposits::{PeriodBound, TemporaryFailure};
 use pawl_node::parse_timestamp;
 
 use super::deposits_operator::{DIFFERENCE_STATUS, DatabaseArguments};
-use crate::work_chain::{WorkNodeOptions, wallet_history::read_history};
+use crate::work_chain::{
+    WorkNodeOptions,
+    wallet_history::{read_history, read_outputs},
+};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
@@ -94,15 +97,18 @@ pub fn reconcile_wallets(arguments: ReconcileArguments) -> Result<ExitCode> {
     let mut wallets =
         Vec::from_iter(arguments.wallets.iter().map(|name| client.select_wallet(name)));
     wallets.extend(wallets.is_empty().then(|| client.clone()));
-    let result = tokio::runtime::Runtime::new()?.block_on(async {
-        let network = identify_network(&client).await?;
-        anyhow::Ok((network, read_history(wallets, network, &blocks).await?))
-    });
-    let (network, history) = result.map_err(|error| match error.downcast_ref() {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let mut create_statement = || {
+        let network = runtime.block_on(identify_network(&client))?;
+        let history = runtime.block_on(read_history(wallets.clone(), network, &blocks))?;
+        operator.reconcile_wallet(network, &blocks, &history, |it| {
+            runtime.block_on(read_outputs(&wallets, &it))
+        })
+    };
+    let statement = create_statement().map_err(|error| match error.downcast_ref() {
         Some(CallError::Unavailable(_)) => TemporaryFailure(format!("{error:#}")).into(),
         _ => error,
     })?;
-    let statement = operator.reconcile_wallet(network, &blocks, &history)?;
     let mut output = BufWriter::new(io::stdout().lock());
     match arguments.json {
         true => writeln!(output, "{}", serde_json::to_string(&statement)?)?,

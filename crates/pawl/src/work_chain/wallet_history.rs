@@ -11,7 +11,8 @@ use pawl_bitcoin::{Network, map_script};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient};
 use pawl_certificate::{BlockId, Hash};
 use pawl_deposits::{
-    OutputId, ReconciledBlocks, TemporaryFailure, WalletHistory, WalletOutput, WalletTransaction,
+    OutputId, RawOutputs, ReconciledBlocks, TemporaryFailure, WalletHistory, WalletOutput,
+    WalletTransaction,
 };
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use serde_json::value::RawValue;
@@ -86,6 +87,8 @@ struct Outpoint {
 #[derive(Deserialize)]
 struct Output {
     value: Option<Coins>,
+    #[serde(rename = "scriptPubKey")]
+    script: Option<super::OutputScript>,
 }
 
 #[derive(Deserialize, PartialEq)]
@@ -126,6 +129,17 @@ struct WalletReader {
     unlisted_hashes: HashSet<Hash>,
     /// The transactions that a complete search has not found, such as replaced ones. They start no other one.
     unreachable_count: usize,
+}
+
+/// Returns those of `hashes` that the wallet has.
+async fn fetch_details(client: &RpcClient, hashes: &[Hash]) -> Result<Vec<Details>> {
+    let mut details = Vec::new();
+    for chunk in hashes.chunks(BATCH_CALL_COUNT) {
+        let parameters = chunk.iter().map(|hash| (NodeHash(*hash), true, true));
+        details
+            .extend(client.call_batch("gettransaction", parameters).await?.into_iter().flatten());
+    }
+    Ok(details)
 }
 
 impl WalletReader {
@@ -198,18 +212,6 @@ impl WalletReader {
         }
     }
 
-    /// Returns those of `hashes` that the wallet has.
-    async fn fetch_details(&self, hashes: &[Hash]) -> Result<Vec<Details>> {
-        let mut details = Vec::new();
-        for chunk in hashes.chunks(BATCH_CALL_COUNT) {
-            let parameters = chunk.iter().map(|hash| (NodeHash(*hash), true, true));
-            details.extend(
-                self.client.call_batch("gettransaction", parameters).await?.into_iter().flatten(),
-            );
-        }
-        Ok(details)
-    }
-
     /// A transaction whose outputs are all change is in no listing, but pays a fee. It is the parent of an
     /// unspent output or of another payment.
     async fn find_unlisted(&mut self, wallet_count: usize) -> Result<()> {
@@ -233,7 +235,7 @@ impl WalletReader {
                 return Ok(());
             }
             let hashes = queue.split_off(queue.len().saturating_sub(BATCH_CALL_COUNT));
-            for details in self.fetch_details(&hashes).await? {
+            for details in fetch_details(&self.client, &hashes).await? {
                 self.transactions.entry(details.txid.0).or_insert_with(|| {
                     self.unlisted_hashes.insert(details.txid.0);
                     let (block_height, fee) =
@@ -261,7 +263,7 @@ impl WalletReader {
                 .extend(chunk.iter().zip(results).filter_map(|(hash, it)| it.ok().map(|_| *hash)));
         }
         // One that has left the mempool may have been mined since the listing.
-        let details = self.fetch_details(&hashes).await?;
+        let details = fetch_details(&self.client, &hashes).await?;
         counted_hashes.extend(details.iter().filter(|it| it.confirmations > 0).map(|it| it.txid.0));
         let mut sum =
             counted_hashes.iter().map(|hash| self.transactions[hash].1.compute_net_amount()).sum();
@@ -276,7 +278,7 @@ impl WalletReader {
             HashSet::<_>::from_iter(inputs.filter_map(|it| Some((it.txid.as_ref()?.0, it.vout?))))
         };
         for (hash, index) in list_inputs(false).difference(&list_inputs(true)) {
-            let parent = self.fetch_details(&[*hash]).await?.pop();
+            let parent = fetch_details(&self.client, &[*hash]).await?.pop();
             let parent = parent.filter(|it| it.confirmations > 0 || counted_hashes.contains(hash));
             sum -=
                 parent.and_then(|it| it.decoded.vout.get(*index)?.value).map_or(0, |value| value.0);
@@ -396,4 +398,22 @@ pub async fn read_history(
         }
     }
     Ok(history)
+}
+
+/// Returns the outputs of those of `hashes` that one of `wallets` has.
+pub async fn read_outputs(wallets: &[RpcClient], hashes: &[Hash]) -> Result<RawOutputs> {
+    let mut outputs = RawOutputs::new();
+    for (client, chunk) in
+        wallets.iter().flat_map(|it| hashes.chunks(BATCH_CALL_COUNT).map(move |chunk| (it, chunk)))
+    {
+        for Details { txid, decoded, .. } in fetch_details(client, chunk).await? {
+            for (index, Output { value, script }) in (0..).zip(decoded.vout) {
+                if let Some((value, script)) = value.zip(script) {
+                    let recipient = map_script(&bitcoin::ScriptBuf::from_hex(&script.hex)?);
+                    outputs.insert((txid.0, index), (recipient, value.0));
+                }
+            }
+        }
+    }
+    Ok(outputs)
 }

@@ -126,4 +126,12 @@ pawl deposits reconcile --wallet hot --wallet cold > statement.txt && exit 1 || 
 grep "^unexplained: 1.50000000 LTC in 0x$hash:. to $unregistered_address: .* unregistered" statement.txt
 pawl deposits register --role deposit "$unregistered_address"
 wait_until pawl deposits reconcile --wallet hot --wallet cold
+# The wallet lists a payment to a bare key under that key's address, but it has no receipt.
+info=$(call_wallet hot getaddressinfo "${addresses[1]}")
+unfunded=$(call_node 0 createrawtransaction '[]' '{"'"${addresses[1]}"'":0.125}')
+unfunded=${unfunded/19$(jq -r .scriptPubKey <<< "$info")/2321$(jq -r .pubkey <<< "$info")ac}
+funded=$(call_wallet customer fundrawtransaction "$unfunded" | jq -r .hex)
+call_node 0 sendrawtransaction "$(call_wallet customer signrawtransactionwithwallet "$funded" | jq -r .hex)"
+finalize_blocks 1
+pawl deposits reconcile --wallet hot --wallet cold | grep -E 'without a receipt +2 +3.12500000 LTC'
 expect_error 'name only one of them' pawl deposits reconcile --wallet hot --wallet hot

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use pawl_bitcoin_types::Network;
 use pawl_certificate::{Amount, BlockId, Hash, hash_value};
 use pawl_deposits::{
-    Category, Category::*, Cause, OutputId, Statement, WalletHistory, WalletOutput,
+    Category, Category::*, Cause, OutputId, RawOutputs, Statement, WalletHistory, WalletOutput,
     WalletTransaction,
 };
 use rand::{RngExt, SeedableRng};
@@ -13,7 +13,10 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::*;
 
-test_on_each_database!(statement_explains_every_period_and_names_each_fault);
+test_on_each_database!(
+    statement_explains_every_period_and_names_each_fault,
+    each_fault_is_in_one_of_consecutive_periods
+);
 
 const CHECKPOINT_COUNT: u64 = 70;
 /// The first byte of each kind of address.
@@ -142,7 +145,12 @@ fn statement_explains_every_period_and_names_each_fault(database: TestDatabase) 
         let last = generator.random_range(first..=last_height);
         let blocks = operator.select_blocks(Some(first), Some(last)).unwrap();
         let statement = operator
-            .reconcile_wallet(Network::LitecoinRegtest, &blocks, &traffic.create_history(last))
+            .reconcile_wallet(
+                Network::LitecoinRegtest,
+                &blocks,
+                &traffic.create_history(last),
+                |_| Ok(RawOutputs::new()),
+            )
             .unwrap();
         assert_eq!(statement.unexplained, []);
         assert_eq!(statement.opening_balance, traffic.sum_entries(|height, _| height < first));
@@ -175,7 +183,11 @@ fn statement_explains_every_period_and_names_each_fault(database: TestDatabase) 
         missing.0
     ));
     let statement =
-        operator.reconcile_wallet(Network::LitecoinRegtest, &all_blocks, &history).unwrap();
+        operator
+            .reconcile_wallet(Network::LitecoinRegtest, &all_blocks, &history, |_| {
+                Ok(RawOutputs::new())
+            })
+            .unwrap();
     let expected = [
         (Cause::UnregisteredAddress, Some(Hash::ZERO), absent.1),
         (Cause::MissingRow, Some(missing.0), missing.1),
@@ -186,9 +198,88 @@ fn statement_explains_every_period_and_names_each_fault(database: TestDatabase) 
     assert_eq!(list_causes(&statement), expected);
     register(&database, 8, Role::Deposit, RegistrationStart::Earliest).unwrap();
     assert_error(
-        operator.reconcile_wallet(Network::LitecoinRegtest, &all_blocks, &history),
+        operator.reconcile_wallet(Network::LitecoinRegtest, &all_blocks, &history, |_| {
+            Ok(RawOutputs::new())
+        }),
         "unscanned",
     );
+}
+
+/// The database covers the blocks 5 to 140, and the periods are 5 to 50 and 51 to 140.
+fn each_fault_is_in_one_of_consecutive_periods(database: TestDatabase) {
+    let mut chain = TestChain::new("faults", SKEWED_STAKES, 2);
+    (0..CHECKPOINT_COUNT).for_each(|_| chain.append_checkpoint(Vec::new()));
+    let setup = Setup::new(chain);
+    setup.node.set_network("litecoin-regtest");
+    setup.watch_recipients(&[DEPOSIT]);
+    let config = setup.create_config(&database, CHECKPOINT_COUNT);
+    let initial_cursor = pawl_client::StreamCursor::from_committee(&setup.chain.committees[1]);
+    run_with(ServiceConfig { start_height: Some(3), initial_cursor, ..config }, |_| {}).unwrap();
+    let (recipient, mut history) = (Address([DEPOSIT; 32]), WalletHistory::default());
+    let output = WalletOutput {
+        id: OutputId::Index(0),
+        address: None,
+        recipient: Some(recipient),
+        amount: 7,
+    };
+    // Coinbase outputs before and in the covered blocks, an old deposit, a payment with change, and one to a bare key.
+    for (byte, block_height, is_coinbase, fee) in [
+        (1, 4, true, None),
+        (2, 20, true, None),
+        (3, 2, false, None),
+        (4, 60, false, Some(0)),
+        (5, 60, false, None),
+    ] {
+        let received = Vec::from_iter(fee.is_none().then(|| output.clone()));
+        let transaction =
+            WalletTransaction { block_height, is_coinbase, fee, received, sent: Vec::new() };
+        history.transactions.insert(Hash([byte; 32]), transaction);
+    }
+    let outputs = [(2, recipient), (4, recipient), (5, Address([STRANGER; 32]))]
+        .map(|(byte, it)| ((Hash([byte; 32]), 0), (it, 7)));
+    // Only the second of these rows has an output in the covered blocks.
+    let clause = if database.is_postgres() { "OVERRIDING SYSTEM VALUE" } else { "" };
+    for (id, (byte, index, height)) in
+        (1..).zip([(3, 0, 30), (4, 0, 60), (4, 7, 60), (6, 0, 1), (7, 0, 141), (8, 0, 50)])
+    {
+        database.execute_sql(&format!(
+            "INSERT INTO pawl_credits (id, transaction_hash, output_index, block_height, checkpoint_height, receipt_index,
+                 sender, recipient, amount, memo) {clause}
+             VALUES ({id}, '{}', {index}, {height}, 9, 0, '', '{recipient}', '7', {})",
+            Hash([byte; 32]),
+            if database.is_postgres() { "''" } else { "x''" }
+        ));
+    }
+    let mut operator = open_operator(&database);
+    let mut list_faults = |first_height, last_height| {
+        let mut history = history.clone();
+        history.later_hashes = history
+            .transactions
+            .extract_if(|_, it| it.block_height > last_height)
+            .map(|it| it.0)
+            .collect();
+        history.balance =
+            history.transactions.values().map(WalletTransaction::compute_net_amount).sum();
+        let blocks = operator.select_blocks(first_height, Some(last_height)).unwrap();
+        let fetch_outputs = |hashes: Vec<Hash>| {
+            Ok(outputs.into_iter().filter(|((hash, _), _)| hashes.contains(hash)).collect())
+        };
+        let statement = operator
+            .reconcile_wallet(Network::LitecoinRegtest, &blocks, &history, fetch_outputs)
+            .unwrap();
+        let faults =
+            statement.unexplained.iter().map(|it| (it.cause, it.transaction_hash.unwrap().0[0]));
+        (
+            Vec::from_iter(faults),
+            statement.totals[&CreditsPaidByWallet].amount,
+            statement.totals[&IncomeWithoutReceipt].amount,
+        )
+    };
+    let [coinbase, old] = [(Cause::MissingRow, 2), (Cause::DifferentRow, 3)];
+    let [no_output, low, high, absent] = [4, 6, 7, 8].map(|byte| (Cause::AbsentFromWallet, byte));
+    assert_eq!(list_faults(None, 50), (vec![low, high, absent, old], 0, 0));
+    assert_eq!(list_faults(Some(51), 140), (vec![coinbase, no_output, low, high, old], -7, 7));
+    assert_eq!(list_faults(None, 140), (vec![coinbase, no_output, low, high, absent, old], -7, 7));
 }
 
 #[test]
