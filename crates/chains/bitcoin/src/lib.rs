@@ -40,7 +40,7 @@ pub use pawl_bitcoin_types::{
 pub use stake_proofs::StakeProof;
 pub use stake_script::{
     ANY_OWNER, OwnerKey, StakeLock, StakeOwner, StakeTransactionError, compute_fee,
-    find_created_lock,
+    find_created_lock, parse_lock,
 };
 pub use transactions::{MempoolView, SubmissionResult, TransactionState};
 

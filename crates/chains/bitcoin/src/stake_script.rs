@@ -143,7 +143,7 @@ pub fn find_created_lock(transaction: &Transaction) -> Option<StakeLock> {
 }
 
 /// Returns the lock of output 0 and the unverified registration, if `transaction` locks stake.
-pub(crate) fn parse_lock(transaction: &Transaction) -> Option<(StakeLock, StakeRegistration)> {
+pub fn parse_lock(transaction: &Transaction) -> Option<(StakeLock, StakeRegistration)> {
     let lock = find_created_lock(transaction)?;
     let items = transaction.input.first()?.witness.iter().skip(1).take(REGISTRATION_ITEM_COUNT);
     Some((lock, borsh::from_slice(&items.collect::<Vec<_>>().concat()).ok()?))

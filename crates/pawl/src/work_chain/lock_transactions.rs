@@ -28,6 +28,7 @@ pub struct LockTransactions<'a> {
     stake: &'a GenesisStake,
     payment: &'a str,
     lock: &'a str,
+    is_from_psbt: bool,
 }
 
 impl<'a> LockTransactions<'a> {
@@ -39,12 +40,31 @@ impl<'a> LockTransactions<'a> {
         let [payment, lock] = &file.transactions[..] else {
             bail!("the stake file has {} transactions, expected 2", file.transactions.len());
         };
-        Ok(Self { client, stake: &file.stake, payment, lock })
+        Ok(Self {
+            client,
+            stake: &file.stake,
+            payment,
+            lock,
+            is_from_psbt: file.unsigned_lock.is_some(),
+        })
     }
 
     /// Returns whether the node lacks the payment and would accept it, so that sending moves coins.
     pub async fn is_payment_unsent(&self) -> Result<bool> {
         Ok(find_reject_reason(self.client, self.payment).await?.is_none())
+    }
+
+    fn get_funding_outpoint(&self) -> Result<OutPoint> {
+        let inputs = deserialize_hex::<Transaction>(self.lock)?.input;
+        Ok(inputs.last().context("the lock has no input")?.previous_output)
+    }
+
+    /// Returns whether the node has the payment, and nothing spends its output with the amount.
+    pub async fn is_funding_unspent(&self) -> Result<bool> {
+        let OutPoint { txid, vout } = self.get_funding_outpoint()?;
+        let output: Option<IgnoredAny> =
+            self.client.call("gettxout", (NodeHash(convert_hash(txid)), vout)).await?;
+        Ok(output.is_some())
     }
 
     /// Fails if the node would refuse either transaction. Litecoin Core cannot test a transaction
@@ -138,19 +158,21 @@ impl<'a> LockTransactions<'a> {
         // has the same nominal rate, just above it.
         let lock_refusal =
             extract_refusal(self.client.call("sendrawtransaction", (self.lock, 0)).await)?;
-        let inputs = deserialize_hex::<Transaction>(self.lock)?.input;
-        let OutPoint { txid, vout } =
-            inputs.last().context("the lock has no input")?.previous_output;
-        let outpoint = (NodeHash(convert_hash(txid)), vout);
-        let funding_output: Option<IgnoredAny> =
-            self.client.call("gettxout", outpoint).await.with_context(describe_retry)?;
+        let OutPoint { txid, vout } = self.get_funding_outpoint()?;
+        let is_funding_unspent = self.is_funding_unspent().await.with_context(describe_retry)?;
         if find_output(self.client, self.stake).await.with_context(describe_retry)?.is_some() {
             return Ok(());
         }
         ensure!(
-            funding_output.is_none(),
+            !is_funding_unspent,
             "the amount is paid into output {txid}:{vout}, but the node refused the lock: \
              {lock_refusal}; keep {path}, and repeat the command to complete the lock"
+        );
+        ensure!(
+            !self.is_from_psbt,
+            "the node has no output of {path}, and refused the lock: {lock_refusal}; another transaction has \
+             spent an input of the payment or of the lock, the stake is withdrawn, or the node is behind. \
+             If the wallet still has the coins, prepare a new lock with another --output"
         );
         bail!(
             "the node has no output of {path}, and refused its payment: {payment_refusal}; the stake \

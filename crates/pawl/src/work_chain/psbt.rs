@@ -1,8 +1,8 @@
 //! Reads, writes, combines and finalizes partially signed transactions (BIP 174).
 
 use std::{
-    fs::File,
     io::Read,
+    mem,
     path::{Path, PathBuf},
 };
 
@@ -10,14 +10,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bitcoin::{
     Psbt, Transaction,
-    consensus::encode::deserialize_hex,
+    consensus::encode::{deserialize, deserialize_hex},
     psbt::Input,
     secp256k1::{Message, Secp256k1},
     sighash::{EcdsaSighashType, SighashCache},
 };
 use pawl_bitcoin::StakeLock;
 use pawl_bitcoin_driver::RpcClient;
-use pawl_node::read_text_file;
+use pawl_text_file::open_text_file;
 use serde::Deserialize;
 
 const BINARY_MAGIC: &[u8] = b"psbt\xff";
@@ -32,15 +32,35 @@ pub fn encode_psbt(psbt: &Psbt) -> String {
     BASE64_STANDARD.encode(psbt.serialize())
 }
 
-/// Nodes write a PSBT in Base64, and hardware wallets in binary.
+/// Returns the PSBT whose inputs are final with the signatures of `transaction`.
+fn convert_transaction(mut transaction: Transaction) -> Result<Psbt> {
+    let take_signatures = |input: &mut bitcoin::TxIn| Input {
+        final_script_sig: Some(mem::take(&mut input.script_sig)).filter(|it| !it.is_empty()),
+        final_script_witness: Some(mem::take(&mut input.witness)).filter(|it| !it.is_empty()),
+        ..Input::default()
+    };
+    let inputs = transaction.input.iter_mut().map(take_signatures).collect();
+    Ok(Psbt { inputs, ..Psbt::from_unsigned_tx(transaction)? })
+}
+
+/// Nodes write a PSBT in Base64. Hardware wallets write it in binary or hexadecimal, or write the signed transaction.
 pub fn read_psbt(path: &Path) -> Result<Psbt> {
     let read = || {
+        // It leaves a file without a byte order mark unchanged.
         let mut bytes = Vec::new();
-        File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+        open_text_file(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
         ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "the file exceeds {MAX_FILE_BYTES} bytes");
+        if let Ok(text) = str::from_utf8(&bytes) {
+            let text = String::from_iter(text.trim_start_matches('\u{feff}').split_whitespace());
+            let decoded =
+                const_hex::decode(&text).ok().or_else(|| BASE64_STANDARD.decode(&text).ok());
+            bytes = decoded.unwrap_or(bytes);
+        }
         match bytes.starts_with(BINARY_MAGIC) {
             true => Ok(Psbt::deserialize(&bytes)?),
-            false => decode_psbt(&read_text_file(path)?),
+            false => convert_transaction(deserialize(&bytes).ok().context(
+                "expected a PSBT or a signed transaction, in Base64, hexadecimal or binary",
+            )?),
         }
     };
     read().with_context(|| format!("cannot read {}", path.display()))
@@ -66,7 +86,11 @@ pub fn combine_files(paths: &[PathBuf]) -> Result<Vec<(&Path, Psbt)>> {
 
 /// Returns the lock and the amount of the stake output that `input` spends, if it spends one.
 pub fn find_spent_stake(input: &Input) -> Option<(StakeLock, bitcoin::Amount)> {
-    let lock = StakeLock::parse_witness_script(input.witness_script.as_ref()?)?;
+    // A finalizer moves the script into the witness.
+    let final_script =
+        || input.final_script_witness.as_ref()?.last().map(bitcoin::Script::from_bytes);
+    let lock =
+        StakeLock::parse_witness_script(input.witness_script.as_deref().or_else(final_script)?)?;
     let output = input.witness_utxo.as_ref()?;
     (output.script_pubkey == lock.create_output_script()).then_some((lock, output.value))
 }
@@ -163,6 +187,16 @@ mod tests {
                 finalize_stake_inputs(&mut psbt).unwrap_err().to_string().contains("not a valid")
             );
         }
+    }
+
+    #[test]
+    fn finalized_stake_input_is_verified_without_its_script_field() {
+        let mut psbt = create_psbt(&create_owner(1), AMOUNT);
+        finalize_stake_inputs(&mut psbt).unwrap();
+        (psbt.inputs[0].witness_script, psbt.inputs[0].partial_sigs) = Default::default();
+        finalize_stake_inputs(&mut psbt).unwrap();
+        psbt.unsigned_tx.output[0].value += Amount::ONE_SAT;
+        assert!(finalize_stake_inputs(&mut psbt).unwrap_err().to_string().contains("not a valid"));
     }
 
     #[test]

@@ -4,17 +4,24 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Psbt, ScriptBuf};
-use pawl_bitcoin::{StakeLock, find_created_lock};
+use pawl_bitcoin::{StakeLock, find_created_lock, parse_lock};
 use pawl_node::STANDARD_ERROR;
 
 use super::{
     psbt::{find_spent_stake, read_psbt, write_psbt},
     stake::format_time,
+    unsigned_stake::REGISTRATION_VALUE,
     wallet::Wallet,
 };
 
 /// Signs each file, and returns the paths of the results. Writes nothing unless all are signed.
 pub async fn sign_files(wallet: &Wallet, paths: &[PathBuf]) -> Result<Vec<PathBuf>> {
+    #[derive(serde::Deserialize)]
+    struct WalletInfo {
+        unlocked_until: Option<u64>,
+    }
+    let WalletInfo { unlocked_until } = wallet.client.call("getwalletinfo", ()).await?;
+    ensure!(unlocked_until != Some(0), "the wallet is locked; unlock it with walletpassphrase");
     let mut results = Vec::new();
     for path in paths {
         let psbt = sign_file(wallet, path).await.with_context(|| path.display().to_string())?;
@@ -25,6 +32,15 @@ pub async fn sign_files(wallet: &Wallet, paths: &[PathBuf]) -> Result<Vec<PathBu
 
 async fn sign_file(wallet: &Wallet, path: &Path) -> Result<Psbt> {
     let unsigned = read_psbt(path)?;
+    let is_signed = |input: &bitcoin::psbt::Input| {
+        input.final_script_witness.is_some()
+            || input.final_script_sig.is_some()
+            || (find_spent_stake(input).is_some() && !input.partial_sigs.is_empty())
+    };
+    ensure!(
+        !unsigned.inputs.iter().all(is_signed),
+        "it is already signed; pass it to `pawl stake send`"
+    );
     let created_lock = find_created_lock(&unsigned.unsigned_tx);
     if let Some(lock) = created_lock {
         let owner = wallet.load_owner(lock.owner_key).await;
@@ -51,13 +67,29 @@ async fn sign_file(wallet: &Wallet, path: &Path) -> Result<Psbt> {
         "this wallet has no key for an unsigned input"
     );
     let mut lines = vec![format!("{} pays:", path.display())];
-    for output in &psbt.unsigned_tx.output {
+    for (index, output) in psbt.unsigned_tx.output.iter().enumerate() {
         if output.value.to_sat() > 0 {
             let recipient = describe_script(wallet, &output.script_pubkey, created_lock).await?;
-            lines.push(format!("{:>18} units to {recipient}", output.value.to_sat()));
+            let is_registration =
+                index == 0 && output.value == REGISTRATION_VALUE && output.script_pubkey.is_p2wsh();
+            let note = if is_registration {
+                ", as expected of the output that reveals the registration"
+            } else {
+                ""
+            };
+            lines.push(format!("{:>18} units to {recipient}{note}", output.value.to_sat()));
         }
     }
     lines.push(format!("{:>18} units as its fee", unsigned.fee()?.to_sat()));
+    if created_lock.is_some() {
+        let mut transaction = unsigned.unsigned_tx.clone();
+        for (input, fields) in transaction.input.iter_mut().zip(&unsigned.inputs) {
+            input.witness = fields.final_script_witness.clone().unwrap_or_default();
+        }
+        let (_, registration) =
+            parse_lock(&transaction).context("the lock reveals no registration")?;
+        lines.push(format!("The stake is for the signing key {}", registration.public_key));
+    }
     STANDARD_ERROR.write_line(lines.join("\n"));
     Ok(psbt)
 }

@@ -350,8 +350,14 @@ impl<'a> Staker<'a> {
         is_before_genesis: bool,
     ) -> Result<()> {
         let transactions = LockTransactions::new(&self.wallet.client, file)?;
-        if transactions.is_payment_unsent().await? {
+        let is_payment_unsent = transactions.is_payment_unsent().await?;
+        if is_payment_unsent {
             transactions.check_acceptance().await?;
+        }
+        // The payment of a PSBT leaves the coins in the owner's wallet, so only the lock commits them.
+        if is_payment_unsent
+            || (file.unsigned_lock.is_some() && transactions.is_funding_unspent().await?)
+        {
             let GenesisStake { registration, amount, lock, .. } = &file.stake;
             let duration =
                 Duration::from_secs(lock.lock_time.into()).saturating_sub(UNIX_EPOCH.elapsed()?);
@@ -359,8 +365,9 @@ impl<'a> Staker<'a> {
                 let result =
                     self.check_eligibility(registration, lock.owner_key, *amount, duration).await;
                 result.with_context(|| {
+                    let name = if is_payment_unsent { "payment" } else { "lock" };
                     format!(
-                        "the node lacks the payment of {}, which is not sent again",
+                        "the node lacks the {name} of {}, which is not sent again",
                         path.display()
                     )
                 })?;

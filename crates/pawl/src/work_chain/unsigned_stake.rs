@@ -28,7 +28,7 @@ use super::{
 use crate::account::RegistrationFile;
 
 /// The value of the output that reveals the registration. It exceeds the dust limits of Litecoin and Bitcoin.
-const REGISTRATION_VALUE: bitcoin::Amount = bitcoin::Amount::from_sat(10_000);
+pub(super) const REGISTRATION_VALUE: bitcoin::Amount = bitcoin::Amount::from_sat(10_000);
 
 /// What `pawl stake send` has sent.
 pub enum SentTransaction {
@@ -115,6 +115,21 @@ fn create_psbt(transaction: &Transaction) -> Result<Psbt> {
     Ok(Psbt::from_unsigned_tx(transaction)?)
 }
 
+fn describe_stake_input(input: &mut bitcoin::psbt::Input, stake: &GenesisStake) {
+    let value = bitcoin::Amount::from_sat(stake.amount.0);
+    input.witness_utxo = Some(TxOut { value, script_pubkey: stake.lock.create_output_script() });
+    input.witness_script = Some(stake.lock.create_witness_script());
+}
+
+fn require_new_file(path: &Path) -> Result<()> {
+    ensure!(
+        !path.exists(),
+        "{} exists; sign and send that lock, or choose a new file with --output to lock more coins",
+        path.display()
+    );
+    Ok(())
+}
+
 /// Writes each PSBT beside the stake file `path`, with its kind in its name.
 fn write_psbts(path: &Path, psbts: &[(&str, Psbt)]) -> Result<Vec<PathBuf>> {
     let write_file = |(kind, psbt): &(&str, Psbt)| {
@@ -132,6 +147,7 @@ impl Staker<'_> {
         registration_file: &Path,
         options: &LockOptions,
     ) -> Result<()> {
+        require_new_file(&options.output)?;
         let file = RegistrationFile::load(registration_file)?;
         let owner_key = self.select_owner_key(&file, registration_file).await?;
         let lock_time = self.check_lock(&file.registration, owner_key, amount, options).await?;
@@ -199,8 +215,7 @@ impl Staker<'_> {
         let parent = file.unsigned_lock.as_ref().or(file.transactions.last());
         let input = &mut psbt.inputs[0];
         input.non_witness_utxo = parent.map(|hex| deserialize_hex(hex)).transpose()?;
-        input.witness_utxo = Some(TxOut { value, script_pubkey: lock.create_output_script() });
-        input.witness_script = Some(lock.create_witness_script());
+        describe_stake_input(input, &file.stake);
         input.bip32_derivation.extend(self.wallet.find_key_origin(lock.owner_key).await?);
         Ok(psbt)
     }
@@ -234,11 +249,7 @@ impl Staker<'_> {
         lock.outputs[0].witness_script = Some(plan.lock.create_witness_script());
 
         let path = &options.output;
-        ensure!(
-            !path.exists(),
-            "{} exists; sign and send that lock, or choose a new file with --output to lock more coins",
-            path.display()
-        );
+        require_new_file(path)?;
         // The stake file comes last, so that a failed command can be repeated.
         let paths = write_psbts(path, &[("payment", payment), ("lock", lock)])?;
         let unsigned_lock = Some(serialize_hex(&transaction));
@@ -287,6 +298,11 @@ impl Staker<'_> {
             {
                 psbt.inputs[0].final_script_witness =
                     lock.input.first().map(|it| it.witness.clone());
+            }
+            // The stake file decides what the signature must cover, whatever the signer has removed.
+            let inputs = psbt.unsigned_tx.input.iter().zip(&mut psbt.inputs);
+            for (_, input) in inputs.filter(|(input, _)| input.previous_output == outpoint) {
+                describe_stake_input(input, &file.stake);
             }
             let transaction = finalize_psbt(&self.wallet.client, psbt).await;
             transactions.push(transaction.with_context(|| path.display().to_string())?);

@@ -55,12 +55,38 @@ select_wallet 0 watch
 expect_error 'expected the payment and the lock' pawl stake send stake.lock.signed.psbt
 sign_with_node stake.withdrawal.psbt incomplete.psbt
 expect_error 'pawl stake sign' pawl stake send --dry-run incomplete.psbt
+pawl stake send --dry-run <(cat stake.withdrawal.signed.psbt)
+pawl stake send --dry-run <(base64 -d stake.withdrawal.signed.psbt | od -An -v -tx1)
+# A finalized withdrawal has neither the stake's script field nor its amount. Its signature is still verified.
+decoded=$(call_node 0 decodepsbt "$(cat stake.withdrawal.signed.psbt)")
+read -r signature script < <(jq -r '.inputs[0] | "\(.partial_signatures[]) \(.witness_script.hex)"' <<< "$decoded")
+unsigned=$(base64 -d stake.withdrawal.psbt | od -An -v -tx1 | tr -d ' \n')
+unsigned=${unsigned:16:2*$(jq .tx.size <<< "$decoded")}
+encode_item() { printf '%02x%s' $((${#1} / 2)) "$1"; }
+encode_withdrawal() { echo "${unsigned:0:8}0001${unsigned:8:-8}02$(encode_item "$1")$(encode_item "$script")${unsigned: -8}"; }
+encode_withdrawal "$signature" > valid.txn
+pawl stake send --dry-run valid.txn
+encode_withdrawal "${signature:0:30}$(tr 0-9a-f 1-9a-f0 <<< "${signature:30:1}")${signature:31}" > invalid.txn
+expect_error 'not a valid SIGHASH_ALL signature' pawl stake send --dry-run invalid.txn
+select_wallet 1 cold
+pawl stake sign stake.lock.psbt 2>&1 | grep "signing key $(jq -r .registration.public_key registration.json)"
+expect_error 'already signed' pawl stake sign stake.withdrawal.signed.psbt
+call_node 1 -named createwallet wallet_name=locked passphrase=password
+select_wallet 1 locked
+expect_error walletpassphrase pawl stake sign stake.payment.psbt
+select_wallet 0 watch
 test "$(call_wallet watch getbalance)" = 120.00000000
 # BLOCK
 pawl stake send stake.lock.signed.psbt stake.payment.signed.psbt
 test "$(get_key_stake registration.json)" = 200000000
 expect_error 'the stake is locked until' pawl stake send stake.withdrawal.signed.psbt
 expect_error 'cannot be extended' pawl stake renew --stake-file stake.json --output renewed.json --duration 1day --psbt
+# The signing wallet has broadcast the payment of a lock that is too short to count.
+pawl stake lock --amount 200000000 --duration 1hour --before-genesis --output short.json --psbt
+for name in payment lock; do sign_with_node short.$name.psbt short.$name.txt; done
+call_node 0 sendrawtransaction "$(call_node 0 finalizepsbt "$(cat short.payment.txt)" | jq -r .hex)"
+expect_error 'never drawn' pawl stake send --stake-file short.json short.payment.txt short.lock.txt
+test -z "$(call_node 0 gettxout "$(jq -r '.stake.transaction_hash[2:]' short.json)" 0)"
 # The staker's key has no signer, so it gets seats and no credit.
 wait_until has_staker_seats
 
