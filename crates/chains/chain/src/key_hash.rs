@@ -10,7 +10,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::Address;
+use pawl_certificate::{Address, Hash};
 use siphasher::sip::SipHasher13;
 
 use crate::Transaction;
@@ -22,13 +22,17 @@ static HASHER: LazyLock<SipHasher13> = LazyLock::new(|| {
 });
 
 /// It differs between processes and is secret, so it decides no order and is never written.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct KeyHash(pub NonZeroU32);
 
 impl KeyHash {
     #[inline]
     fn new<const LENGTH: usize>(key: &[u8; LENGTH]) -> Self {
-        Self(NonZeroU32::new(HASHER.hash(key) as u32).unwrap_or(NonZeroU32::MIN))
+        Self::truncate(HASHER.hash(key))
+    }
+
+    fn truncate(hash: u64) -> Self {
+        Self(NonZeroU32::new(hash as u32).unwrap_or(NonZeroU32::MIN))
     }
 
     #[inline]
@@ -48,11 +52,25 @@ impl fmt::Debug for KeyHash {
     }
 }
 
+/// 64 bits of a keyed hash of a transaction's hash. Unlike short ids, nobody can make two collide.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Fingerprint(u64);
+
+impl Fingerprint {
+    pub fn new(hash: &Hash) -> Self {
+        Self(HASHER.hash(&hash.0))
+    }
+
+    pub fn get_key_hash(self) -> KeyHash {
+        KeyHash::truncate(self.0)
+    }
+}
+
 /// A short id with the hash by which tables find it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct HashedShortId {
     pub(crate) hash: KeyHash,
-    pub(crate) value: u64,
+    pub value: u64,
 }
 
 impl From<u64> for HashedShortId {

@@ -51,6 +51,10 @@ impl BodyStore {
         Self { store, recent: RecentBodies::default() }
     }
 
+    pub fn get_cache_limit(&self) -> usize {
+        self.recent.byte_limit
+    }
+
     pub fn get_recent_transactions(&self) -> &TransactionMap<Location> {
         self.recent.get_locations()
     }
@@ -102,25 +106,6 @@ impl BodyStore {
             return Ok(body);
         }
         read_body(&*self.store, index, length)
-    }
-
-    /// Returns the segments that the body of block `index` uses, each with the length up to its last
-    /// used position. The body has `length` transactions.
-    pub fn list_used_segments(
-        &self,
-        index: Index,
-        length: u32,
-    ) -> StoreResult<Vec<(Index, usize)>> {
-        let Some(Layout { segments, entries }) = load_layout(&*self.store, index)? else {
-            return Ok(vec![(index, length as usize)]);
-        };
-        let mut used = Vec::from_iter(segments.into_iter().map(|segment| (segment, 0)));
-        for (segment, position) in entries {
-            let (_, length) =
-                used.get_mut(usize::from(segment)).ok_or_else(|| create_layout_error(index))?;
-            *length = (*length).max(usize::from(position) + 1);
-        }
-        Ok(used)
     }
 
     /// Adds the deletion of the nonempty bodies of the blocks `indexes` to `batch`, which is written

@@ -1,46 +1,76 @@
 //! Bounds what one checkpoint makes final. Rule W8.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
 use super::{Dag, record::Index};
+use crate::{
+    Transaction,
+    key_hash::Fingerprint,
+    probe_table::{PREFETCH_COUNT, ProbeTable},
+};
 
 /// From version 3 on, the bodies hold up to this many times the limit, if the excess is repeats.
 const MAX_REPEAT_FACTOR: usize = 16;
 
-/// A total over each prefix of one sequence of blocks after the checkpoint. A signer checks the same
-/// sequence several times per height.
-#[derive(Default)]
-struct PrefixTotals<T> {
-    /// Each block, with the total up to it.
-    totals: Vec<(Index, usize)>,
-    state: T,
+/// A shorter body is read again instead, so a quiet node keeps no fingerprints.
+const MIN_RECORDED_LENGTH: usize = 256;
+/// The fingerprints may take this many times the memory of the decoded bodies.
+const MEMORY_FACTOR: usize = 2;
+
+fn compute_fingerprints(transactions: &[Transaction]) -> Box<[Fingerprint]> {
+    transactions.iter().map(|it| Fingerprint::new(&it.get_hash())).collect()
 }
 
-impl<T: Default> PrefixTotals<T> {
-    /// `blocks` is not empty. `add_block` returns the new total.
-    fn compute_total(
-        &mut self,
-        blocks: &[Index],
-        mut add_block: impl FnMut(&mut T, Index) -> StoreResult<usize>,
-    ) -> StoreResult<usize> {
-        if blocks.iter().zip(&self.totals).any(|(block, (counted, _))| block != counted) {
-            *self = Self::default();
+/// The fingerprints of the large unfinalized bodies, which have left the cache when a checkpoint needs
+/// their count.
+#[derive(Default)]
+pub(super) struct BodyFingerprints {
+    bodies: BTreeMap<Index, Box<[Fingerprint]>>,
+    byte_count: usize,
+}
+
+impl BodyFingerprints {
+    /// Records nothing at the memory limit, which follows from `cache_bytes`: the oldest are needed first.
+    pub fn insert_body(&mut self, index: Index, transactions: &[Transaction], cache_bytes: usize) {
+        if transactions.len() >= MIN_RECORDED_LENGTH
+            && self.byte_count < MEMORY_FACTOR * cache_bytes
+        {
+            let fingerprints = compute_fingerprints(transactions);
+            self.byte_count += size_of_val(&*fingerprints);
+            self.bodies.insert(index, fingerprints);
         }
-        for &index in blocks.iter().skip(self.totals.len()) {
-            self.totals.push((index, add_block(&mut self.state, index)?));
-        }
-        Ok(self.totals[blocks.len() - 1].1)
+    }
+
+    pub fn remove_body(&mut self, index: Index) {
+        self.byte_count -= self.bodies.remove(&index).map_or(0, |it| size_of_val(&*it));
     }
 }
 
+/// Counts the distinct transactions of each prefix of one sequence of blocks after the checkpoint. A signer
+/// checks the same sequence several times per height.
+///
+/// Two fingerprints of 262,144 collide with a probability of 2e-9. The count is then too low by one, so this
+/// node still accepts every valid checkpoint.
 #[derive(Default)]
 pub(super) struct DistinctCounter {
-    /// The length of the part of each stored segment that the bodies use.
-    segments: PrefixTotals<BTreeMap<Index, usize>>,
-    hashes: PrefixTotals<HashSet<Hash>>,
+    /// Each block, with the count up to it.
+    totals: Vec<(Index, usize)>,
+    fingerprints: ProbeTable<Fingerprint>,
+}
+
+impl DistinctCounter {
+    fn add_block(&mut self, index: Index, fingerprints: &[Fingerprint]) {
+        for chunk in fingerprints.chunks(PREFETCH_COUNT) {
+            chunk.iter().for_each(|it| self.fingerprints.prefetch_slot(it.get_key_hash()));
+            for &it in chunk {
+                self.fingerprints.insert(it.get_key_hash(), |other| *other == it, it);
+            }
+        }
+        self.totals.push((index, self.fingerprints.count_values()));
+    }
 }
 
 impl Dag {
@@ -75,29 +105,29 @@ impl Dag {
         Ok(transaction_count <= limit
             || (counts_distinct
                 && transaction_count <= MAX_REPEAT_FACTOR * limit
-                && (self.count_stored_transactions(blocks)? <= limit
-                    || self.count_distinct_transactions(blocks)? <= limit)))
+                && self.count_distinct_transactions(blocks, limit)? <= limit))
     }
 
-    /// Returns an upper bound on the distinct transactions of `blocks`, and reads no body.
-    fn count_stored_transactions(&self, blocks: &[Index]) -> StoreResult<usize> {
-        self.distinct_counter.borrow_mut().segments.compute_total(blocks, |lengths, index| {
-            let body_length = self.get_record(index)?.transaction_count;
-            for (segment, length) in self.bodies.list_used_segments(index, body_length)? {
-                lengths.entry(segment).and_modify(|it| *it = length.max(*it)).or_insert(length);
+    /// `blocks` is not empty, and has more than `limit` transactions.
+    fn count_distinct_transactions(&self, blocks: &[Index], limit: usize) -> StoreResult<usize> {
+        let mut counter = self.distinct_counter.borrow_mut();
+        if counter.totals.is_empty()
+            || blocks.iter().zip(&counter.totals).any(|(block, (counted, _))| block != counted)
+        {
+            let fingerprints = ProbeTable::with_capacity(limit);
+            *counter = DistinctCounter { totals: Vec::new(), fingerprints };
+        }
+        for &index in blocks.iter().skip(counter.totals.len()) {
+            match (self.fingerprints.bodies.get(&index), self.get_record(index)?.transaction_count)
+            {
+                (Some(fingerprints), _) => counter.add_block(index, fingerprints),
+                (None, 0) => counter.add_block(index, &[]),
+                (None, length) => {
+                    let body = self.bodies.load_body(index, length)?;
+                    counter.add_block(index, &compute_fingerprints(&body));
+                }
             }
-            Ok(lengths.values().sum())
-        })
-    }
-
-    fn count_distinct_transactions(&self, blocks: &[Index]) -> StoreResult<usize> {
-        self.distinct_counter.borrow_mut().hashes.compute_total(blocks, |hashes, index| {
-            let length = self.get_record(index)?.transaction_count;
-            if length > 0 {
-                let body = self.bodies.load_body(index, length)?;
-                hashes.extend(body.iter().map(|transaction| transaction.get_hash()));
-            }
-            Ok(hashes.len())
-        })
+        }
+        Ok(counter.totals[blocks.len() - 1].1)
     }
 }

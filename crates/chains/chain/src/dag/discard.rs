@@ -49,6 +49,7 @@ impl Dag {
                 }
             }
             self.records.delete(index);
+            self.fingerprints.remove_body(index);
             self.indices.delete(block.hash);
             self.set_unmerged(index, false);
             deleted_bodies.extend((block.transaction_count > 0).then_some(index));

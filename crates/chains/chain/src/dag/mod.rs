@@ -37,7 +37,7 @@ use self::{
     arrivals::{Arrival, Arrivals},
     bodies::BodyStore,
     cache::CachedTable,
-    checkpoint_limit::DistinctCounter,
+    checkpoint_limit::{BodyFingerprints, DistinctCounter},
     discard::DiscardProgress,
     record::{Clock, Index, MAX_MERGERS, Record, State},
     retention::Retention,
@@ -150,6 +150,7 @@ pub struct Dag {
     first_untimed_index: Option<Index>,
     next_deep_reorg: Clock,
     discard: DiscardProgress,
+    fingerprints: BodyFingerprints,
     distinct_counter: RefCell<DistinctCounter>,
     /// No unmerged block has a lower index. A scan from here skips the rows that were deleted before.
     min_unmerged_index: Cell<Index>,
@@ -231,6 +232,7 @@ impl Dag {
         let is_live = record.epoch.is_some();
         self.link_record(record)?;
         self.bodies.insert_body(self.now, index, &block.transactions, &mut self.pending)?;
+        self.fingerprints.insert_body(index, &block.transactions, self.bodies.get_cache_limit());
         let insertion = if is_live {
             self.live_arrival_count += 1;
             let reorg_depth = self.add_live_block(index)?;
@@ -294,6 +296,7 @@ impl Dag {
             for index in self.get_pivot_record(height)?.iter_epoch() {
                 self.get_record_mut(index)?.checkpoint_height = Some(checkpoint_height);
                 self.state.unfinalized_count -= 1;
+                self.fingerprints.remove_body(index);
             }
             self.advance_window(height)?;
         }

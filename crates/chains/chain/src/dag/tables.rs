@@ -79,6 +79,7 @@ impl Dag {
             first_untimed_height: None,
             first_untimed_index: None,
             next_deep_reorg: 0,
+            fingerprints: Default::default(),
             distinct_counter: Default::default(),
             discard: DiscardProgress::default(),
             min_unmerged_index: 0.into(),
