@@ -1,6 +1,9 @@
 //! Chooses the pending transactions for a new block. Rule L16.
 
-use std::{cmp::Ordering, collections::BinaryHeap};
+use std::{
+    cmp::Ordering,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+};
 
 use pawl_certificate::PublicKey;
 use pawl_store::StoreResult;
@@ -9,7 +12,7 @@ use super::{
     age_priority::AgePriority,
     pending_set::PendingSet,
     sender_queue::{Entry, SenderQueue},
-    sharding::ShardFilter,
+    sharding::{ShardClass, ShardFilter},
 };
 use crate::{
     Parameters, Transaction,
@@ -66,7 +69,7 @@ impl State for SenderState<'_> {
 /// The next transaction of one sender. The greatest head has the least `order`.
 struct Head<'a> {
     /// Ends with the sequence number, so the order of the hash table decides nothing.
-    order: (u128, u64, u64),
+    order: (ShardClass, u128, u64, u64),
     sender: &'a HashedAddress,
     queue: &'a SenderQueue,
     entry: &'a Entry,
@@ -182,16 +185,16 @@ pub(super) fn select_transactions<'a>(
     let priority =
         AgePriority::new(pending, body.quota.min(body_capacity), filter.overdue_sequence);
     let create_head = |sender: &'a HashedAddress, queue: &'a SenderQueue, nonce| {
-        let entry =
-            queue.get_entry(nonce).filter(|it| filter.accepts_transaction(sender, it.sequence))?;
+        let entry = queue.get_entry(nonce)?;
+        let class = filter.classify_transaction(sender, entry.sequence)?;
         let rank = u128::from(priority.compute_rank(queue, entry));
         let position = if is_random { filter.draw_order(sender) } else { 0 };
         let order = if is_limited {
             // A lottery, since a few senders of a better rank could fill every limited block.
             let weight = if nonce == queue.first_nonce { NEW_QUEUE_WEIGHT } else { 1 };
-            (rank * u128::from(position / weight), 0, entry.sequence)
+            (class, rank * u128::from(position / weight), 0, entry.sequence)
         } else {
-            (rank, position, entry.sequence)
+            (class, rank, position, entry.sequence)
         };
         Some(Head { order, sender, queue, entry })
     };
@@ -205,16 +208,21 @@ pub(super) fn select_transactions<'a>(
     };
     let mut heads = BinaryHeap::from_iter(pending.iter_queues().filter_map(create_first_head));
     while !body.is_full()
-        && let Some(Head { sender, queue, entry, .. }) = heads.pop()
+        && let Some(mut head) = heads.peek_mut()
     {
+        let Head { sender, queue, entry, .. } = *head;
         let account = state.merged.accounts.get(sender).unwrap_or(&queue.account);
         let is_certain = queue.stake_count == 0
             && queue.total_debit <= account.balance.0.into()
             && !has_small_order(sender);
-        if account.nonce > entry.nonce {
-            heads.extend(create_head(sender, queue, account.nonce));
-        } else if body.add_transaction(&entry.transaction, is_certain)? {
-            heads.extend(create_head(sender, queue, entry.nonce + 1));
+        let next_nonce = if account.nonce > entry.nonce {
+            Some(account.nonce)
+        } else {
+            body.add_transaction(&entry.transaction, is_certain)?.then_some(entry.nonce + 1)
+        };
+        match next_nonce.and_then(|nonce| create_head(sender, queue, nonce)) {
+            Some(next_head) => *head = next_head,
+            None => drop(PeekMut::pop(head)),
         }
     }
     Ok(body.transactions)

@@ -4,11 +4,15 @@
 //! has spread. So the senders lie on a ring, which the miners divide by their shares of the recent
 //! blocks. A miner knows its own blocks at once, and repeats nothing of its own range. Its *shard* is
 //! that range, widened as far as the concurrency of blocks allows, which shortens the wait.
+//!
+//! With more ready transactions than a block holds, a repeat takes the space of another transaction. The
+//! shards then narrow, and a block fills its free space from the shards whose miners fall behind.
 
 use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::Address;
 
+use super::selection::MIN_TRANSACTION_BYTES;
 use crate::dag::{BlockRates, Dag};
 
 /// The shards are so narrow that a transaction is repeated this often on average.
@@ -24,6 +28,8 @@ const FREQUENT_BLOCK_FRACTION: f64 = 0.5;
 /// Every block takes a transaction that has waited this long beyond the minimum age. That bounds the
 /// wait also if a miner ignores its range, or forks on purpose.
 const MAX_WAIT: Duration = Duration::from_secs(4);
+/// Free space is filled with no transaction that has waited less than this beyond the minimum age.
+const MIN_FILLER_WAIT: Duration = Duration::from_secs(1);
 /// A full block is this many times as likely to take a sender of its shard as an overdue other one.
 const SHARD_WEIGHT: u64 = 32;
 /// Upper bound on `SelectionLimits::min_age`.
@@ -61,6 +67,14 @@ pub(super) struct Sharding {
     marks: VecDeque<(Duration, u64)>,
 }
 
+/// In the order in which a block takes them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ShardClass {
+    /// In the block's shard, or overdue.
+    Member,
+    Filler,
+}
+
 /// The transactions that one block may take.
 pub(super) struct ShardFilter {
     pub max_count: usize,
@@ -70,6 +84,8 @@ pub(super) struct ShardFilter {
     multiplier: u64,
     /// Transactions below it have the minimum age.
     end_sequence: u64,
+    /// Transactions below it may fill the space that the shard leaves.
+    filler_sequence: u64,
     /// Transactions below it are in every shard.
     pub overdue_sequence: u64,
 }
@@ -86,10 +102,10 @@ fn compute_frequency_weight(rates: BlockRates) -> f64 {
     ((rates.blocks_per_second - min_rate) / (full_rate - min_rate)).clamp(0.0, 1.0)
 }
 
-/// Returns the ratio of the ring to a shard.
-fn compute_shard_count(rates: BlockRates, ready_count: usize) -> f64 {
+/// Returns the ratio of the ring to a shard. The ready transactions fill `backlog_blocks` blocks, at least 1.
+fn compute_shard_count(rates: BlockRates, ready_count: usize, backlog_blocks: f64) -> f64 {
     let BlockRates { blocks_per_second, concurrent_block_count } = rates;
-    (concurrent_block_count / TARGET_REPEAT_COUNT)
+    (concurrent_block_count * backlog_blocks / TARGET_REPEAT_COUNT)
         .min(blocks_per_second * MAX_MEAN_WAIT.as_secs_f64() * compute_frequency_weight(rates))
         .min(blocks_per_second * ready_count as f64 / MIN_BODY_RATE)
         .max(1.0)
@@ -132,7 +148,10 @@ impl Sharding {
         ready_count: usize,
     ) -> ShardFilter {
         let (now, rates) = (dag.get_time(), dag.estimate_block_rates());
-        let shard_count = compute_shard_count(rates, ready_count);
+        let block_bytes = f64::from(dag.get_parameters().limits.max_block_transaction_bytes);
+        let backlog_blocks = ((ready_count * MIN_TRANSACTION_BYTES) as f64 / block_bytes).max(1.0);
+        let shard_count = compute_shard_count(rates, ready_count, backlog_blocks);
+        let filler_wait = MAX_WAIT.div_f64(backlog_blocks).max(MIN_FILLER_WAIT);
         let share = dag.compute_miner_share(miner.miner_tag);
         let width = ((share.end - share.start).max(1.0 / shard_count) * RING_LENGTH) as u64;
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
@@ -145,6 +164,7 @@ impl Sharding {
             width,
             multiplier: miner.seed | 1,
             end_sequence: self.find_sequence(now, min_age),
+            filler_sequence: self.find_sequence(now, min_age + filler_wait),
             overdue_sequence: self.find_overdue_sequence(now),
         }
     }
@@ -159,10 +179,15 @@ impl ShardFilter {
         self.width < u64::MAX
     }
 
-    /// Returns whether the block may take the transaction of `sender` that has `sequence`.
-    pub fn accepts_transaction(&self, sender: &Address, sequence: u64) -> bool {
-        sequence < self.overdue_sequence
+    /// Returns the class of the transaction of `sender` that has `sequence`, if the block may take it.
+    pub fn classify_transaction(&self, sender: &Address, sequence: u64) -> Option<ShardClass> {
+        if sequence < self.overdue_sequence
             || sequence < self.end_sequence && self.contains_sender(sender)
+        {
+            Some(ShardClass::Member)
+        } else {
+            (sequence < self.filler_sequence).then_some(ShardClass::Filler)
+        }
     }
 
     fn contains_sender(&self, sender: &Address) -> bool {
