@@ -130,6 +130,15 @@ impl<T> ProbeTable<T> {
         removed.map(|(_, value)| value)
     }
 
+    /// Removes the values that fail `predicate`, and keeps the capacity for as many as there were.
+    pub fn retain_values(&mut self, predicate: impl Fn(&T) -> bool) {
+        let previous = mem::replace(self, Self::with_capacity(self.value_count));
+        for slot in previous.slots.into_iter().flatten().filter(|slot| predicate(&slot.1)) {
+            self.value_count += 1;
+            self.fill_slot(slot);
+        }
+    }
+
     /// Frees memory if the table could hold far more than `value_count` values. The slack keeps it from
     /// shrinking and growing at every block.
     pub fn shrink_table(&mut self, value_count: usize) {

@@ -33,6 +33,11 @@ impl<V> ShortIdMap<V> {
         self.0.insert(short_id.hash, |other| other.0 == short_id.value, (short_id.value, value));
     }
 
+    /// Removes the values that fail `predicate`.
+    pub fn retain_values(&mut self, predicate: impl Fn(&V) -> bool) {
+        self.0.retain_values(|(_, value)| predicate(value));
+    }
+
     pub fn remove(&mut self, short_id: HashedShortId) {
         self.0.remove(short_id.hash, |other| other.0 == short_id.value);
     }

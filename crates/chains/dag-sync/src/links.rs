@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use pawl_chain::Transaction;
+use pawl_chain::{HashedShortId, Transaction};
 use pawl_gadget::{Event, RequestId, count_bytes};
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
@@ -14,7 +14,7 @@ use crate::{
     Context, DagConfig, DagMessage, Mirror, Request, Response,
     admission::AdmissionQueue,
     block_sync::{BlockSync, BodySync, SyncContext},
-    fetch::{AnsweredRequest, Entry, FetchHost, FetchQueue, Item, Need, TRANSFER_BYTES},
+    fetch::{AnsweredRequest, Entry, FetchHost, FetchQueue, Item, Need},
     message::SHORT_ID_COST,
     peer_error::PeerError,
 };
@@ -51,12 +51,20 @@ impl FetchHost for Host<'_> {
     fn is_missing(&self, item: &Item, need: Need) -> bool {
         match item {
             Item::Transaction(short_id) => {
-                let short_id = (*short_id).into();
-                !(need == Need::Gossip && self.mirror.received.has_gossip(short_id)
-                    || self.mirror.has_transaction(short_id))
+                !(need == Need::Gossip && self.mirror.received.has_gossip(*short_id)
+                    || self.mirror.has_transaction(*short_id))
             }
             Item::Layout(hash) => self.bodies.lacks_layout(hash),
             Item::Body(hash) => self.bodies.lacks_body(hash),
+        }
+    }
+
+    fn prefetch_short_ids(&self, short_ids: &[HashedShortId], need: Need) {
+        let Mirror { dag, mempool, received, .. } = self.mirror;
+        if need == Need::Gossip {
+            mempool.prefetch_short_ids(dag, &received.list_unreceived(short_ids));
+        } else {
+            mempool.prefetch_short_ids(dag, short_ids);
         }
     }
 
@@ -126,9 +134,7 @@ impl Links {
             Quota::Transactions,
             SHORT_ID_COST * short_ids.len() as u32,
         );
-        let entries = short_ids
-            .iter()
-            .map(|it| Entry { item: Item::Transaction(*it), byte_count: TRANSFER_BYTES as u32 });
+        let entries = short_ids.iter().map(|it| Entry::from(HashedShortId::from(*it)));
         self.fetch_queue.add_entries(context.now, (connection, Need::Gossip), entries);
     }
 
@@ -207,7 +213,7 @@ impl Links {
                     sync.mirror.received.add_block_transactions(transactions);
                     let short_ids = items.iter().filter_map(Item::get_short_id);
                     let short_ids = HashSet::from_iter(
-                        short_ids.filter(|it| !sync.mirror.has_transaction((*it).into())),
+                        short_ids.filter(|it| !sync.mirror.has_transaction(*it)).map(|it| it.value),
                     );
                     bodies.abandon_transactions(connection, &short_ids);
                 }

@@ -135,10 +135,14 @@ impl Mirror {
         &'a self,
         short_ids: &'a [u64],
     ) -> impl Iterator<Item = usize> {
-        let found = self.mempool.iter_by_short_ids(&self.dag, short_ids).enumerate();
-        let is_missing =
-            |index: usize| self.received.find_block_transaction(short_ids[index].into()).is_none();
-        found.filter(move |(index, found)| found.is_none() && is_missing(*index)).map(|it| it.0)
+        let hash_chunk = |chunk: &[u64]| {
+            let chunk = Vec::from_iter(chunk.iter().copied().map(HashedShortId::from));
+            self.mempool.prefetch_short_ids(&self.dag, &chunk);
+            chunk
+        };
+        // The chunks are short, because a caller may stop at the first index.
+        let short_ids = short_ids.chunks(64).flat_map(hash_chunk).enumerate();
+        short_ids.filter(|(_, short_id)| !self.has_transaction(*short_id)).map(|it| it.0)
     }
 
     /// Records the arrival of a `header` with valid work, whose block is missing.

@@ -30,9 +30,20 @@ impl ReceivedTransactions {
     pub fn record_gossip(&mut self, transactions: &[Transaction]) {
         let ids = &mut self.generations[0].gossip_ids;
         let recorded = transactions.iter().filter(|it| !it.get_body().action.needs_pairing());
-        for transaction in recorded.take(MAX_GOSSIP_ENTRIES.saturating_sub(ids.count_values())) {
-            ids.insert(transaction.into(), ());
+        let recorded = recorded.take(MAX_GOSSIP_ENTRIES.saturating_sub(ids.count_values()));
+        let short_ids = Vec::from_iter(recorded.map(HashedShortId::from));
+        ids.prefetch_slots(&short_ids);
+        short_ids.into_iter().for_each(|short_id| ids.insert(short_id, ()));
+    }
+
+    /// Returns those of a few hundred `short_ids` for which [`Self::has_gossip`] fails.
+    pub fn list_unreceived(&self, short_ids: &[HashedShortId]) -> Vec<HashedShortId> {
+        let mut short_ids = short_ids.to_vec();
+        for Generation { gossip_ids, .. } in &self.generations {
+            gossip_ids.prefetch_slots(&short_ids);
+            short_ids.retain(|short_id| gossip_ids.get(*short_id).is_none());
         }
+        short_ids
     }
 
     pub fn has_gossip(&self, short_id: HashedShortId) -> bool {

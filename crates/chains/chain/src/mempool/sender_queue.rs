@@ -1,6 +1,6 @@
 //! The pending transactions of one account, and their rank among those of other accounts.
 
-use std::cmp::Ordering;
+use std::{cell::Cell, cmp::Ordering};
 
 use super::{client_queue::WaitingTransaction, gap_buffer::GapBuffer};
 use crate::{Transaction, TransactionBody, ledger::Account};
@@ -26,6 +26,31 @@ pub(super) fn is_next_transfer(account: Account, body: &TransactionBody) -> bool
     body.nonce == account.nonce
         && body.action.is_transfer()
         && body.action.get_debit() <= account.balance
+}
+
+/// Returns the first index at which `is_before` fails, which it does from there to `last_index`. The number of
+/// calls is logarithmic in the distance from `start`.
+fn find_partition(start: usize, last_index: usize, is_before: impl Fn(usize) -> bool) -> usize {
+    // The result is within `low..=high`.
+    let (mut low, mut high, mut step) = (0, last_index, 1);
+    if is_before(start) {
+        low = start + 1;
+        while start + step < high && is_before(start + step) {
+            (low, step) = (start + step + 1, 2 * step);
+        }
+        high = high.min(start + step);
+    } else {
+        high = start;
+        while step <= start && !is_before(start - step) {
+            (high, step) = (start - step, 2 * step);
+        }
+        low = low.max((start + 1).saturating_sub(step));
+    }
+    while low < high {
+        let middle = low.midpoint(high);
+        if is_before(middle) { low = middle + 1 } else { high = middle }
+    }
+    low
 }
 
 pub(super) struct Entry {
@@ -72,6 +97,8 @@ impl Entry {
 pub(super) struct SenderQueue {
     /// In ascending order of nonce.
     entries: GapBuffer<Entry>,
+    /// The result of the last search among gaps. The nonces of a batch are close to each other.
+    search_start: Cell<usize>,
     /// The account in the latest state.
     pub account: Account,
     /// The first nonce from that of `account` that no entry has.
@@ -90,6 +117,7 @@ impl SenderQueue {
     pub fn new(account: Account) -> Self {
         Self {
             entries: GapBuffer::new(),
+            search_start: Cell::new(0),
             account,
             next_nonce: account.nonce,
             first_nonce: account.nonce,
@@ -135,7 +163,9 @@ impl SenderQueue {
             Ordering::Equal => Ok(index),
             Ordering::Less => Err(index + 1),
             Ordering::Greater => {
-                let index = self.entries.partition_point(|entry| entry.nonce < nonce);
+                let is_lower = |index| self.get_nonce_at(index) < nonce;
+                let index = find_partition(self.search_start.get().min(index), index, is_lower);
+                self.search_start.set(index);
                 if self.get_nonce_at(index) == nonce { Ok(index) } else { Err(index) }
             }
         }
@@ -169,15 +199,14 @@ impl SenderQueue {
     pub fn find_gap(&self, nonce: u64) -> u64 {
         let Ok(start) = self.find_index(nonce) else { return nonce };
         // Nonces are distinct, so the entries up to an index are consecutive if its own nonce fits.
-        let (mut last, mut end) = (start, self.entries.len());
-        while end - last > 1 {
-            let middle = last.midpoint(end);
-            match self.get_nonce_at(middle) - nonce == (middle - start) as u64 {
-                true => last = middle,
-                false => end = middle,
-            }
-        }
-        self.get_nonce_at(last).saturating_add(1)
+        let is_consecutive =
+            |index| index <= start || self.get_nonce_at(index) - nonce == (index - start) as u64;
+        let last_index = self.entries.len() - 1;
+        let end = match is_consecutive(last_index) {
+            true => last_index + 1,
+            false => find_partition(start, last_index, is_consecutive),
+        };
+        self.get_nonce_at(end - 1).saturating_add(1)
     }
 
     /// Returns a lower bound on the leading entries that are certain to take effect.
@@ -210,8 +239,11 @@ impl SenderQueue {
         self.total_debit += u128::from(action.get_debit().0);
         self.stake_count += usize::from(!action.is_transfer());
         let index = self.find_index(entry.nonce).expect_err("the nonce is unused");
+        let closes_gap = entry.nonce == self.next_nonce;
         self.entries.insert(index, entry);
-        self.next_nonce = self.find_gap(self.next_nonce);
+        if closes_gap {
+            self.next_nonce = self.find_gap(self.next_nonce);
+        }
     }
 
     pub fn remove_entry(&mut self, nonce: u64) -> Option<Entry> {
@@ -241,5 +273,23 @@ impl SenderQueue {
             removed.push(entry.transaction);
         });
         self.entries = entries;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partition_is_found_from_every_start() {
+        for (last_index, start, expected) in (0..20_usize).flat_map(|last| {
+            (0..=last).flat_map(move |start| (0..=last).map(move |it| (last, start, it)))
+        }) {
+            let is_before = |index| {
+                assert!(index <= last_index);
+                index < expected
+            };
+            assert_eq!(find_partition(start, last_index, is_before), expected);
+        }
     }
 }

@@ -10,6 +10,7 @@ use std::{
 };
 
 use pawl_certificate::{Hash, Header};
+use pawl_chain::HashedShortId;
 use pawl_peers::ConnectionId;
 
 use super::{
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{
     BodyLayout, Context,
-    fetch::{Entry, Item, TRANSFER_BYTES},
+    fetch::{Entry, Item},
     peer_error::PeerError,
 };
 
@@ -84,10 +85,6 @@ impl LinkPlans {
         self.plans.remove(hash);
         self.layout_bytes -= self.layout_sizes.remove(hash).unwrap_or(0);
     }
-}
-
-fn create_transaction_entry(short_id: &u64) -> Entry {
-    Entry { item: Item::Transaction(*short_id), byte_count: TRANSFER_BYTES as u32 }
 }
 
 impl BodySync {
@@ -198,7 +195,7 @@ impl BodySync {
                 if let Plan::Rebuild { layout, held_count, is_queued } = plan
                     && let Some(short_id) = layout.short_ids.get(*held_count)
                 {
-                    let item = Item::Transaction(*short_id);
+                    let item = Item::Transaction((*short_id).into());
                     *is_queued &= sync.fetch_queue.is_owed(&item)
                         || sync.fetch_queue.has_block_entries(*connection);
                 }
@@ -364,7 +361,8 @@ impl BodySync {
                 fetch_queue.add_entries(
                     now,
                     source,
-                    missing.map(|it| create_transaction_entry(&layout.short_ids[*held_count + it])),
+                    missing
+                        .map(|it| HashedShortId::from(layout.short_ids[*held_count + it]).into()),
                 );
             }
             *held_count += index;

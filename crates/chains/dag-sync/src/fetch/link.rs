@@ -6,13 +6,17 @@ use std::{
     time::Duration,
 };
 
+use pawl_chain::{HashedShortId, ShortIdMap};
 use pawl_gadget::{MAX_DEFERRAL, RequestId};
 use pawl_peers::ConnectionId;
 
 use super::{
-    Entry, Item, Need,
+    Entry, FetchHost, Item, Need,
     window::{Lane, LinkWindow},
 };
+
+/// The number of entries whose lookups are prefetched together.
+const PREFETCH_COUNT: usize = 64;
 
 /// The items of a request count as owed for as long as this exists.
 pub(super) struct RequestToken {
@@ -23,7 +27,48 @@ pub(super) struct RequestToken {
 }
 
 /// The newest request for each item. No behavior depends on the order.
-pub(super) type OwedItems = HashMap<Item, Weak<RequestToken>>;
+#[derive(Default)]
+pub(super) struct OwedItems {
+    transactions: ShortIdMap<Weak<RequestToken>>,
+    blocks: HashMap<Item, Weak<RequestToken>>,
+}
+
+impl OwedItems {
+    pub fn find_request(&self, item: &Item) -> Option<Arc<RequestToken>> {
+        match item {
+            Item::Transaction(short_id) => self.transactions.get(*short_id),
+            _ => self.blocks.get(item),
+        }?
+        .upgrade()
+    }
+
+    pub fn prefetch_short_ids(&self, short_ids: &[HashedShortId]) {
+        self.transactions.prefetch_slots(short_ids);
+    }
+
+    pub fn insert_item(&mut self, item: Item, token: &Arc<RequestToken>) {
+        match item {
+            Item::Transaction(short_id) => {
+                self.transactions.insert(short_id, Arc::downgrade(token))
+            }
+            _ => drop(self.blocks.insert(item, Arc::downgrade(token))),
+        }
+    }
+
+    pub fn remove_item(&mut self, item: &Item) {
+        match item {
+            Item::Transaction(short_id) => self.transactions.remove(*short_id),
+            _ => drop(self.blocks.remove(item)),
+        }
+    }
+
+    /// Frees the items of the requests that have ended.
+    pub fn remove_answered_items(&mut self) {
+        self.transactions.retain_values(|token| token.strong_count() > 0);
+        self.blocks.retain(|_, token| token.strong_count() > 0);
+        self.blocks.shrink_to(2 * self.blocks.len());
+    }
+}
 
 pub(super) struct OutstandingRequest {
     pub token: Arc<RequestToken>,
@@ -47,6 +92,8 @@ pub(super) struct EntryQueue {
     pub hedge_at: Option<Duration>,
     /// Whether [`Link::peek_entry`] has returned the first of `deferred`.
     is_hedging: bool,
+    /// The leading entries of `unrequested` and of `deferred` whose lookups are prefetched.
+    prefetched_counts: [usize; 2],
 }
 
 impl EntryQueue {
@@ -66,6 +113,24 @@ impl EntryQueue {
         } else {
             self.unrequested.pop_front();
         }
+        let count = &mut self.prefetched_counts[usize::from(self.is_hedging)];
+        *count = count.saturating_sub(1);
+    }
+
+    /// Returns the first entry of `deferred` if `is_hedging`, and otherwise that of `unrequested`.
+    fn peek_first(&mut self, prefetch_ids: impl Fn(&[HashedShortId])) -> Option<Entry> {
+        let get_entry = |index: usize| match self.is_hedging {
+            true => self.deferred.get(index).map(|it| it.0),
+            false => self.unrequested.get(index).copied(),
+        };
+        let (first, count) = (get_entry(0)?, &mut self.prefetched_counts[self.is_hedging as usize]);
+        if *count == 0 {
+            let entries = (0..PREFETCH_COUNT).map_while(get_entry);
+            let short_ids = Vec::from_iter(entries.filter_map(|it| it.item.get_short_id()));
+            prefetch_ids(&short_ids);
+            *count = short_ids.len().max(1);
+        }
+        Some(first)
     }
 }
 
@@ -113,49 +178,58 @@ impl Link {
         &mut self,
         request: &RequestToken,
         owed_items: &OwedItems,
-        is_missing: &impl Fn(&Item, Need) -> bool,
+        host: &impl FetchHost,
     ) -> Option<Entry> {
         let RequestToken { connection, need, is_trusted, requested_at: now } = *request;
         let hedge_delay = self.window.get_hedge_delay(need.get_lane());
         let postponed_until = self.get_postponed_time(need.get_lane());
         // `Err` if the entry is to be dropped, and otherwise the time of the request that defers it.
-        let find_request_time = |item: &Item| match owed_items.get(item).and_then(Weak::upgrade) {
-            _ if !is_missing(item, need) => Err(()),
-            Some(it) if it.connection == connection && it.need.get_lane() == need.get_lane() => {
-                Err(())
+        let find_request_time = |item: &Item| {
+            if !host.is_missing(item, need) {
+                return Err(());
             }
-            Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
-                Ok(Some(it.requested_at))
+            match owed_items.find_request(item) {
+                Some(it)
+                    if it.connection == connection && it.need.get_lane() == need.get_lane() =>
+                {
+                    Err(())
+                }
+                Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
+                    Ok(Some(it.requested_at))
+                }
+                _ => Ok(None),
             }
-            _ => Ok(None),
+        };
+        let prefetch_ids = |short_ids: &[HashedShortId]| {
+            host.prefetch_short_ids(short_ids, need);
+            owed_items.prefetch_short_ids(short_ids);
         };
         let queue = &mut self.queues[need as usize];
         loop {
-            queue.hedge_at = None;
-            while let Some(&(entry, deferred_at)) = queue.deferred.front() {
+            (queue.hedge_at, queue.is_hedging) = (None, true);
+            while let Some(entry) = queue.peek_first(prefetch_ids) {
                 let Ok(requested_at) = find_request_time(&entry.item) else {
-                    queue.deferred.pop_front();
+                    queue.remove_peeked();
                     continue;
                 };
                 // Other links cannot withhold an item in turns.
-                let overdue_at = deferred_at + hedge_delay.max(MAX_DEFERRAL);
+                let overdue_at = queue.deferred[0].1 + hedge_delay.max(MAX_DEFERRAL);
                 let hedge_at =
                     requested_at.map(|it| overdue_at.min(it + hedge_delay).max(postponed_until));
                 queue.hedge_at = hedge_at.filter(|time| now < *time);
-                queue.is_hedging = queue.hedge_at.is_none();
-                if queue.is_hedging {
+                if queue.hedge_at.is_none() {
                     return Some(entry);
                 }
                 break;
             }
             queue.is_hedging = false;
             loop {
-                let entry = *queue.unrequested.front()?;
+                let entry = queue.peek_first(prefetch_ids)?;
                 let request_time = find_request_time(&entry.item);
                 if request_time == Ok(None) {
                     return Some(entry);
                 }
-                queue.unrequested.pop_front();
+                queue.remove_peeked();
                 queue.deferred.extend(request_time.is_ok().then_some((entry, now)));
                 if request_time.is_ok() && queue.deferred.len() == 1 {
                     break;

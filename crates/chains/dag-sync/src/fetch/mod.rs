@@ -20,6 +20,7 @@ use std::{
 
 use link::{Link, OutstandingRequest, OwedItems, RequestToken};
 use pawl_certificate::Hash;
+use pawl_chain::HashedShortId;
 use pawl_gadget::{
     MAX_DEFERRAL, REQUEST_TIMEOUT, RESPONSE_TARGET_BYTES, RETRANSMIT_DELAY, RequestId,
 };
@@ -69,14 +70,13 @@ impl Need {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Item {
-    /// By its short id.
-    Transaction(u64),
+    Transaction(HashedShortId),
     Layout(Hash),
     Body(Hash),
 }
 
 impl Item {
-    pub fn get_short_id(&self) -> Option<u64> {
+    pub fn get_short_id(&self) -> Option<HashedShortId> {
         if let Self::Transaction(short_id) = self { Some(*short_id) } else { None }
     }
 
@@ -92,12 +92,20 @@ pub(crate) struct Entry {
     pub byte_count: u32,
 }
 
+impl From<HashedShortId> for Entry {
+    fn from(short_id: HashedShortId) -> Self {
+        Self { item: Item::Transaction(short_id), byte_count: TRANSFER_BYTES as u32 }
+    }
+}
+
 /// What the queue asks of the node.
 pub(crate) trait FetchHost {
     fn is_trusted(&self, connection: ConnectionId) -> bool;
     /// Returns when the last frame arrived on `connection`.
     fn get_receive_time(&self, connection: ConnectionId) -> Duration;
     fn is_missing(&self, item: &Item, need: Need) -> bool;
+    /// Loads what [`Self::is_missing`] reads for `short_ids` into the CPU's cache.
+    fn prefetch_short_ids(&self, _short_ids: &[HashedShortId], _: Need) {}
     /// Returns whether this node can verify more gossip from a link. One that `is_idle` owes nothing.
     fn accepts_gossip(&mut self, connection: ConnectionId, is_idle: bool) -> bool;
     fn send_request(&mut self, connection: ConnectionId, id: RequestId, request: Request);
@@ -137,7 +145,7 @@ pub(crate) struct FetchQueue {
 }
 
 fn create_request(entries: &[Entry]) -> Request {
-    let short_ids = entries.iter().filter_map(|entry| entry.item.get_short_id()).collect();
+    let short_ids = entries.iter().filter_map(|it| Some(it.item.get_short_id()?.value)).collect();
     let hashes = entries.iter().filter_map(|entry| entry.item.get_block_hash()).collect();
     match entries.first().map(|entry| entry.item) {
         None | Some(Item::Transaction(_)) => Request::Transactions { short_ids },
@@ -157,7 +165,7 @@ impl FetchQueue {
     }
 
     pub fn is_owed(&self, item: &Item) -> bool {
-        self.owed_items.get(item).is_some_and(|token| token.strong_count() > 0)
+        self.owed_items.find_request(item).is_some()
     }
 
     /// Returns whether something that `connection` has offered for a block waits for its request.
@@ -228,8 +236,7 @@ impl FetchQueue {
     }
 
     pub fn handle_tick(&mut self) {
-        self.owed_items.retain(|_, token| token.strong_count() > 0);
-        self.owed_items.shrink_to(2 * self.owed_items.len());
+        self.owed_items.remove_answered_items();
         for queue in self.links.values_mut().flat_map(|link| &mut link.queues) {
             if queue.count_entries() == 0 {
                 *queue = Default::default();
@@ -274,7 +281,7 @@ impl FetchQueue {
         );
         if (1..request.entries.len()).contains(&item_count) {
             for entry in request.entries.drain(item_count..).rev() {
-                self.owed_items.remove(&entry.item);
+                self.owed_items.remove_item(&entry.item);
                 link.queues[need as usize].unrequested.push_front(entry);
             }
         }
@@ -381,9 +388,7 @@ impl FetchQueue {
         let mut has_borrowed = false;
         let is_complete = loop {
             let link = self.links.get_mut(&connection).expect("the pass has found the link");
-            let is_missing = |item: &Item, need| host.is_missing(item, need);
-            let Some(first) = link.peek_entry(&create_token(), &self.owed_items, &is_missing)
-            else {
+            let Some(first) = link.peek_entry(&create_token(), &self.owed_items, host) else {
                 break true;
             };
             let Some(space) = self.find_space(now, host, &create_token(), first) else {
@@ -500,16 +505,15 @@ impl FetchQueue {
         let RequestToken { connection, need, is_trusted, requested_at: now } = *token;
         let link = self.links.get_mut(&connection).expect("the pass has found the link");
         let (mut entries, mut byte_count) = (Vec::<Entry>::new(), 0);
-        let is_missing = |item: &Item, need| host.is_missing(item, need);
         while entries.len() < MAX_MESSAGE_TRANSACTIONS
-            && let Some(entry) = link.peek_entry(&token, &self.owed_items, &is_missing)
+            && let Some(entry) = link.peek_entry(&token, &self.owed_items, host)
             && entries.first().is_none_or(|first| {
                 mem::discriminant(&first.item) == mem::discriminant(&entry.item)
                     && byte_count + entry.byte_count as usize <= space.byte_count
             })
         {
             link.queues[need as usize].remove_peeked();
-            self.owed_items.insert(entry.item, Arc::downgrade(&token));
+            self.owed_items.insert_item(entry.item, &token);
             byte_count += entry.byte_count as usize;
             entries.push(entry);
         }

@@ -73,7 +73,8 @@ impl Model {
     /// Every link offers a new item.
     fn offer_item(&mut self, need: Need) -> Item {
         self.item_count += 1;
-        let entry = Entry { item: Item::Transaction(self.item_count), byte_count: self.item_bytes };
+        let entry =
+            Entry { item: Item::Transaction(self.item_count.into()), byte_count: self.item_bytes };
         for index in 0..self.round_trips.len() {
             self.queue.add_entries(self.now, (ConnectionId(index as u64), need), [entry]);
         }
