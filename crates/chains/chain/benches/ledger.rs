@@ -165,14 +165,20 @@ impl Bench {
         let template = self.measure("dag", |bench| bench.dag.create_template().unwrap());
         let body = self.measure("select", |Self { dag, ledger, mempool, .. }| {
             let miner = pawl_chain::mempool::MinerIdentity { miner_tag: 0, seed: 0 };
-            mempool.select_transactions(dag, ledger, &template, miner, usize::MAX).unwrap()
+            let plan = BlockPlan::new(dag, &template, miner, usize::MAX).unwrap();
+            mempool.select_transactions(dag, ledger, &plan).unwrap()
         });
         assert_eq!(body.len(), expected_count);
         for _ in 0..self.copy_count {
             let verified =
                 self.measure("verify_body", |Self { dag, ledger, mempool, verifier, .. }| {
                     verifier
-                        .verify_body(mempool.prepare_body(dag, ledger, body.clone()).unwrap())
+                        .verify_body(
+                            mempool
+                                .get_index()
+                                .prepare_body(dag, Some(ledger), body.clone())
+                                .unwrap(),
+                        )
                         .unwrap()
                 });
             self.insert_child(template.parent, template.references.clone(), body.clone());

@@ -51,8 +51,14 @@ impl<V> TransactionMap<V> {
         transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
     }
 
-    pub fn prefetch_short_ids(&self, short_ids: &[HashedShortId]) {
-        short_ids.iter().for_each(|short_id| self.entries.prefetch_slot(short_id.hash));
+    pub fn prefetch_short_id(&self, short_id: HashedShortId) {
+        self.entries.prefetch_slot(short_id.hash);
+    }
+
+    /// Removes the members of this map from a few hundred `transactions`.
+    pub fn retain_absent(&self, transactions: &mut Vec<&Transaction>) {
+        transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
+        transactions.retain(|transaction| !self.contains(transaction));
     }
 
     pub fn get(&self, transaction: &Transaction) -> Option<&V> {

@@ -79,6 +79,10 @@ impl UnverifiedBody {
         Ok(Self { transactions, unverified })
     }
 
+    pub fn into_transactions(self) -> Vec<Transaction> {
+        self.transactions
+    }
+
     /// Returns the estimated time of [`Verifier::verify_body`]: zero if nothing is left to verify.
     pub fn estimate_cost(&self) -> Duration {
         estimate_cost(&self.unverified)
@@ -93,6 +97,10 @@ impl VerifiedBody {
 
     pub fn get_transactions(&self) -> &[Transaction] {
         &self.0
+    }
+
+    pub fn into_transactions(self) -> Vec<Transaction> {
+        self.0
     }
 }
 

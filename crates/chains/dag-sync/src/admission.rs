@@ -1,27 +1,29 @@
 //! Takes transactions from clients and peers into the mempool. Their signatures are verified
 //! concurrently, and they are admitted in order of arrival.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use pawl_chain::{
     Transaction, TransactionBody, TransactionError,
     ledger::StateView,
-    mempool::{Admission, NEW_TRANSFER_COST, Origin, VerifiedSubmission},
+    mempool::{
+        Admission, AdmissionResult, NEW_TRANSFER_COST, Origin, Submission, VerifiedSubmission,
+    },
 };
 use pawl_gadget::{Priority, SyncTicket, Verification};
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
 use crate::{
-    Context, DagMessage, Mirror,
-    client_limit::{Backlog, ClientLimit},
-    peer_error::PeerError,
+    ChainState, Context, DagMessage, Mirror, client_limit::Backlog, peer_error::PeerError,
     transaction_relay::TransactionRelay,
 };
 
 /// While this many batches are queued, pushed transactions wait in the inbox. Each takes up to 20 ms
 /// to verify, which bounds the wait of a block that names its transactions.
 const MAX_QUEUED_BATCHES: usize = 16;
+/// One work takes no further batch for either of its steps once it has this many transactions, about 4 ms.
+const MAX_STEP_TRANSACTIONS: usize = 4096;
 /// A batch that fails is verified again one by one, which takes 4.4 times as long in all.
 const FORGED_BATCH_COST_FACTOR: u32 = 5;
 
@@ -40,19 +42,89 @@ pub(crate) enum Source {
 
 pub(crate) struct SubmissionVerdict(SubmissionId, VerifiedSubmission);
 
+/// In the order in which a batch passes them.
+enum Stage {
+    Unchecked(Vec<Transaction>),
+    Checking,
+    Verifying,
+    Verified(VerifiedSubmission),
+    Admitting,
+}
+
 struct QueuedBatch {
     id: SubmissionId,
     source: Source,
-    transactions: Vec<Transaction>,
+    stage: Stage,
+    short_ids: Vec<u64>,
+    /// All transactions, until they are checked.
     unverified_count: usize,
     cost: Duration,
-    verified: Option<VerifiedSubmission>,
     queued_at: Duration,
+}
+
+/// The steps of admission that need the ledger and the mempool.
+#[derive(Default)]
+pub(crate) struct AdmissionWork {
+    verified: Vec<(VerifiedSubmission, usize)>,
+    unchecked: Vec<(Source, Vec<Transaction>)>,
+    now: Duration,
+    /// The transactions of earlier batches that are checked, and that this work does not admit.
+    queued_count: usize,
+    /// The blocked transactions that count as backlog.
+    blocked_count: usize,
+    backlog_limit: usize,
+}
+
+impl AdmissionWork {
+    pub fn count_transactions(&self) -> usize {
+        self.verified.iter().map(|it| it.1).chain(self.unchecked.iter().map(|it| it.1.len())).sum()
+    }
+
+    /// Admits the verified batches, and checks the others against the latest state.
+    pub fn run_steps(
+        mut self,
+        state: &mut ChainState,
+    ) -> StoreResult<(Vec<Vec<AdmissionResult>>, Vec<Submission>)> {
+        let admit_batch = |(batch, _)| state.mempool.complete_submission(&state.ledger, batch);
+        let admitted = self.verified.drain(..).map(admit_batch).collect::<StoreResult<_>>()?;
+        let unchecked = mem::take(&mut self.unchecked).into_iter();
+        let checked = unchecked.map(|(source, batch)| self.check_batch(state, source, &batch));
+        Ok((admitted, checked.collect::<StoreResult<_>>()?))
+    }
+
+    fn check_batch(
+        &mut self,
+        ChainState { ledger, mempool, client_limit, .. }: &mut ChainState,
+        source: Source,
+        transactions: &[Transaction],
+    ) -> StoreResult<Submission> {
+        let Self { now, blocked_count, backlog_limit: limit, .. } = *self;
+        let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
+        let mut ready_count = mempool.count_ready_transactions() + self.queued_count;
+        if source == Source::Client {
+            client_limit.record_submission(now, transactions.len());
+        }
+        let check_load = |body: &TransactionBody, is_blocked| {
+            // Blocked transactions must not count against those that would unblock them.
+            let backlog =
+                Backlog { count: ready_count + if is_blocked { blocked_count } else { 0 }, limit };
+            let mut result = Ok(());
+            if source == Source::Client && !backlog.is_short() {
+                let final_nonce = ledger.get_account(&body.sender, StateView::Final)?.nonce;
+                let unfinalized_count = body.nonce.saturating_sub(final_nonce);
+                result = client_limit.check_transaction(now, backlog, unfinalized_count);
+            }
+            ready_count += usize::from(result.is_ok());
+            Ok(result)
+        };
+        let submission = mempool.prepare_submission(ledger, transactions, origin, check_load)?;
+        self.queued_count += submission.count_unverified();
+        Ok(submission)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct AdmissionQueue {
-    client_limit: ClientLimit,
     batches: VecDeque<QueuedBatch>,
     next_id: SubmissionId,
     /// Clients' results, which wait for a sync.
@@ -81,95 +153,118 @@ impl AdmissionQueue {
             || self.has_room(connection, MAX_QUEUED_BATCHES)
     }
 
-    /// Checks `transactions` against the latest state, and starts the verification of the new ones.
-    pub fn start_batch(
+    pub fn push_batch(
         &mut self,
-        context: &mut Context,
-        mirror: &mut Mirror,
+        now: Duration,
         source: Source,
         transactions: Vec<Transaction>,
-    ) -> StoreResult<SubmissionId> {
-        let Mirror { ledger, mempool, verifier, load, flow_control, checkpoint_capacity, .. } =
-            mirror;
-        let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
-        let mut ready_count = mempool.count_ready_transactions() + self.count_queued_transactions();
-        let blocked_count = flow_control.count_excess_blocked(
-            mempool.count_pending_transactions() - mempool.count_ready_transactions(),
-        );
-        let limit = load
-            .compute_backlog_limit()
-            .min(flow_control.compute_backlog_limit())
-            .min(checkpoint_capacity.compute_backlog_limit());
-        if source == Source::Client {
-            self.client_limit.record_submission(context.now, transactions.len());
-        }
-        let check_load = |body: &TransactionBody, is_blocked| {
-            // Blocked transactions must not count against those that would unblock them.
-            let backlog =
-                Backlog { count: ready_count + if is_blocked { blocked_count } else { 0 }, limit };
-            let mut result = Ok(());
-            if source == Source::Client && !backlog.is_short() {
-                let final_nonce = ledger.get_account(&body.sender, StateView::Final)?.nonce;
-                let unfinalized_count = body.nonce.saturating_sub(final_nonce);
-                result =
-                    self.client_limit.check_transaction(context.now, backlog, unfinalized_count);
-            }
-            ready_count += usize::from(result.is_ok());
-            Ok(result)
-        };
-        let submission = mempool.prepare_submission(ledger, &transactions, origin, check_load)?;
-        let (id, cost, verifier) = (self.next_id, submission.estimate_cost(), verifier.clone());
+    ) -> SubmissionId {
+        let id = self.next_id;
         self.next_id += 1;
-        let unverified_count = submission.count_unverified();
-        let verified = if unverified_count == 0 {
-            Some(submission.verify(&verifier))
-        } else {
-            let verify_batch = move || SubmissionVerdict(id, submission.verify(&verifier));
-            context.start_verification(Verification::new(Priority::Admission, cost, verify_batch));
-            None
-        };
         self.batches.push_back(QueuedBatch {
             id,
             source,
-            transactions,
-            unverified_count,
-            cost,
-            verified,
-            queued_at: context.now,
+            short_ids: transactions.iter().map(Transaction::get_short_id).collect(),
+            unverified_count: transactions.len(),
+            stage: Stage::Unchecked(transactions),
+            cost: Duration::ZERO,
+            queued_at: now,
         });
-        Ok(id)
+        id
+    }
+
+    /// Returns whether [`Self::take_work`] has a batch. They are checked and admitted in order.
+    pub fn has_work(&self) -> bool {
+        self.batches.front().is_some_and(|it| matches!(it.stage, Stage::Verified(_)))
+            || self.batches.back().is_some_and(|it| matches!(it.stage, Stage::Unchecked(_)))
+    }
+
+    /// The caller passes its results to [`Self::finish_batch`] and [`Self::start_verification`], in order,
+    /// before the next call.
+    pub fn take_work(&mut self, now: Duration, mirror: &Mirror) -> AdmissionWork {
+        let Mirror { state, load, flow_control, checkpoint_capacity, .. } = mirror;
+        let counts = state.get_counts();
+        let mut work = AdmissionWork {
+            now,
+            blocked_count: flow_control
+                .count_excess_blocked(counts.pending_count - counts.ready_count),
+            backlog_limit: load
+                .compute_backlog_limit()
+                .min(flow_control.compute_backlog_limit())
+                .min(checkpoint_capacity.compute_backlog_limit()),
+            ..AdmissionWork::default()
+        };
+        let (mut verified_count, mut unchecked_count) = (0, 0);
+        for (index, batch) in self.batches.iter_mut().enumerate() {
+            let length = batch.short_ids.len();
+            batch.stage = match mem::replace(&mut batch.stage, Stage::Checking) {
+                Stage::Verified(submission)
+                    if index == work.verified.len() && verified_count < MAX_STEP_TRANSACTIONS =>
+                {
+                    verified_count += length;
+                    work.verified.push((submission, length));
+                    Stage::Admitting
+                }
+                Stage::Unchecked(transactions) if unchecked_count < MAX_STEP_TRANSACTIONS => {
+                    unchecked_count += length;
+                    work.unchecked.push((batch.source, transactions));
+                    Stage::Checking
+                }
+                stage @ Stage::Unchecked(_) => stage,
+                stage => {
+                    work.queued_count += batch.unverified_count;
+                    stage
+                }
+            };
+        }
+        work
+    }
+
+    /// Starts the verification of the new transactions of the oldest batch that was being checked.
+    pub fn start_verification(
+        &mut self,
+        context: &mut Context,
+        mirror: &Mirror,
+        submission: Submission,
+    ) {
+        let batch = self.batches.iter_mut().find(|it| matches!(it.stage, Stage::Checking));
+        let batch = batch.expect("a batch stays queued while it is checked");
+        (batch.cost, batch.unverified_count) =
+            (submission.estimate_cost(), submission.count_unverified());
+        let (id, verifier) = (batch.id, mirror.verifier.clone());
+        batch.stage = if batch.unverified_count == 0 {
+            Stage::Verified(submission.verify(&verifier))
+        } else {
+            let verify_batch = move || SubmissionVerdict(id, submission.verify(&verifier));
+            let job = Verification::new(Priority::Admission, batch.cost, verify_batch);
+            context.start_verification(job);
+            Stage::Verifying
+        };
     }
 
     pub fn handle_verdict(&mut self, SubmissionVerdict(id, verified): SubmissionVerdict) {
         let batch = self.batches.iter_mut().find(|batch| batch.id == id);
-        batch.expect("a batch stays queued until its verdict").verified = Some(verified);
+        batch.expect("a batch stays queued until its verdict").stage = Stage::Verified(verified);
     }
 
     pub fn find_oldest_time(&self) -> Option<Duration> {
         self.batches.front().map(|batch| batch.queued_at)
     }
 
-    pub fn has_verified_batch(&self) -> bool {
-        self.batches.front().is_some_and(|batch| batch.verified.is_some())
-    }
-
-    /// Admits the oldest batch if it is verified, and relays its new transactions. Returns its length.
+    /// Takes the `results` of the oldest batch's admission, and relays its new transactions.
     pub fn finish_batch(
         &mut self,
         context: &mut Context,
-        mirror: &mut Mirror,
+        mirror: &Mirror,
         relay: &mut TransactionRelay,
-    ) -> StoreResult<usize> {
-        let Some(QueuedBatch { id, source, transactions, cost, verified: Some(verified), .. }) =
-            self.batches.pop_front_if(|batch| batch.verified.is_some())
-        else {
-            return Ok(0);
-        };
-        let results = mirror.mempool.complete_submission(&mirror.ledger, verified)?;
+        results: Vec<AdmissionResult>,
+    ) {
+        let batch = self.batches.pop_front_if(|batch| matches!(batch.stage, Stage::Admitting));
+        let QueuedBatch { id, source, short_ids, cost, .. } =
+            batch.expect("a batch stays queued while it is admitted");
         let needs_sync = results.iter().any(Result::is_ok);
-        let added =
-            transactions.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));
-        let added = Vec::from_iter(added.map(|(transaction, _)| transaction.get_short_id()));
+        let added = short_ids.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));
+        let added = Vec::from_iter(added.map(|(short_id, _)| *short_id));
         let results = results.into_iter().map(|result| result.map(drop));
         if let Source::Peer(connection) = source {
             // Rule S9. New transactions are free while this node has the capacity for them.
@@ -194,7 +289,6 @@ impl AdmissionQueue {
                 self.unsynced_results.push_back((ticket, id, results.collect()));
             }
         }
-        Ok(transactions.len())
     }
 
     pub fn poll_results(

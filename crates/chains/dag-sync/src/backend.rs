@@ -9,6 +9,7 @@ use pawl_chain::{
         BlockStatus, archive_epochs, discard_archived_epochs, is_window_complete, restore_window,
     },
     ledger::{StateView, restore_ledger},
+    verifier::VerifiedBody,
 };
 use pawl_finality::{election::Handoff, pivot_time::PivotChain};
 use pawl_gadget::{
@@ -23,9 +24,19 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
-    SubmissionResults, admission::Source, block_sync::BlockSync, inbox::Inbox,
-    initial_sync::InitialSync, links::Links, load_monitor::LoadSample, miner::Miner,
-    peer_error::PeerError, serve::answer_request, transaction_pipeline::TransactionPipeline,
+    SubmissionResults,
+    admission::Source,
+    block_sync::BlockSync,
+    inbox::Inbox,
+    initial_sync::InitialSync,
+    links::Links,
+    load_monitor::LoadSample,
+    miner::{Miner, SelectedBlock},
+    peer_error::PeerError,
+    serve::answer_request,
+    state_cell::JobEnd,
+    state_work::WorkResult,
+    transaction_pipeline::TransactionPipeline,
     work_proof,
 };
 
@@ -52,7 +63,6 @@ pub struct DagBackend {
     /// The final epochs below this height may be deleted.
     prunable_height: u64,
     completed_checkpoint_job_count: u64,
-    pub(crate) is_catching_up: bool,
 }
 
 impl DagBackend {
@@ -81,7 +91,6 @@ impl DagBackend {
             is_mining_suspended: true,
             is_tick_due: false,
             is_discard_due: false,
-            is_catching_up: false,
         })
     }
 
@@ -110,13 +119,11 @@ impl DagBackend {
         context: &mut Context,
         transactions: &[Transaction],
     ) -> StoreResult<SubmissionId> {
-        self.sample_load(context);
-        self.transactions.start_admission(
-            context,
-            &mut self.mirror,
-            Source::Client,
-            transactions.to_vec(),
-        )
+        self.sample_load(context)?;
+        let (mirror, transactions) = (&mut self.mirror, transactions.to_vec());
+        let id =
+            self.transactions.queue_submission(context, mirror, Source::Client, transactions)?;
+        self.run_inline_work(context).map(|_| id)
     }
 
     /// Returns the oldest submission's results, once its accepted transactions are durable.
@@ -132,15 +139,21 @@ impl DagBackend {
         self.transactions.update_latest(context, &mut self.mirror)
     }
 
-    /// As [`Self::update_latest`], but at a high rate only twice a second, and in a bounded step.
-    pub fn update_latest_for_admission(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.transactions.update_latest_for_admission(context, &mut self.mirror)
+    /// As [`Self::update_latest`], but at a high rate only twice a second, in a bounded step, and not while
+    /// jobs do it.
+    pub fn update_latest_for_status(&mut self, context: &mut Context) -> StoreResult<()> {
+        if self.mirror.state.get_local().is_none()
+            || self.transactions.is_latest_recent(context.now, &self.mirror)
+        {
+            return Ok(());
+        }
+        self.transactions.update_latest_slice(context, &mut self.mirror)
     }
 
     /// The mempool takes back the transactions of a block before its body is deleted.
     fn continue_recovery(&mut self, context: &mut Context) -> StoreResult<()> {
         self.transactions.update_latest_slice(context, &mut self.mirror)?;
-        if !self.mirror.mempool.is_recovering() && mem::take(&mut self.is_discard_due) {
+        if !self.mirror.state.is_recovering() && mem::take(&mut self.is_discard_due) {
             self.mirror
                 .dag
                 .discard_dead_blocks(&self.links.block_sync.list_pinned_blocks(context.now))?;
@@ -148,27 +161,31 @@ impl DagBackend {
         Ok(())
     }
 
-    fn sample_load(&mut self, context: &Context) {
+    fn sample_load(&mut self, context: &Context) -> StoreResult<()> {
         let now = context.now;
         let times = [
             self.inbox.find_oldest_time(),
             self.transactions.admission.find_oldest_time(),
             self.links.block_sync.bodies.find_oldest_verification_time(),
         ];
-        let Mirror { parameters, dag, mempool, load, flow_control, checkpoint_capacity, .. } =
+        let Mirror { parameters, dag, state, load, flow_control, checkpoint_capacity, .. } =
             &mut self.mirror;
+        let counts = state.get_counts();
         flow_control.update_window(context, dag);
         load.record_sample(LoadSample {
             time: now,
             delay: now - times.into_iter().flatten().min().unwrap_or(now),
-            insertion_count: mempool.count_insertions(),
+            insertion_count: counts.insertion_count,
             block_rates: dag.estimate_block_rates(),
-            execution_count: mempool.count_executions(),
-            ready_count: mempool.count_ready_transactions(),
+            execution_count: counts.execution_count,
+            ready_count: counts.ready_count,
         });
-        checkpoint_capacity.record_executions(now, mempool.count_executions());
-        let limits = load.compute_selection_limits(parameters.get_block_interval());
-        mempool.set_selection_limits(now, limits);
+        checkpoint_capacity.record_executions(now, counts.execution_count);
+        if state.get_local().is_some() {
+            let limits = load.compute_selection_limits(parameters.get_block_interval());
+            state.get_mut()?.mempool.set_selection_limits(now, limits);
+        }
+        Ok(())
     }
 
     /// Charges `message` to its sender (rule S9), and queues it if that is within its share.
@@ -240,7 +257,7 @@ impl DagBackend {
                 let gossip =
                     self.links.handle_response(context, mirror, (connection, id), response)?;
                 if !gossip.is_empty() {
-                    self.transactions.handle_transactions(context, mirror, connection, gossip)?;
+                    self.transactions.handle_transactions(now, connection, gossip);
                 }
             }
             DagMessage::Request { id, request } => {
@@ -252,7 +269,7 @@ impl DagBackend {
                 }
             }
             DagMessage::Transactions(transactions) => {
-                self.transactions.handle_transactions(context, mirror, connection, transactions)?;
+                self.transactions.handle_transactions(now, connection, transactions);
             }
             DagMessage::TransactionIds(short_ids) => {
                 self.links.add_announced_ids(context, connection, &short_ids);
@@ -282,32 +299,32 @@ impl DagBackend {
 
     /// Does the periodic work, handles messages up to `SLICE_COST`, and mines a block, each if it is due.
     fn run_slice(&mut self, context: &mut Context) -> StoreResult<()> {
-        self.sample_load(context);
-        self.mirror.load_accounts(context);
+        self.sample_load(context)?;
+        self.finish_work(context)?;
         self.transactions.relay.handle_timer(context, &self.mirror);
-        if self.mirror.mempool.is_recovering() {
+        if self.mirror.state.is_recovering() {
             // No block is stored meanwhile, so no peer can prolong the recovery.
             return self.continue_recovery(context);
         }
-        if mem::take(&mut self.is_tick_due) {
+        if self.mirror.state.get_local().is_some() && mem::take(&mut self.is_tick_due) {
             self.handle_tick(context)?;
         }
+        if self.transactions.budget.is_busy(context.now) {
+            self.start_work(context, true)?;
+        }
         let mut cost = Duration::ZERO;
-        while cost < SLICE_COST && !self.mirror.mempool.is_recovering() {
+        while cost < SLICE_COST && !self.mirror.state.is_recovering() {
             // A pass follows each round, so that a burst of announcements overflows no offer queue.
-            if self.links.run_block_pass(context, &mut self.mirror)? {
+            if let Some(work_cost) = self.run_inline_work(context)? {
+                cost += work_cost;
+            } else if self.links.run_block_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
-            } else if self.transactions.admission.has_verified_batch() {
-                cost += self.transactions.finish_batch(context, &mut self.mirror)?;
-                self.links.handle_admission();
             } else if !self.handle_round(context, &mut cost)? {
                 break;
             }
         }
+        self.start_work(context, true)?;
         self.links.send_requests(context, &mut self.mirror, &self.transactions.admission);
-        if self.can_mine() && !self.mirror.mempool.is_recovering() {
-            self.mine_block(context)?;
-        }
         self.mirror.flow_control.send_acknowledgements(context);
         Ok(())
     }
@@ -319,7 +336,7 @@ impl DagBackend {
             self.is_discard_due = true;
             self.continue_recovery(context)?;
         }
-        self.transactions.handle_tick(context, &mut self.mirror);
+        self.transactions.handle_tick(context, &mut self.mirror)?;
         if self.saves_pivot_times { self.mirror.dag.save_clock() } else { Ok(()) }
     }
 
@@ -327,16 +344,64 @@ impl DagBackend {
         !self.is_mining_suspended && !self.initial_sync.is_waiting()
     }
 
-    fn mine_block(&mut self, context: &mut Context) -> StoreResult<()> {
-        let Some(block) = self.miner.mine_block(context.now, &mut self.mirror)? else {
+    /// Starts the queued work of a node that is not busy. Returns its estimated cost, if there was any.
+    fn run_inline_work(&mut self, context: &mut Context) -> StoreResult<Option<Duration>> {
+        let is_due = self.transactions.has_work(&self.mirror)
+            && !self.transactions.budget.is_busy(context.now);
+        is_due.then(|| self.start_work(context, false)).transpose()
+    }
+
+    /// See [`TransactionPipeline::start_work`]. It does nothing while the state is lent or recovering.
+    fn start_work(&mut self, context: &mut Context, may_mine: bool) -> StoreResult<Duration> {
+        self.finish_work(context)?;
+        if self.mirror.state.get_local().is_none() || self.mirror.state.is_recovering() {
+            return Ok(Duration::ZERO);
+        }
+        let found_block = match may_mine && self.can_mine() {
+            true => self.miner.find_block(context.now, &self.mirror)?,
+            false => None,
+        };
+        let cost = self.transactions.start_work(context, &mut self.mirror, found_block)?;
+        self.finish_work(context).map(|()| cost)
+    }
+
+    /// Acts on the result of the last work, if it has one.
+    fn finish_work(&mut self, context: &mut Context) -> StoreResult<()> {
+        let Some(WorkResult { admitted, checked, selected_block }) =
+            self.mirror.state.take_result()?
+        else {
             return Ok(());
         };
-        let (hash, transaction_count) = (block.header.compute_hash(), block.transactions.len());
-        let event = Event::BlockMined { hash, header: block.header.clone(), transaction_count };
-        if self.mirror.store_block(context, (hash, &block), event)? == Ok(BlockStatus::Live) {
-            BlockSync::announce_mined_block(context, &block);
+        if !admitted.is_empty() || !checked.is_empty() {
+            self.links.handle_admission();
         }
-        // The mempool marks the transactions as mined when a reorg undoes this execution (rule I1).
+        let TransactionPipeline { admission, relay, .. } = &mut self.transactions;
+        admitted
+            .into_iter()
+            .for_each(|it| admission.finish_batch(context, &self.mirror, relay, it));
+        checked.into_iter().for_each(|it| admission.start_verification(context, &self.mirror, it));
+        self.transactions.relay_restored_transactions(context, &mut self.mirror)?;
+        selected_block.map_or(Ok(()), |block| self.store_mined_block(context, block))
+    }
+
+    /// A checkpoint may have made the block dead during its selection. Its transactions are then still pending.
+    fn store_mined_block(
+        &mut self,
+        context: &mut Context,
+        SelectedBlock { hash, block }: SelectedBlock,
+    ) -> StoreResult<()> {
+        let transaction_count = block.transactions.len();
+        let event = Event::BlockMined { hash, header: block.header.clone(), transaction_count };
+        if self.mirror.store_block(context, (hash, &block), event)? != Ok(BlockStatus::Live) {
+            return Ok(());
+        }
+        BlockSync::announce_mined_block(context, &block);
+        // The mempool marks the transactions as mined when it observes the block, or when a reorg undoes its
+        // execution (rule I1).
+        if self.mirror.dag.get_tip().hash != hash || self.transactions.budget.is_busy(context.now) {
+            self.mirror.new_bodies.push(VerifiedBody::from_trusted(block.transactions));
+            return Ok(());
+        }
         self.update_latest(context)
     }
 }
@@ -416,7 +481,7 @@ impl ChainBackend for DagBackend {
     }
 
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
-        let stake = self.mirror.ledger.get_stake(key, StateView::Final)?;
+        let stake = self.mirror.state.get().ledger.get_stake(key, StateView::Final)?;
         Ok(stake.map_or(StakeStatus::Unstaked, |stake| stake.get_status()))
     }
 
@@ -433,7 +498,7 @@ impl ChainBackend for DagBackend {
             oldest_pivot_timestamp: oldest_block
                 .map(|block| Duration::from_millis(block.header.timestamp_ms)),
             unfinalized_block_count: dag.count_unfinalized_blocks(),
-            pending_transaction_count: self.mirror.mempool.count_pending_transactions(),
+            pending_transaction_count: self.mirror.state.get_counts().pending_count,
         })
     }
 
@@ -441,7 +506,7 @@ impl ChainBackend for DagBackend {
         self.mirror.parameters = *parameters;
         self.mirror.dag.set_parameters(parameters);
         self.mirror.dag.set_min_confirmation_count(parameters.get_min_confirmation_count(version));
-        self.mirror.ledger.set_parameters(version, parameters)
+        self.mirror.state.get_mut()?.ledger.set_parameters(version, parameters)
     }
 
     fn finalize_checkpoint(
@@ -451,10 +516,11 @@ impl ChainBackend for DagBackend {
         batch: &mut Batch,
     ) -> StoreResult<FinalizationEffects> {
         self.mirror.checkpoint_capacity.measure_height(&self.mirror.dag, checkpoint)?;
-        let (Mirror { dag, ledger, .. }, height, pivot) =
+        let (Mirror { dag, state, .. }, height, pivot) =
             (&mut self.mirror, checkpoint.height, &checkpoint.pivot_hash);
         // The mempool must see the new final state before it admits a transaction.
         self.transactions.invalidate_latest();
+        let ledger = &mut state.get_mut()?.ledger;
         let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
         Ok(FinalizationEffects { stake_table, reorg_depth })
@@ -465,11 +531,11 @@ impl ChainBackend for DagBackend {
         context: &mut Context,
         input: ChainInput<DagMessage>,
     ) -> StoreResult<()> {
-        self.mirror.start_checkpoint_job(context);
+        self.mirror.start_ledger_jobs(context)?;
         let input = match input {
             ChainInput::Verified(verdict) => match verdict.downcast() {
                 Ok(prepared) => {
-                    self.mirror.ledger.complete_checkpoint_job(prepared);
+                    self.mirror.state.get_mut()?.ledger.complete_checkpoint_job(prepared);
                     self.completed_checkpoint_job_count += 1;
                     return Ok(());
                 }
@@ -491,7 +557,7 @@ impl ChainBackend for DagBackend {
                 self.links.block_sync.handle_tip(context, &self.mirror, connection, tip)?;
             }
             ChainInput::RelayStarted(connection) => {
-                self.transactions.relay.send_pending(context, &mut self.mirror, connection);
+                self.transactions.relay.send_pending(context, &mut self.mirror, connection)?;
             }
             ChainInput::LinkClosed(connection) => {
                 self.inbox.remove_peer(connection);
@@ -501,27 +567,36 @@ impl ChainBackend for DagBackend {
             }
             ChainInput::CheckpointsChanged => {
                 let checkpoints = &context.checkpoints;
-                self.is_catching_up = checkpoints.count_unexecuted() > MAX_ADMISSION_LAG_HEIGHTS;
+                self.mirror.is_catching_up =
+                    checkpoints.count_unexecuted() > MAX_ADMISSION_LAG_HEIGHTS;
                 self.is_mining_suspended = context.is_restoring
                     || checkpoints.is_at_snapshot()
                     || checkpoints.is_behind() && !checkpoints.is_halted();
                 self.links.block_sync.schedule_pass();
+                if context.is_restoring {
+                    // The job must end before a snapshot replaces the tables.
+                    self.mirror.state.get_mut()?;
+                }
             }
             ChainInput::FetchBlock { hash, connection } => {
                 self.links.block_sync.fetch_block(context.now, hash, connection);
             }
             ChainInput::SubmitStakeAction(action) => {
-                self.transactions.submit_stake_action(context, &mut self.mirror, action)?
+                self.transactions.submit_stake_action(context, &mut self.mirror, action)?;
+                self.run_inline_work(context)?;
             }
             ChainInput::Verified(verdict) => match verdict.downcast() {
                 Ok(verdict) => self.transactions.admission.handle_verdict(verdict),
                 Err(verdict) => match verdict.downcast() {
                     Ok(verdict) => self.links.block_sync.queue_verdict(verdict),
-                    Err(verdict) => {
-                        let shard = verdict.downcast().expect("there are three kinds of verdict");
-                        self.mirror.ledger.add_loaded_shard(shard)?;
-                        self.mirror.load_accounts(context);
-                    }
+                    Err(verdict) => match verdict.downcast() {
+                        Ok(JobEnd) => self.mirror.state.handle_job_end(),
+                        Err(verdict) => {
+                            let shard = verdict.downcast().expect("no other verdict exists");
+                            self.mirror.loaded_shards.push(shard);
+                            self.mirror.start_ledger_jobs(context)?;
+                        }
+                    },
                 },
             },
         }
@@ -541,9 +616,11 @@ impl ChainBackend for DagBackend {
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        let is_due = self.is_tick_due
-            || self.mirror.ledger.has_checkpoint_job()
-            || self.mirror.mempool.is_recovering()
+        let state = self.mirror.state.get_local();
+        let is_due = state.is_some_and(|it| self.is_tick_due || it.ledger.has_checkpoint_job())
+            || self.mirror.state.is_recovering()
+            || self.mirror.state.has_result()
+            || self.transactions.has_work(&self.mirror)
             || self.mirror.dag.has_unstarted_timers()
             || self
                 .inbox
@@ -552,8 +629,8 @@ impl ChainBackend for DagBackend {
         let deadlines = [
             is_due.then_some(Duration::ZERO),
             self.links.get_deadline(),
-            self.transactions.get_deadline(),
-            self.miner.get_deadline().filter(|_| self.can_mine()),
+            self.transactions.relay.get_deadline(),
+            self.miner.get_deadline().filter(|_| self.can_mine() && state.is_some()),
         ];
         deadlines.into_iter().flatten().min()
     }

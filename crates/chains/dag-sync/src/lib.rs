@@ -21,6 +21,8 @@ mod mirror;
 mod peer_error;
 mod received_transactions;
 mod serve;
+mod state_cell;
+mod state_work;
 mod transaction_pipeline;
 mod transaction_rate;
 mod transaction_relay;
@@ -38,5 +40,6 @@ pub use message::{
 };
 pub use mirror::Mirror;
 pub use serve::create_body_response;
+pub use state_cell::{ChainState, StateCell};
 
 type Context = pawl_gadget::Context<DagMessage>;

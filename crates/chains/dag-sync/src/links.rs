@@ -60,11 +60,11 @@ impl FetchHost for Host<'_> {
     }
 
     fn prefetch_short_ids(&self, short_ids: &[HashedShortId], need: Need) {
-        let Mirror { dag, mempool, received, .. } = self.mirror;
+        let Mirror { dag, index, received, .. } = self.mirror;
         if need == Need::Gossip {
-            mempool.prefetch_short_ids(dag, &received.list_unreceived(short_ids));
+            index.prefetch_short_ids(dag, &received.list_unreceived(short_ids));
         } else {
-            mempool.prefetch_short_ids(dag, short_ids);
+            index.prefetch_short_ids(dag, short_ids);
         }
     }
 

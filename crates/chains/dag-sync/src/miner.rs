@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{FORMAT_VERSION, Header};
-use pawl_chain::{Block, compute_transactions_root, mempool::MinerIdentity, solve_work};
+use pawl_certificate::{FORMAT_VERSION, Hash, Header};
+use pawl_chain::{
+    Block, compute_transactions_root,
+    dag::BlockReader,
+    mempool::{BlockPlan, MinerIdentity},
+    solve_work,
+};
 use pawl_store::StoreResult;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Mirror;
+use crate::{ChainState, Mirror, fetch::TRANSFER_BYTES};
 
 /// Hashing goes on while the engine is busy, for up to this long after a block is found. A longer
 /// delay means that mining was suspended.
@@ -22,6 +27,35 @@ pub(crate) struct Miner {
     blocks_per_second: f64,
     pub unix_time_origin: Duration,
     next_block_at: Option<Duration>,
+}
+
+/// A block whose transactions are not selected yet.
+pub(crate) struct FoundBlock {
+    /// It lacks the transactions root and the work.
+    header: Header,
+    difficulty: u64,
+    pub plan: BlockPlan,
+    /// An estimate of the body's length.
+    pub expected_count: usize,
+}
+
+pub(crate) struct SelectedBlock {
+    pub hash: Hash,
+    pub block: Block,
+}
+
+impl FoundBlock {
+    pub fn select_transactions(
+        self,
+        ChainState { ledger, mempool, .. }: &mut ChainState,
+        dag: &dyn BlockReader,
+    ) -> StoreResult<SelectedBlock> {
+        let transactions = mempool.select_transactions(dag, ledger, &self.plan)?;
+        let mut header =
+            Header { transactions_root: compute_transactions_root(&transactions), ..self.header };
+        let hash = solve_work(&mut header, self.difficulty);
+        Ok(SelectedBlock { hash, block: Block { header, transactions } })
+    }
 }
 
 impl Miner {
@@ -58,12 +92,15 @@ impl Miner {
     }
 
     /// Returns a block on the pivot tip if one is due.
-    pub fn mine_block(&mut self, now: Duration, mirror: &mut Mirror) -> StoreResult<Option<Block>> {
+    pub fn find_block(
+        &mut self,
+        now: Duration,
+        mirror: &Mirror,
+    ) -> StoreResult<Option<FoundBlock>> {
         if !self.poll_block(now) {
             return Ok(None);
         }
-        let Mirror { parameters, dag, ledger, mempool, flow_control, checkpoint_capacity, .. } =
-            mirror;
+        let Mirror { parameters, dag, state, flow_control, checkpoint_capacity, .. } = mirror;
         let mut template = dag.create_template()?;
         // Rule W11. A censor can make each block that takes all references unreferenceable.
         if let Some(standalone_references) = dag.select_standalone_references()? {
@@ -78,21 +115,21 @@ impl Miner {
         let max_count = flow_control
             .compute_block_limit(parameters, &dependencies)
             .min(checkpoint_capacity.compute_block_limit(parameters.get_block_interval()));
-        let transactions =
-            mempool.select_transactions(dag, ledger, &template, identity, max_count)?;
-        let mut header = Header {
+        let plan = BlockPlan::new(dag, &template, identity, max_count)?;
+        let body_capacity = parameters.limits.max_block_transaction_bytes as usize / TRANSFER_BYTES;
+        let expected_count = state.get_counts().ready_count.min(body_capacity);
+        let header = Header {
             version: FORMAT_VERSION,
             parent_hash: template.parent.hash,
             height: template.parent.height + 1,
             references: template.references,
-            transactions_root: compute_transactions_root(&transactions),
+            transactions_root: Hash::ZERO,
             miner_tag: self.tag,
             timestamp_ms: (self.unix_time_origin + now).as_millis() as u64,
             // Miners whose tags collide still find different blocks.
             nonce: self.rng.random::<u32>().into(),
         };
-        solve_work(&mut header, self.difficulty);
-        Ok(Some(Block { header, transactions }))
+        Ok(Some(FoundBlock { header, difficulty: self.difficulty, plan, expected_count }))
     }
 }
 

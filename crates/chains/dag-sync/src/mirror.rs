@@ -6,17 +6,17 @@ use pawl_certificate::{BlockId, Hash, Header, SignatureScheme};
 use pawl_chain::{
     Block, Genesis, HashedShortId, Parameters,
     dag::{BlockError, BlockStatus, Dag},
-    ledger::{LATEST_STATE_BYTES, Ledger, ShardLoader},
-    mempool::{MEMPOOL_BYTES, Mempool},
-    verifier::Verifier,
+    ledger::{LATEST_STATE_BYTES, Ledger, LoadedShard, ShardLoader},
+    mempool::{MEMPOOL_BYTES, Mempool, TransactionIndex},
+    verifier::{VerifiedBody, Verifier},
 };
 use pawl_gadget::{Event, GadgetGenesis, HeaderSource, HeaderTimes, Priority, Verification};
 use pawl_store::{Store, StoreResult};
 
 use crate::{
-    Context, DagConfig, checkpoint_capacity::CheckpointCapacity, flow_control::FlowControl,
-    load_monitor::LoadMonitor, received_transactions::ReceivedTransactions,
-    transaction_rate::TransactionRate,
+    ChainState, Context, DagConfig, StateCell, checkpoint_capacity::CheckpointCapacity,
+    flow_control::FlowControl, load_monitor::LoadMonitor,
+    received_transactions::ReceivedTransactions, transaction_rate::TransactionRate,
 };
 
 const MAX_MEMORY_FACTOR: usize = 5;
@@ -35,8 +35,12 @@ fn compute_memory_factor(parameters: &Parameters) -> usize {
 pub struct Mirror {
     pub parameters: Parameters,
     pub dag: Dag,
-    pub ledger: Ledger,
-    pub mempool: Mempool,
+    pub state: StateCell,
+    pub index: TransactionIndex,
+    /// The bodies that are stored, and that the mempool has not observed yet.
+    pub(crate) new_bodies: Vec<VerifiedBody>,
+    /// Those that the ledger has not taken yet.
+    pub(crate) loaded_shards: Vec<StoreResult<LoadedShard>>,
     pub(crate) verifier: Verifier,
     pub(crate) load: LoadMonitor,
     pub(crate) checkpoint_capacity: CheckpointCapacity,
@@ -44,6 +48,8 @@ pub struct Mirror {
     pub(crate) header_times: HeaderTimes,
     /// Whether this node is catching up after a start or a pause (rule S18).
     pub(crate) is_syncing: bool,
+    /// Whether this node is too far behind the certificates to keep a latest state.
+    pub(crate) is_catching_up: bool,
     pub(crate) received: ReceivedTransactions,
     pub(crate) transaction_rate: TransactionRate,
     store: Arc<dyn Store>,
@@ -72,17 +78,22 @@ impl Mirror {
         let factor = compute_memory_factor(&parameters);
         let mut dag = Dag::open(store.clone(), chain_id, &parameters, now)?;
         dag.scale_body_cache(factor);
+        let ledger = Ledger::open(store.clone(), genesis, &seated, factor * LATEST_STATE_BYTES)?;
+        let mempool = Mempool::open(store.clone(), factor * MEMPOOL_BYTES)?;
         Ok(Self {
             parameters,
             load: LoadMonitor::new(now),
             checkpoint_capacity: CheckpointCapacity::default(),
             flow_control: FlowControl::new(config.signer),
             dag,
-            ledger: Ledger::open(store.clone(), genesis, &seated, factor * LATEST_STATE_BYTES)?,
-            mempool: Mempool::open(store.clone(), factor * MEMPOOL_BYTES)?,
+            index: mempool.get_index(),
+            state: StateCell::new(ledger, mempool),
+            new_bodies: Vec::new(),
+            loaded_shards: Vec::new(),
             verifier: Verifier::new(scheme, chain_id),
             header_times: HeaderTimes::default(),
             is_syncing: false,
+            is_catching_up: false,
             received: ReceivedTransactions::default(),
             transaction_rate: TransactionRate::new(config.max_transaction_push_rate, now),
             store,
@@ -96,21 +107,36 @@ impl Mirror {
         self.dag = Dag::open(self.store.clone(), self.chain_id, &self.parameters, now)?;
         self.dag.scale_body_cache(factor);
         self.load = LoadMonitor::new(now);
-        self.ledger.reload_tables(self.store.clone(), factor * LATEST_STATE_BYTES)?;
-        self.mempool.reload_tables(self.store.clone(), factor * MEMPOOL_BYTES)
+        let ChainState { ledger, mempool, .. } = self.state.get_mut()?;
+        ledger.reload_tables(self.store.clone(), factor * LATEST_STATE_BYTES)?;
+        mempool.reload_tables(self.store.clone(), factor * MEMPOOL_BYTES)?;
+        self.index = mempool.get_index();
+        self.new_bodies.clear();
+        Ok(())
     }
 
-    /// Starts the job that a call of `Ledger::poll_execution` has queued.
-    pub(crate) fn start_checkpoint_job(&mut self, context: &mut Context) {
-        if let Some(job) = self.ledger.take_checkpoint_job() {
+    /// Waits for the state, and lets its mempool observe every stored block.
+    pub(crate) fn borrow_state(&mut self) -> StoreResult<(&Dag, &mut ChainState)> {
+        let state = self.state.get_mut()?;
+        for body in self.new_bodies.drain(..) {
+            state.mempool.observe_body(&state.ledger, &body)?;
+        }
+        Ok((&self.dag, state))
+    }
+
+    /// Starts the job that a call of `Ledger::poll_execution` has queued, and those that fill the cache of
+    /// final accounts. Must precede each loan of the state.
+    pub(crate) fn start_ledger_jobs(&mut self, context: &mut Context) -> StoreResult<()> {
+        if self.state.get_local().is_none() {
+            return Ok(());
+        }
+        let ledger = &mut self.state.get_mut()?.ledger;
+        if let Some(job) = ledger.take_checkpoint_job() {
             let (cost, prepare_checkpoint) = (job.estimate_cost(), || job.prepare_checkpoint());
             context.start_verification(Verification::new(Priority::Vote, cost, prepare_checkpoint));
         }
-    }
-
-    /// Starts the jobs that fill the cache of final accounts.
-    pub(crate) fn load_accounts(&mut self, context: &mut Context) {
-        while let Some(loader) = self.ledger.poll_shard_loader(context.now) {
+        self.loaded_shards.drain(..).try_for_each(|shard| ledger.add_loaded_shard(shard))?;
+        while let Some(loader) = ledger.poll_shard_loader(context.now) {
             let load_shard = || loader.load_shard();
             context.start_verification(Verification::new(
                 Priority::Chain,
@@ -118,6 +144,7 @@ impl Mirror {
                 load_shard,
             ));
         }
+        Ok(())
     }
 
     pub(crate) fn has_block(&self, hash: &Hash) -> StoreResult<bool> {
@@ -126,7 +153,7 @@ impl Mirror {
 
     /// Returns whether a body can be rebuilt with the transaction `short_id`.
     pub(crate) fn has_transaction(&self, short_id: HashedShortId) -> bool {
-        self.mempool.has_short_id(&self.dag, short_id)
+        self.index.has_short_id(&self.dag, short_id)
             || self.received.find_block_transaction(short_id).is_some()
     }
 
@@ -135,14 +162,8 @@ impl Mirror {
         &'a self,
         short_ids: &'a [u64],
     ) -> impl Iterator<Item = usize> {
-        let hash_chunk = |chunk: &[u64]| {
-            let chunk = Vec::from_iter(chunk.iter().copied().map(HashedShortId::from));
-            self.mempool.prefetch_short_ids(&self.dag, &chunk);
-            chunk
-        };
-        // The chunks are short, because a caller may stop at the first index.
-        let short_ids = short_ids.chunks(64).flat_map(hash_chunk).enumerate();
-        short_ids.filter(|(_, short_id)| !self.has_transaction(*short_id)).map(|it| it.0)
+        let missing = self.index.iter_missing_ids(&self.dag, short_ids);
+        missing.filter(|it| self.received.find_block_transaction(it.1).is_none()).map(|it| it.0)
     }
 
     /// Records the arrival of a `header` with valid work, whose block is missing.

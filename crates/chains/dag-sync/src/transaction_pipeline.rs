@@ -1,18 +1,19 @@
 //! The path of transactions from clients and peers into the mempool, and on to other peers.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use pawl_certificate::hash_value;
 use pawl_chain::{AccountKey, Action, Transaction};
-use pawl_gadget::{MESSAGE_COST, StakeAction};
+use pawl_gadget::StakeAction;
 use pawl_peers::ConnectionId;
 use pawl_store::StoreResult;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, Mirror, SubmissionId,
+    ChainState, Context, DagConfig, Mirror, SubmissionId,
     admission::{AdmissionQueue, Source},
-    message::TRANSACTION_COST,
+    miner::FoundBlock,
+    state_work::{InlineBudget, StateWork},
     transaction_relay::TransactionRelay,
 };
 
@@ -22,6 +23,7 @@ const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 pub(crate) struct TransactionPipeline {
     pub admission: AdmissionQueue,
     pub relay: TransactionRelay,
+    pub budget: InlineBudget,
     latest_updated_at: Option<Duration>,
 }
 
@@ -30,14 +32,9 @@ impl TransactionPipeline {
         Self {
             admission: AdmissionQueue::default(),
             relay: TransactionRelay::new(config, rng),
+            budget: InlineBudget::default(),
             latest_updated_at: None,
         }
-    }
-
-    pub fn get_deadline(&self) -> Option<Duration> {
-        let batch_deadline = self.admission.has_verified_batch().then_some(Duration::ZERO);
-        let deadlines = [batch_deadline, self.relay.get_deadline()];
-        deadlines.into_iter().flatten().min()
     }
 
     /// Makes the next admission update the latest state.
@@ -47,9 +44,10 @@ impl TransactionPipeline {
 
     /// Brings the latest state and the mempool to the pivot tip.
     pub fn update_latest(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<()> {
-        mirror.mempool.update(&mirror.dag, &mut mirror.ledger)?;
-        self.record_update(context, mirror);
-        Ok(())
+        let (dag, ChainState { ledger, mempool, .. }) = mirror.borrow_state()?;
+        mempool.update(dag, ledger)?;
+        self.latest_updated_at = Some(context.now);
+        self.relay_restored_transactions(context, mirror)
     }
 
     /// As [`Self::update_latest`], but leaves all but one slice of the mempool's recovery to timers.
@@ -58,79 +56,116 @@ impl TransactionPipeline {
         context: &mut Context,
         mirror: &mut Mirror,
     ) -> StoreResult<()> {
-        mirror.mempool.update_slice(&mirror.dag, &mut mirror.ledger)?;
-        self.record_update(context, mirror);
-        Ok(())
-    }
-
-    fn record_update(&mut self, context: &mut Context, mirror: &mut Mirror) {
+        let (dag, ChainState { ledger, mempool, .. }) = mirror.borrow_state()?;
+        mempool.update_slice(dag, ledger)?;
         self.latest_updated_at = Some(context.now);
-        let restored = mirror.mempool.take_restored_transactions();
-        let short_ids = Vec::from_iter(restored.iter().map(Transaction::get_short_id));
-        self.relay.queue_transactions(context, mirror, &short_ids, None);
+        self.relay_restored_transactions(context, mirror)
     }
 
-    /// As [`Self::update_latest`], but at a high rate only every `MAX_LATEST_STATE_AGE`, and with at
-    /// most one slice of the mempool's recovery.
-    pub fn update_latest_for_admission(
+    pub fn relay_restored_transactions(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
     ) -> StoreResult<()> {
-        let is_recent =
-            self.latest_updated_at.is_some_and(|time| context.now < time + MAX_LATEST_STATE_AGE);
-        if is_recent && (mirror.transaction_rate.is_high() || mirror.mempool.is_recovering()) {
-            Ok(())
-        } else {
-            self.update_latest_slice(context, mirror)
-        }
+        let restored = mirror.state.get_mut()?.mempool.take_restored_transactions();
+        let short_ids = Vec::from_iter(restored.iter().map(Transaction::get_short_id));
+        self.relay.queue_transactions(context, mirror, &short_ids, None);
+        Ok(())
     }
 
-    pub fn start_admission(
+    /// Returns whether admission and the status may read the latest state without an update.
+    pub fn is_latest_recent(&self, now: Duration, mirror: &Mirror) -> bool {
+        self.latest_updated_at.is_some_and(|time| now < time + MAX_LATEST_STATE_AGE)
+            && (mirror.transaction_rate.is_high() || mirror.state.is_recovering())
+    }
+
+    /// Returns whether the state is local, and something waits for [`Self::start_work`].
+    pub fn has_work(&self, mirror: &Mirror) -> bool {
+        mirror.state.get_local().is_some()
+            && (self.admission.has_work() || !mirror.new_bodies.is_empty())
+    }
+
+    /// Runs the queued work and the selection for `found_block`, or lends the state to a job for them if this
+    /// node is busy. The state is local, has no result, and is not recovering. Returns the estimated time
+    /// that this thread has spent.
+    pub fn start_work(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+        found_block: Option<FoundBlock>,
+    ) -> StoreResult<Duration> {
+        let (now, ChainState { ledger, mempool, .. }) = (context.now, mirror.state.get());
+        // A busy node follows every block, or else the engine's thread would do so for the next query.
+        let follows_blocks = self.budget.is_busy(now) && !mirror.is_catching_up;
+        let needs_update = found_block.is_some()
+            || !ledger.is_current(mirror.dag.get_tip())
+                && (follows_blocks
+                    || self.admission.has_work() && !self.is_latest_recent(now, mirror));
+        let mut work = StateWork { found_block, ..StateWork::default() };
+        if needs_update {
+            let plan = work.found_block.as_ref().map(|block| &block.plan);
+            work.excerpt = mempool.create_excerpt(&mirror.dag, ledger, plan)?;
+            self.latest_updated_at = Some(now);
+        } else if !self.has_work(mirror) {
+            return Ok(Duration::ZERO);
+        }
+        let needs_dag = needs_update && work.excerpt.is_none();
+        if needs_dag && work.found_block.is_none() {
+            self.update_latest_slice(context, mirror)?;
+            if mirror.state.is_recovering() {
+                return Ok(Duration::ZERO);
+            }
+        }
+        work.new_bodies = mem::take(&mut mirror.new_bodies);
+        // Other miners repeat a block's transactions until they have it, so it waits for no admission.
+        if work.found_block.is_none() {
+            work.admission = self.admission.take_work(now, mirror);
+        }
+        let cost = work.estimate_cost();
+        self.budget.add_cost(now, cost);
+        // A snapshot replaces the tables, which no job may use meanwhile.
+        if !self.budget.is_busy(now)
+            || context.is_restoring
+            || needs_dag && work.found_block.is_some()
+        {
+            mirror.state.run_work(work, &mirror.dag)?;
+            return Ok(cost);
+        }
+        mirror.start_ledger_jobs(context)?;
+        context.start_verification(mirror.state.create_job(work));
+        Ok(Duration::ZERO)
+    }
+
+    pub fn queue_submission(
         &mut self,
         context: &mut Context,
         mirror: &mut Mirror,
         source: Source,
         transactions: Vec<Transaction>,
     ) -> StoreResult<SubmissionId> {
-        self.update_latest_for_admission(context, mirror)?;
-        // Only a peer relays again a transaction that an incomplete mempool refuses.
-        if mirror.mempool.is_recovering() && !matches!(source, Source::Peer(_)) {
+        // A client does not wait for the slices of a recovery.
+        if mirror.state.is_recovering() {
             self.update_latest(context, mirror)?;
         }
-        self.admission.start_batch(context, mirror, source, transactions)
-    }
-
-    /// Admits the oldest verified batch, unless the mempool is recovering. Returns the estimated cost.
-    pub fn finish_batch(
-        &mut self,
-        context: &mut Context,
-        mirror: &mut Mirror,
-    ) -> StoreResult<Duration> {
-        self.update_latest_for_admission(context, mirror)?;
-        if mirror.mempool.is_recovering() {
-            return Ok(Duration::ZERO);
-        }
-        let transaction_count = self.admission.finish_batch(context, mirror, &mut self.relay)?;
-        Ok(MESSAGE_COST + TRANSACTION_COST * transaction_count as u32)
+        Ok(self.admission.push_batch(context.now, source, transactions))
     }
 
     /// Takes the `transactions` that `connection` has pushed, or delivered as gossip.
     pub fn handle_transactions(
         &mut self,
-        context: &mut Context,
-        mirror: &mut Mirror,
+        now: Duration,
         connection: ConnectionId,
         transactions: Vec<Transaction>,
-    ) -> StoreResult<()> {
+    ) {
         self.relay
             .unqueue_transactions(connection, transactions.iter().map(Transaction::get_short_id));
-        self.start_admission(context, mirror, Source::Peer(connection), transactions).map(drop)
+        self.admission.push_batch(now, Source::Peer(connection), transactions);
     }
 
-    pub fn handle_tick(&mut self, context: &mut Context, mirror: &mut Mirror) {
-        mirror.transaction_rate.record_sample(context.now, mirror.mempool.count_insertions());
-        self.relay.rebroadcast_stale(context, mirror);
+    pub fn handle_tick(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<()> {
+        let insertion_count = mirror.state.get_counts().insertion_count;
+        mirror.transaction_rate.record_sample(context.now, insertion_count);
+        self.relay.rebroadcast_stale(context, mirror)
     }
 
     /// The sender is derived from the action, so that repeating it yields the same transaction.
@@ -148,6 +183,6 @@ impl TransactionPipeline {
         };
         let sender = AccountKey::from_seed(hash_value("pawl/throwaway-account", &action).0);
         let transaction = sender.sign_transaction(&context.checkpoints.get_chain_id(), 0, action);
-        self.start_admission(context, mirror, Source::Signer, vec![transaction]).map(drop)
+        self.queue_submission(context, mirror, Source::Signer, vec![transaction]).map(drop)
     }
 }

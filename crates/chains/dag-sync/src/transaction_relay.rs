@@ -9,6 +9,7 @@ use std::{
 
 use pawl_chain::{Transaction, mempool::MAX_PENDING_TRANSACTION_BYTES};
 use pawl_peers::{ConnectionId, Peer};
+use pawl_store::StoreResult;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
@@ -224,34 +225,42 @@ impl TransactionRelay {
         context: &mut Context,
         mirror: &mut Mirror,
         connection: ConnectionId,
-    ) {
+    ) -> StoreResult<()> {
         let Some(is_own) = context.peers.get(connection).map(|it| it.own_subscription.relay) else {
-            return;
+            return Ok(());
         };
         if !context.peers.charge_peer(context.now, connection, Duration::ZERO) {
             self.unserved_links.insert(connection);
-            return;
+            return Ok(());
         }
-        let pending = mirror.mempool.collect_pending_transactions(MAX_LINK_GOSSIP_ENTRIES);
+        let pending =
+            mirror.state.get_mut()?.mempool.collect_pending_transactions(MAX_LINK_GOSSIP_ENTRIES);
         context.peers.charge_peer(context.now, connection, TRANSACTION_COST * pending.len() as u32);
         send_transactions(context, mirror, connection, &pending, is_own);
+        Ok(())
     }
 
     /// The peer requests what it lacks at its own pace, so a backlog leaves as fast as new transactions.
-    pub fn rebroadcast_stale(&mut self, context: &mut Context, mirror: &mut Mirror) {
+    pub fn rebroadcast_stale(
+        &mut self,
+        context: &mut Context,
+        mirror: &mut Mirror,
+    ) -> StoreResult<()> {
         for connection in mem::take(&mut self.unserved_links) {
-            self.send_pending(context, mirror, connection);
+            self.send_pending(context, mirror, connection)?;
         }
         if context.now < self.rebroadcast_at {
-            return;
+            return Ok(());
         }
         self.rebroadcast_at = context.now + REBROADCAST_INTERVAL;
-        let stale = mirror.mempool.collect_stale_transactions(MAX_LINK_GOSSIP_ENTRIES);
+        let stale =
+            mirror.state.get_mut()?.mempool.collect_stale_transactions(MAX_LINK_GOSSIP_ENTRIES);
         if !stale.is_empty()
             && let Some(connection) = context.peers.choose_peer(&mut self.rng, Peer::carries_blocks)
         {
             send_transactions(context, mirror, connection, &stale, true);
         }
+        Ok(())
     }
 }
 
@@ -284,6 +293,6 @@ pub(crate) fn collect_relayable_transactions(
     mirror: &Mirror,
     short_ids: &[u64],
 ) -> Vec<Transaction> {
-    let found = mirror.mempool.iter_by_short_ids(&mirror.dag, short_ids).flatten();
+    let found = mirror.index.iter_by_short_ids(&mirror.dag, short_ids).flatten();
     found.filter(|it| it.get_byte_count() <= MAX_PENDING_TRANSACTION_BYTES).collect()
 }

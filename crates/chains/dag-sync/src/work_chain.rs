@@ -11,7 +11,7 @@ use pawl_finality::{
 };
 use pawl_store::StoreResult;
 
-use crate::{DagBackend, Mirror};
+use crate::{ChainState, DagBackend};
 
 fn convert_summary(summary: ledger::ExecutionSummary) -> ExecutionResult {
     let ledger::ExecutionSummary { block_count, receipt_count, receipts_root } = summary;
@@ -64,11 +64,12 @@ impl WorkChain for DagBackend {
     }
 
     fn execute(&mut self, pivot: &Hash) -> StoreResult<ExecutionResult> {
-        self.mirror.ledger.execute(&self.mirror.dag, pivot).map(convert_summary)
+        self.mirror.state.get_mut()?.ledger.execute(&self.mirror.dag, pivot).map(convert_summary)
     }
 
     fn poll_execution(&mut self, pivot: &Hash) -> StoreResult<Poll<ExecutionResult>> {
-        Ok(self.mirror.ledger.poll_execution(&self.mirror.dag, pivot)?.map(convert_summary))
+        let ledger = &mut self.mirror.state.get_mut()?.ledger;
+        Ok(ledger.poll_execution(&self.mirror.dag, pivot)?.map(convert_summary))
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
@@ -87,10 +88,10 @@ impl InclusionSource for DagBackend {
 
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
         // Executing blocks that are about to be final would double the cost of catching up.
-        if self.is_catching_up {
+        if self.mirror.is_catching_up {
             return Ok(None);
         }
-        let Mirror { dag, ledger, mempool, .. } = &mut self.mirror;
+        let (dag, ChainState { ledger, mempool, .. }) = self.mirror.borrow_state()?;
         InclusionView::open(dag, ledger, mempool)
     }
 }

@@ -39,11 +39,14 @@ pub enum Priority {
     Chain,
     /// Transactions from clients and from gossip. A block does not queue behind them.
     Admission,
+    /// The built-in chain's work on its ledger and mempool, which also writes to the store. It gains from
+    /// staying on one thread.
+    State,
     /// The state root.
     Background,
 }
 
-/// A pure computation that owns its inputs.
+/// A computation that owns its inputs.
 pub struct Verification {
     pub priority: Priority,
     /// The estimated CPU time.

@@ -92,7 +92,7 @@ impl Engine {
 
     /// Returns the status, which names the newest durable checkpoint (rule R2).
     pub fn report_status(&mut self, now: Duration) -> Result<Status, EngineError> {
-        self.call_backend(now, DagBackend::update_latest_for_admission)?;
+        self.call_backend(now, DagBackend::update_latest_for_status)?;
         Ok(self.create_status()?)
     }
 
@@ -124,12 +124,14 @@ impl Engine {
         &self.get_backend().mirror.dag
     }
 
+    /// Waits for the job that has the ledger, if there is one.
     pub fn get_ledger(&self) -> &Ledger {
-        &self.get_backend().mirror.ledger
+        &self.get_backend().mirror.state.get().ledger
     }
 
+    /// Waits like [`Self::get_ledger`].
     pub fn get_mempool(&self) -> &Mempool {
-        &self.get_backend().mirror.mempool
+        &self.get_backend().mirror.state.get().mempool
     }
 
     pub fn get_certificates(&self) -> &CertificateChain {

@@ -91,6 +91,7 @@ fn apply_action(action: HeapAction) {
     /// The heap grows by this much address space, so that it has the advice before it is touched.
     const GROWTH_BYTES: i32 = 256 << 20;
     /// The defaults of glibc.
+    const ARENA_BYTES: usize = 64 << 20;
     const DEFAULT_GROWTH_BYTES: i32 = 128 << 10;
     const DEFAULT_MAPPING_COUNT: i32 = 1 << 16;
 
@@ -103,13 +104,19 @@ fn apply_action(action: HeapAction) {
         let (start, end) = line.split(' ').next()?.split_once('-')?;
         usize::from_str_radix(start, 16).ok().zip(usize::from_str_radix(end, 16).ok())
     };
+    // The arena of another thread, such as that of the ledger's jobs, has anonymous heaps at aligned addresses.
+    let find_heap = |line: &str| {
+        let (start, end) = parse_range(line)?;
+        let is_arena =
+            line.trim_end().ends_with("rw-p 00000000 00:00 0") && start % ARENA_BYTES == 0;
+        (is_arena || line.ends_with("[heap]")).then_some((start, end))
+    };
     // SAFETY: `mallopt` and `malloc_trim` take no pointer and hold the allocator's lock. This advice
     // changes no content or protection, also if the range is no longer mapped.
     unsafe {
         libc::mallopt(libc::M_MMAP_MAX, mapping_count);
         libc::mallopt(libc::M_TOP_PAD, growth_bytes);
-        for (start, end) in maps.lines().filter(|it| it.ends_with("[heap]")).filter_map(parse_range)
-        {
+        for (start, end) in maps.lines().filter_map(find_heap) {
             libc::madvise(start as *mut libc::c_void, end - start, advice);
         }
         if action == HeapAction::Release {

@@ -6,7 +6,10 @@ use std::{
 };
 
 use pawl_engine::{Completion, Job, JobRunner, PAIRING_COST, Priority};
-use tokio::task::JoinSet;
+use tokio::{
+    runtime::{Builder, Runtime},
+    task::JoinSet,
+};
 
 /// A verification up to this cost runs on the event loop, which saves two thread wakeups.
 const MAX_INLINE_COST: Duration = Duration::from_micros(500);
@@ -23,6 +26,7 @@ enum JobClass {
     VoteVerification,
     ChainVerification,
     AdmissionVerification,
+    State,
     Background,
 }
 
@@ -35,9 +39,26 @@ struct JobQueue {
 pub(crate) struct JobPool {
     runner: Arc<JobRunner>,
     /// Indexed by [`JobClass`].
-    queues: [JobQueue; 6],
+    queues: [JobQueue; 7],
     running_jobs: JoinSet<(JobClass, Completion)>,
     inline_completions: VecDeque<Completion>,
+    /// Its only thread runs the jobs of [`JobClass::State`], whose data thus stays in one cache and one arena.
+    state_runtime: Option<Runtime>,
+}
+
+impl Drop for JobPool {
+    fn drop(&mut self) {
+        // An asynchronous context may not wait for a runtime.
+        if let Some(runtime) = self.state_runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn create_state_runtime() -> Runtime {
+    let runtime =
+        Builder::new_current_thread().max_blocking_threads(1).thread_name("state").build();
+    runtime.expect("a runtime without drivers opens nothing")
 }
 
 impl JobPool {
@@ -48,9 +69,10 @@ impl JobPool {
             |free_thread_count| JobQueue { waiting_jobs: VecDeque::new(), free_thread_count };
         Self {
             runner: Arc::new(runner),
-            queues: [1, 1, thread_count, thread_count, thread_count, 1].map(create_queue),
+            queues: [1, 1, thread_count, thread_count, thread_count, 1, 1].map(create_queue),
             running_jobs: JoinSet::new(),
             inline_completions: VecDeque::new(),
+            state_runtime: None,
         }
     }
 
@@ -67,6 +89,7 @@ impl JobPool {
                 Priority::Vote => JobClass::VoteVerification,
                 Priority::Chain => JobClass::ChainVerification,
                 Priority::Admission => JobClass::AdmissionVerification,
+                Priority::State => JobClass::State,
                 Priority::Background => JobClass::Background,
             },
         };
@@ -93,13 +116,24 @@ impl JobPool {
         {
             queue.free_thread_count -= 1;
             let runner = self.runner.clone();
-            self.running_jobs.spawn_blocking(move || (class, runner.run_job(job)));
+            let run_job = move || (class, runner.run_job(job));
+            if matches!(class, JobClass::State) {
+                let runtime = self.state_runtime.get_or_insert_with(create_state_runtime);
+                self.running_jobs.spawn_blocking_on(run_job, runtime.handle());
+            } else {
+                self.running_jobs.spawn_blocking(run_job);
+            }
         }
     }
 }
 
 fn get_inline_limit(priority: Priority) -> Duration {
-    if priority == Priority::Vote { MAX_INLINE_VOTE_COST } else { MAX_INLINE_COST }
+    match priority {
+        Priority::Vote => MAX_INLINE_VOTE_COST,
+        // The engine runs this work itself unless it is busy.
+        Priority::State => Duration::ZERO,
+        _ => MAX_INLINE_COST,
+    }
 }
 
 #[cfg(test)]

@@ -118,7 +118,7 @@ pub(crate) async fn get_transaction_content(
 ) -> Result<TransactionContent, RpcError> {
     let read_mempool = move |queries: &Queries| {
         let short_id = u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"));
-        let transaction = queries.mempool.find_by_short_id(queries.dag, short_id);
+        let transaction = queries.mempool.get_index().find_by_short_id(queries.dag, short_id);
         let transaction = match transaction.filter(|it| it.get_hash() == hash) {
             None => queries.mempool.load_overflow_transaction(&hash)?,
             transaction => transaction,

@@ -29,7 +29,7 @@ pub(crate) fn register_methods(builder: &mut RegistryBuilder) {
         let unfinalized_at_height = require_current(&queries.status)?;
         let transactions =
             transaction_hashes.iter().filter_map(|it| queries.mempool.find_pending_transaction(it));
-        let transfers = transactions.filter_map(describe_transfer).collect();
+        let transfers = transactions.filter_map(|it| describe_transfer(&it)).collect();
         Ok(UnconfirmedTransferPage { transfers, next_index: None, unfinalized_at_height })
     });
 }

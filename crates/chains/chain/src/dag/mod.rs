@@ -7,6 +7,7 @@ mod bodies;
 mod cache;
 mod checkpoint_limit;
 mod discard;
+mod excerpt;
 mod fork_choice;
 mod past_set;
 mod pivot_time;
@@ -32,6 +33,7 @@ use pawl_finality::inclusion::ChildBlock;
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 
 pub use self::arrivals::BlockRates;
+pub use self::excerpt::{BlockReader, DagExcerpt};
 use self::{
     ancestry::PastQuery,
     arrivals::{Arrival, Arrivals},

@@ -4,12 +4,12 @@ use pawl_certificate::Hash;
 use pawl_store::StoreResult;
 
 use super::require_stored;
-use crate::dag::Dag;
+use crate::dag::BlockReader;
 
 /// Returns how many leading transactions of each body execute in an epoch of `blocks`, which are
 /// stored, and of one more block with `new_transaction_count` transactions.
 pub(crate) fn load_quota(
-    dag: &Dag,
+    dag: &dyn BlockReader,
     blocks: &[Hash],
     new_transaction_count: usize,
 ) -> StoreResult<usize> {

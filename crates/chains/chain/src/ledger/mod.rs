@@ -22,7 +22,7 @@ pub(crate) use latest::LatestChanges;
 pub use loaded_accounts::{LoadedShard, ShardLoader};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
 use pawl_finality::election::Handoff;
-use pawl_finality::inclusion::Resource;
+use pawl_finality::{inclusion::Resource, pivot_time::PivotChain};
 pub use pawl_finality::{receipt_tables::FinalPosition, stake::Stake};
 use pawl_store::{Batch, Store, StoreError, StoreResult};
 pub use schema::restore_ledger;
@@ -36,8 +36,12 @@ use self::{
     latest::{BlockEffects, LatestState, TransferList},
 };
 use crate::{
-    Genesis, Parameters, Transaction, dag::Dag, fork_join::join_calls, key_hash::HashedAddress,
-    probe_table::PREFETCH_COUNT, transaction::prefetch_transactions,
+    Genesis, Parameters, Transaction,
+    dag::{BlockReader, Dag, DagExcerpt},
+    fork_join::join_calls,
+    key_hash::HashedAddress,
+    probe_table::PREFETCH_COUNT,
+    transaction::prefetch_transactions,
 };
 
 /// Upper bound on the memory of the latest state, by default: at least 5 million transfers. It is not
@@ -209,22 +213,49 @@ impl Ledger {
         Ok(stake_table)
     }
 
+    /// Returns whether the latest state ends at the pivot tip `tip`, and has followed the last checkpoint.
+    pub fn is_current(&self, tip: BlockId) -> bool {
+        self.tip == Some(tip) && !self.changes.has_new_checkpoint
+    }
+
+    fn get_overdue_time(&self) -> Duration {
+        self.get_parameters().get_confirmation_delay() + OVERDUE_MARGIN
+    }
+
+    /// Returns what the next [`Self::update_latest`] reads of `dag`, with the blocks of its result and
+    /// `side_blocks`. `None` if that is too much, or if blocks are overdue and so move to the store.
+    pub(crate) fn create_excerpt(
+        &self,
+        dag: &Dag,
+        side_blocks: &[Hash],
+    ) -> StoreResult<Option<DagExcerpt>> {
+        let Some((displaced, base_height)) = self.latest_state.list_displaced_blocks(dag)? else {
+            return Ok(None);
+        };
+        if dag.get_oldest_pivot_time()? > Some(self.get_overdue_time()) {
+            return Ok(None);
+        }
+        let blocks = displaced.iter().chain(&self.changes.undone_blocks).chain(side_blocks);
+        dag.create_excerpt(base_height, blocks.copied(), self.get_overdue_time())
+    }
+
     /// Brings the latest state in line with the pivot chain. `follow_accounts` gets the new values of
     /// the accounts of each executed block, on any thread. Returns what else has changed since the last
     /// call. O(1) if nothing has.
     pub(crate) fn update_latest(
         &mut self,
-        dag: &Dag,
+        dag: &dyn BlockReader,
         mut follow_accounts: impl FnMut(&[(HashedAddress, Account)]) + Send,
     ) -> StoreResult<Option<LatestChanges>> {
         let tip = dag.get_tip();
-        if self.tip.replace(tip) == Some(tip) && !self.changes.has_new_checkpoint {
+        if self.is_current(tip) {
             return Ok(None);
         }
+        self.tip = Some(tip);
         self.revision += 1;
         let is_pivot = |block: BlockId| Ok(dag.get_pivot_hash(block.height)? == Some(block.hash));
         let executed = self.latest_state.undo_blocks(&mut self.changes, is_pivot)?;
-        let overdue_time = self.get_parameters().get_confirmation_delay() + OVERDUE_MARGIN;
+        let overdue_time = self.get_overdue_time();
         for height in executed.unwrap_or(dag.get_checkpoint()).height + 1..=tip.height {
             let hash = require_stored(dag.get_pivot_hash(height)?, "pivot block", height)?;
             let epoch = load_epoch(dag, &hash)?;
@@ -248,7 +279,7 @@ impl Ledger {
     /// latest state. Also returns the skipped ones.
     fn execute_latest_block(
         &self,
-        dag: &Dag,
+        dag: &dyn BlockReader,
         pivot: BlockId,
         block_hash: Hash,
         quota: usize,
@@ -467,7 +498,7 @@ pub(crate) fn require_stored<T>(
     value.ok_or_else(|| StoreError::corrupt("the ledger", format!("{name} {key} is missing")))
 }
 
-pub(crate) fn load_epoch(dag: &Dag, hash: &Hash) -> StoreResult<Vec<Hash>> {
+pub(crate) fn load_epoch(dag: &dyn BlockReader, hash: &Hash) -> StoreResult<Vec<Hash>> {
     require_stored(dag.get_epoch(hash)?, "the epoch of block", hash)
 }
 
@@ -476,6 +507,6 @@ fn load_block_id(dag: &Dag, hash: &Hash) -> StoreResult<BlockId> {
     Ok(BlockId { height, hash: *hash })
 }
 
-pub(crate) fn load_body(dag: &Dag, hash: &Hash) -> StoreResult<Arc<[Transaction]>> {
+pub(crate) fn load_body(dag: &dyn BlockReader, hash: &Hash) -> StoreResult<Arc<[Transaction]>> {
     require_stored(dag.get_body(hash)?, "the body of block", hash)
 }

@@ -16,8 +16,8 @@ impl Mempool {
         entries.skip(skipped_count).map(|entry| entry.transaction.get_hash())
     }
 
-    pub fn find_pending_transaction(&self, hash: &Hash) -> Option<&Transaction> {
-        self.pool.get_pending().get_transactions().find_by_hash(hash)
+    pub fn find_pending_transaction(&self, hash: &Hash) -> Option<Transaction> {
+        self.pool.get_pending().get_transactions().lock().find_by_hash(hash).cloned()
     }
 }
 

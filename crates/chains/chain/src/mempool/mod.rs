@@ -7,6 +7,7 @@ mod eviction;
 mod exclusion;
 mod expiry;
 mod gap_buffer;
+mod index;
 mod listing;
 mod nonce_gaps;
 mod overflow_table;
@@ -26,8 +27,10 @@ mod transfer_search;
 
 use std::{mem, sync::Arc, time::Duration};
 
+pub use index::TransactionIndex;
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreResult};
+pub use selection::BlockPlan;
 pub use sharding::{MinerIdentity, SelectionLimits};
 pub use submission::{AdmissionResult, NEW_TRANSFER_COST, Submission, VerifiedSubmission};
 pub use transfer_search::TransferSearch;
@@ -37,10 +40,10 @@ use self::{
     recovery_queue::RecoveryQueue, sharding::Sharding, submission::SubmissionTracker,
 };
 use crate::{
-    Transaction, TransactionBody, TransactionError,
-    dag::{BlockTemplate, Dag},
+    Transaction, TransactionBody,
+    dag::{BlockReader, Dag, DagExcerpt},
     ledger::{LatestChanges, Ledger},
-    verifier::{UnverifiedBody, VerifiedBody},
+    verifier::VerifiedBody,
 };
 
 /// The memory that a node gives pending transactions, which count 500 bytes per transfer.
@@ -137,14 +140,28 @@ impl Mempool {
     /// Brings the latest state of `ledger`, and then the mempool, in line with the pivot chain. O(1)
     /// if that is unchanged. Called before `Dag::discard_dead_blocks` and before any use of the
     /// latest state. Rules L13 and L15.
-    pub fn update(&mut self, dag: &Dag, ledger: &mut Ledger) -> StoreResult<()> {
+    pub fn update(&mut self, dag: &dyn BlockReader, ledger: &mut Ledger) -> StoreResult<()> {
         self.update_with_limit(dag, ledger, usize::MAX)
     }
 
     /// As [`Self::update`], but recovers bodies and reloads the client queue only up to
     /// [`RECOVERY_SLICE_TRANSACTIONS`]. The caller repeats it while [`Self::is_recovering`] holds.
-    pub fn update_slice(&mut self, dag: &Dag, ledger: &mut Ledger) -> StoreResult<()> {
+    pub fn update_slice(&mut self, dag: &dyn BlockReader, ledger: &mut Ledger) -> StoreResult<()> {
         self.update_with_limit(dag, ledger, RECOVERY_SLICE_TRANSACTIONS)
+    }
+
+    /// Returns what the next [`Self::update`] and a selection with `plan` read of `dag`, so that they can run on
+    /// another thread. `None` if they need `dag` itself: after a start, or for too many blocks.
+    pub fn create_excerpt(
+        &self,
+        dag: &Dag,
+        ledger: &Ledger,
+        plan: Option<&BlockPlan>,
+    ) -> StoreResult<Option<DagExcerpt>> {
+        if !self.has_recovered_branches || self.is_recovering() {
+            return Ok(None);
+        }
+        ledger.create_excerpt(dag, plan.map_or(&[], |plan| &plan.merged_blocks))
     }
 
     /// Returns whether an update is incomplete. If so, the mempool lacks transactions, so it must not
@@ -155,7 +172,7 @@ impl Mempool {
 
     fn update_with_limit(
         &mut self,
-        dag: &Dag,
+        dag: &dyn BlockReader,
         ledger: &mut Ledger,
         transaction_limit: usize,
     ) -> StoreResult<()> {
@@ -197,7 +214,7 @@ impl Mempool {
 
     fn apply_changes(
         &mut self,
-        dag: &Dag,
+        dag: &dyn BlockReader,
         ledger: &Ledger,
         changes: &LatestChanges,
         removed: Vec<Transaction>,
@@ -218,7 +235,7 @@ impl Mempool {
         blocks.extend(&changes.blocks_with_skips);
         if !mem::replace(&mut self.has_recovered_branches, true) {
             // The mempool of the previous process held the transactions of the side branches.
-            blocks.extend(dag.list_merged_blocks(&dag.create_template()?)?);
+            blocks.extend(dag.list_mergeable_blocks()?);
         }
         blocks.into_iter().try_for_each(|hash| queue.push_block(dag, hash))
     }
@@ -254,50 +271,6 @@ impl Mempool {
         self.submissions.complete_submission(&mut self.pool, ledger, submission)
     }
 
-    /// Checks the limits of a block's body (rule L5), and leaves for the verifier only the
-    /// transactions that are not pending, in a recent block, mined or final.
-    pub fn prepare_body(
-        &self,
-        dag: &Dag,
-        ledger: &Ledger,
-        transactions: Vec<Transaction>,
-    ) -> Result<UnverifiedBody, TransactionError> {
-        let max_bytes = dag.get_parameters().limits.max_block_transaction_bytes as usize;
-        UnverifiedBody::new(transactions, max_bytes, |transaction| {
-            // A failed read only costs a verification; the next write reports the failure.
-            self.pool.get_pending().contains(transaction)
-                || dag.get_recent_transactions().contains(transaction)
-                || ledger.is_effective(transaction).unwrap_or(false)
-        })
-    }
-
-    /// Regards the unverified transactions of `body` as being verified, and returns their hashes for
-    /// [`Self::untrack_verification`]. Meanwhile short ids find them, and peers' copies are ignored.
-    pub fn track_verification(&mut self, body: &UnverifiedBody) -> Vec<Hash> {
-        body.unverified.iter().for_each(|it| self.submissions.verifying.insert(it, ()));
-        body.unverified.iter().map(Transaction::get_hash).collect()
-    }
-
-    pub fn untrack_verification(&mut self, hashes: &[Hash]) {
-        let verifying = &mut self.submissions.verifying;
-        for hash in hashes {
-            verifying.find_by_hash(hash).cloned().inspect(|it| verifying.remove(it));
-        }
-    }
-
-    pub fn is_verifying(&self, hash: &Hash) -> bool {
-        self.submissions.verifying.find_by_hash(hash).is_some()
-    }
-
-    /// Returns the unverified transactions of `body` that are being verified for another source.
-    pub fn list_verifying(&self, body: &UnverifiedBody) -> Vec<Hash> {
-        body.unverified
-            .iter()
-            .map(Transaction::get_hash)
-            .filter(|it| self.is_verifying(it))
-            .collect()
-    }
-
     /// Takes the transactions of a block that was just stored and is not about to be finalized, so
     /// that they are mined again if that block is never ordered.
     pub fn observe_body(&mut self, ledger: &Ledger, body: &VerifiedBody) -> StoreResult<()> {
@@ -310,19 +283,17 @@ impl Mempool {
         self.sharding.set_limits(limits);
     }
 
-    /// Returns up to `max_count` transactions for a block on `template`, within the limits of a body. Rule L16.
+    /// Returns the transactions for the block of `plan`, within the limits of a body. Rule L16.
     pub fn select_transactions(
         &mut self,
-        dag: &Dag,
+        dag: &dyn BlockReader,
         ledger: &mut Ledger,
-        template: &BlockTemplate,
-        miner: MinerIdentity,
-        max_count: usize,
+        plan: &BlockPlan,
     ) -> StoreResult<Vec<Transaction>> {
         self.update(dag, ledger)?;
-        let mut filter = self.sharding.create_filter(dag, miner, self.count_ready_transactions());
-        filter.max_count = filter.max_count.min(max_count);
-        selection::select_transactions(self.pool.get_pending(), dag, ledger, template, &filter)
+        let filter = self.sharding.create_filter(dag, plan, self.count_ready_transactions());
+        let pending = self.pool.get_pending();
+        selection::select_transactions(pending, dag, ledger, &plan.merged_blocks, &filter)
     }
 
     /// Returns the transactions that have moved from the overflow table to memory since the last

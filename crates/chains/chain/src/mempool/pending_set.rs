@@ -14,6 +14,7 @@ use pawl_store::StoreResult;
 use super::{
     client_queue::WaitingTransaction,
     eviction::{EvictionIndex, Priority, Victim},
+    index::SharedSet,
     recipient_index::RecipientIndex,
     reservation::Reservations,
     sender_queue::{Entry, SenderQueue, is_next_transfer},
@@ -24,7 +25,6 @@ use crate::{
     key_hash::HashedAddress,
     ledger::{Account, Ledger, execution::State},
     probe_table::PREFETCH_COUNT,
-    transaction_map::TransactionMap,
 };
 
 /// Memory of a pending transaction beyond its encoded size: its decoded form and the indexes.
@@ -65,7 +65,9 @@ pub(super) struct PendingSet {
     /// The sum of `count_ready_entries` over `by_sender`.
     ready_count: usize,
     next_sequence: u64,
-    by_hash: TransactionMap<()>,
+    by_hash: SharedSet,
+    /// That of `by_hash`, which takes a lock.
+    transaction_count: usize,
     by_sender: AddressMap<SenderQueue>,
     by_effect: BTreeMap<Effect, Entry>,
     /// Built by the first lookup. Few nodes need it, and it doubles the cost of an insertion.
@@ -85,7 +87,7 @@ impl PendingSet {
     }
 
     pub fn count_transactions(&self) -> usize {
-        self.by_hash.count_transactions()
+        self.transaction_count
     }
 
     /// Returns an upper bound on the number of transactions that fit in `byte_limit`.
@@ -101,12 +103,12 @@ impl PendingSet {
         self.next_sequence
     }
 
-    pub fn get_transactions(&self) -> &TransactionMap<()> {
+    pub fn get_transactions(&self) -> &SharedSet {
         &self.by_hash
     }
 
     pub fn contains(&self, transaction: &Transaction) -> bool {
-        self.by_hash.contains(transaction)
+        self.by_hash.lock().contains(transaction)
     }
 
     /// Loads the queues of `senders` into the CPU's cache.
@@ -147,9 +149,9 @@ impl PendingSet {
     }
 
     /// Yields the pending transfers to `recipient`. If short ids collide, one may be another transaction.
-    pub fn iter_transfers_to(&self, recipient: &Address) -> impl Iterator<Item = &Transaction> {
+    pub fn iter_transfers_to(&self, recipient: &Address) -> impl Iterator<Item = Transaction> {
         self.load_recipient_index().iter_short_ids(recipient).map(|short_id| {
-            let transaction = self.by_hash.find_by_short_id(short_id.into());
+            let transaction = self.by_hash.lock().find_by_short_id(short_id.into()).cloned();
             transaction.expect("by_recipient lists only pending transfers")
         })
     }
@@ -310,7 +312,7 @@ impl PendingSet {
             self.eviction_index = None;
         }
         self.peak_count = self.count_transactions().max(self.peak_count * 15 / 16);
-        self.by_hash.shrink_table(self.peak_count);
+        self.by_hash.lock().shrink_table(self.peak_count);
         self.by_sender.shrink_table(self.peak_count);
         if let Some(index) = self.by_recipient.get_mut() {
             index.shrink_table(self.peak_count);
@@ -368,7 +370,8 @@ impl PendingSet {
         }
         self.byte_count += compute_cost(&transaction);
         self.pairing_count += usize::from(body.action.needs_pairing());
-        self.by_hash.insert(&transaction, ());
+        self.by_hash.lock().insert(&transaction, ());
+        self.transaction_count += 1;
         self.peak_count = self.peak_count.max(self.count_transactions());
         if self.is_full() && self.eviction_index.is_none() {
             let index = self.eviction_index.insert(EvictionIndex::default());
@@ -393,7 +396,8 @@ impl PendingSet {
 
     fn remove_from_indexes(&mut self, transaction: &Transaction) {
         let action = &transaction.get_body().action;
-        self.by_hash.remove(transaction);
+        self.by_hash.lock().remove(transaction);
+        self.transaction_count -= 1;
         self.byte_count -= compute_cost(transaction);
         self.pairing_count -= usize::from(action.needs_pairing());
         if let Some(index) = self.by_recipient.get_mut() {
@@ -416,7 +420,7 @@ impl PendingSet {
             }
         }
         for chunk in removed[start..].chunks(PREFETCH_COUNT) {
-            self.by_hash.prefetch_slots(chunk);
+            self.by_hash.lock().prefetch_slots(chunk);
             chunk.iter().for_each(|transaction| self.remove_from_indexes(transaction));
         }
     }

@@ -3,12 +3,12 @@
 use pawl_certificate::{Address, Hash};
 use pawl_store::StoreResult;
 
-use super::{Mempool, TransactionState, pool::can_resume_stake, sender_queue::Entry};
+use super::{
+    Mempool, TransactionIndex, TransactionState, pool::can_resume_stake, sender_queue::Entry,
+};
 use crate::{
-    HashedShortId, Transaction,
-    dag::Dag,
+    Transaction,
     ledger::{FinalPosition, Ledger, StateView, execution::Executor},
-    transaction::prefetch_transactions,
 };
 
 /// A search for a gap steps by this fraction of the distance that it has covered, and at least by 1.
@@ -72,50 +72,10 @@ impl Mempool {
         self.pool.get_overflow_table().load_transaction(&sender, nonce, hash)
     }
 
-    /// Returns a transaction whose hash starts with `short_id`, big-endian, and that is pending, in
-    /// a recent block, or being verified.
-    pub fn find_by_short_id(&self, dag: &Dag, short_id: u64) -> Option<Transaction> {
-        self.find_transaction(dag, short_id.into()).cloned()
-    }
-
-    /// Returns whether [`Self::find_by_short_id`] finds a transaction.
-    pub fn has_short_id(&self, dag: &Dag, short_id: HashedShortId) -> bool {
-        self.find_transaction(dag, short_id).is_some()
-    }
-
-    /// Yields the result of [`Self::find_by_short_id`] for each of `short_ids`, with overlapping waits
-    /// for memory.
-    pub fn iter_by_short_ids<'a>(
-        &'a self,
-        dag: &'a Dag,
-        short_ids: &'a [u64],
-    ) -> impl Iterator<Item = Option<Transaction>> {
-        let find_chunk = move |chunk: &[u64]| {
-            let chunk = Vec::from_iter(chunk.iter().copied().map(HashedShortId::from));
-            self.prefetch_short_ids(dag, &chunk);
-            let found = Vec::from_iter(chunk.into_iter().map(|it| self.find_transaction(dag, it)));
-            prefetch_transactions(found.iter().copied().flatten());
-            found
-        };
-        // The chunks are short, because a caller may stop at the first `None`.
-        short_ids.chunks(64).flat_map(find_chunk).map(|found| found.cloned())
-    }
-
-    /// Loads what [`Self::has_short_id`] reads into the CPU's cache. A few hundred ids stay there.
-    pub fn prefetch_short_ids(&self, dag: &Dag, short_ids: &[HashedShortId]) {
-        self.pool.get_pending().get_transactions().prefetch_short_ids(short_ids);
-        dag.get_recent_transactions().prefetch_short_ids(short_ids);
-    }
-
-    fn find_transaction<'a>(
-        &'a self,
-        dag: &'a Dag,
-        short_id: HashedShortId,
-    ) -> Option<&'a Transaction> {
-        let pending = self.pool.get_pending().get_transactions().find_by_short_id(short_id);
-        pending
-            .or_else(|| dag.get_recent_transactions().find_by_short_id(short_id))
-            .or_else(|| self.submissions.verifying.find_by_short_id(short_id))
+    /// Returns a handle that stays valid until [`Self::reload_tables`].
+    pub fn get_index(&self) -> TransactionIndex {
+        let pending = self.pool.get_pending().get_transactions().clone();
+        TransactionIndex { pending, verifying: self.submissions.verifying.clone() }
     }
 
     /// Rule L17.
@@ -131,7 +91,7 @@ impl Mempool {
         if let Some(block_hash) = ledger.get_mining_block(hash)? {
             return Ok(Some(TransactionState::Mined { block_hash }));
         }
-        if self.pool.get_pending().get_transactions().find_by_hash(hash).is_some() {
+        if self.pool.get_pending().get_transactions().lock().find_by_hash(hash).is_some() {
             return Ok(Some(TransactionState::Pending));
         }
         let Some((sender, nonce)) = self.pool.load_displacement(hash)? else {

@@ -5,7 +5,7 @@ use std::collections::{HashSet, VecDeque};
 use pawl_certificate::Hash;
 use pawl_store::StoreResult;
 
-use crate::dag::Dag;
+use crate::dag::BlockReader;
 
 /// Holds at most one stored block per distinct body, in the order of insertion.
 #[derive(Default)]
@@ -21,7 +21,7 @@ pub(super) struct RecoveryQueue {
 
 impl RecoveryQueue {
     /// Appends the block `hash`, unless its body is empty or already queued.
-    pub fn push_block(&mut self, dag: &Dag, hash: Hash) -> StoreResult<()> {
+    pub fn push_block(&mut self, dag: &dyn BlockReader, hash: Hash) -> StoreResult<()> {
         // After a restart, the latest state may name blocks that were recovered and discarded since.
         if let Some(summary) = dag.get_summary(&hash)?
             && summary.transaction_count > 0

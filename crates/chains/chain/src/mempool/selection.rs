@@ -3,20 +3,21 @@
 use std::{
     cmp::Ordering,
     collections::{BinaryHeap, binary_heap::PeekMut},
+    ops::Range,
 };
 
-use pawl_certificate::PublicKey;
+use pawl_certificate::{Hash, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{
     age_priority::AgePriority,
     pending_set::PendingSet,
     sender_queue::{Entry, SenderQueue},
-    sharding::{ShardClass, ShardFilter},
+    sharding::{MinerIdentity, ShardClass, ShardFilter},
 };
 use crate::{
     Parameters, Transaction,
-    dag::{BlockTemplate, Dag},
+    dag::{BlockRates, BlockReader, BlockTemplate, Dag},
     has_small_order,
     key_hash::HashedAddress,
     ledger::{
@@ -33,6 +34,35 @@ pub(super) const MIN_TRANSACTION_BYTES: usize = 151;
 
 /// A limited block is this many times as likely to take a sender without a backlog. Rule S11.
 const NEW_QUEUE_WEIGHT: u64 = 256;
+
+/// What a selection knows of its block.
+pub struct BlockPlan {
+    /// The blocks that precede it in its epoch.
+    pub(super) merged_blocks: Vec<Hash>,
+    pub(super) rates: BlockRates,
+    /// The miner's part of 0 to 1.
+    pub(super) miner_share: Range<f64>,
+    pub(super) seed: u64,
+    pub(super) max_count: usize,
+}
+
+impl BlockPlan {
+    /// Plans a block on `template` with up to `max_count` transactions.
+    pub fn new(
+        dag: &Dag,
+        template: &BlockTemplate,
+        MinerIdentity { miner_tag, seed }: MinerIdentity,
+        max_count: usize,
+    ) -> StoreResult<Self> {
+        Ok(Self {
+            merged_blocks: dag.list_merged_blocks(template)?,
+            rates: dag.estimate_block_rates(),
+            miner_share: dag.compute_miner_share(miner_tag),
+            seed,
+            max_count,
+        })
+    }
+}
 
 /// The state on which a new body executes. An account without pending transactions reads as empty,
 /// which changes the outcome of no pending transaction and spares a read for each recipient.
@@ -144,24 +174,23 @@ impl BodyBuilder<'_> {
     }
 }
 
-/// Returns the transactions for a block on `template`: first those without a nonce, then those that
+/// Returns the transactions for a block after `merged_blocks`: first those without a nonce, then those that
 /// `filter` accepts, the oldest and then by rank. `pending` is in line with the latest state.
 pub(super) fn select_transactions<'a>(
     pending: &'a PendingSet,
-    dag: &Dag,
+    dag: &dyn BlockReader,
     ledger: &Ledger,
-    template: &BlockTemplate,
+    merged_blocks: &[Hash],
     filter: &ShardFilter,
 ) -> StoreResult<Vec<Transaction>> {
     if pending.count_transactions() == 0 {
         return Ok(Vec::new());
     }
-    // What the referenced blocks do is not repeated. Under a censoring miner they are many.
-    let merged_blocks = dag.list_merged_blocks(template)?;
     // The new body's length is not known yet. This bound can only repeat more transactions.
-    let quota = load_quota(dag, &merged_blocks, pending.count_transactions())?;
+    let quota = load_quota(dag, merged_blocks, pending.count_transactions())?;
     let mut executor = Executor::new(ledger);
-    for block_hash in &merged_blocks {
+    // What the referenced blocks do is not repeated. Under a censoring miner they are many.
+    for block_hash in merged_blocks {
         for transaction in ledger.iter_prefetched(&load_body(dag, block_hash)?).take(quota) {
             executor.apply(transaction)?;
         }

@@ -12,8 +12,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use pawl_certificate::Address;
 
-use super::selection::MIN_TRANSACTION_BYTES;
-use crate::dag::{BlockRates, Dag};
+use super::selection::{BlockPlan, MIN_TRANSACTION_BYTES};
+use crate::dag::{BlockRates, BlockReader};
 
 /// The shards are so narrow that a transaction is repeated this often on average.
 const TARGET_REPEAT_COUNT: f64 = 0.5;
@@ -143,26 +143,25 @@ impl Sharding {
     /// Returns the filter for one block, which chooses among `ready_count` transactions.
     pub fn create_filter(
         &self,
-        dag: &Dag,
-        miner: MinerIdentity,
+        dag: &dyn BlockReader,
+        plan: &BlockPlan,
         ready_count: usize,
     ) -> ShardFilter {
-        let (now, rates) = (dag.get_time(), dag.estimate_block_rates());
+        let (now, rates, share) = (dag.get_time(), plan.rates, &plan.miner_share);
         let block_bytes = f64::from(dag.get_parameters().limits.max_block_transaction_bytes);
         let backlog_blocks = ((ready_count * MIN_TRANSACTION_BYTES) as f64 / block_bytes).max(1.0);
         let shard_count = compute_shard_count(rates, ready_count, backlog_blocks);
         let filler_wait = MAX_WAIT.div_f64(backlog_blocks).max(MIN_FILLER_WAIT);
-        let share = dag.compute_miner_share(miner.miner_tag);
         let width = ((share.end - share.start).max(1.0 / shard_count) * RING_LENGTH) as u64;
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
         let SelectionLimits { max_count, min_age } = self.limits;
         let copy_count = 1.0 + rates.concurrent_block_count / shard_count;
         let fraction = 1.0 - (1.0 - FREQUENT_BLOCK_FRACTION) * compute_frequency_weight(rates);
         ShardFilter {
-            max_count: (max_count as f64 * copy_count * fraction) as usize,
+            max_count: plan.max_count.min((max_count as f64 * copy_count * fraction) as usize),
             start: center.wrapping_sub(width / 2),
             width,
-            multiplier: miner.seed | 1,
+            multiplier: plan.seed | 1,
             end_sequence: self.find_sequence(now, min_age),
             filler_sequence: self.find_sequence(now, min_age + filler_wait),
             overdue_sequence: self.find_overdue_sequence(now),

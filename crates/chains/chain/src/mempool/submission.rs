@@ -8,6 +8,7 @@ use pawl_store::{Batch, StoreResult};
 use super::{
     Admission, MAX_PENDING_TRANSACTION_BYTES, Origin,
     admission::{Decision, Projection, Projections, check_admission},
+    index::SharedSet,
     nonce_gaps::NonceGaps,
     pool::Pool,
 };
@@ -96,7 +97,7 @@ impl Submission {
 /// The transactions of the submissions that are prepared and not yet completed.
 #[derive(Default)]
 pub(super) struct SubmissionTracker {
-    pub verifying: TransactionMap<()>,
+    pub verifying: SharedSet,
 }
 
 impl SubmissionTracker {
@@ -124,13 +125,13 @@ impl SubmissionTracker {
             }
             let mut check_load = |body: &TransactionBody| match body.action.uses_nonce() {
                 false => Ok(Ok(())),
-                _ if self.verifying.count_transactions() >= MAX_VERIFYING_TRANSACTIONS => {
+                _ if self.verifying.lock().count_transactions() >= MAX_VERIFYING_TRANSACTIONS => {
                     Ok(Err(RETRY_DELAY))
                 }
                 _ => check_load(body, is_client && gaps.is_blocked(pool.get_pending(), body)),
             };
             let decision = if pool.get_pending().contains(transaction)
-                || (!is_client && self.verifying.contains(transaction))
+                || (!is_client && self.verifying.lock().contains(transaction))
             {
                 Decision::Known
             } else if let Err(retry_after) = check_load(transaction.get_body())? {
@@ -148,7 +149,7 @@ impl SubmissionTracker {
                         && !checker.accepted.is_empty()
                         && transaction.get_body().action.needs_pairing();
                     if !may_be_skipped {
-                        self.verifying.insert(transaction, ());
+                        self.verifying.lock().insert(transaction, ());
                     }
                     checker.accepted.push((transaction.clone(), placement.account));
                     Slot::Unverified
@@ -194,7 +195,6 @@ impl SubmissionTracker {
                     let (index, transaction) =
                         transactions.next().expect("each such slot has a transaction");
                     prefetch_senders(pool, (!is_current).then_some(ledger), &unverified, index);
-                    self.verifying.remove(transaction);
                     match verdicts.next().expect("each transaction has a verdict") {
                         Ok(()) => {
                             let account = is_current.then(|| accounts[index]);
@@ -211,7 +211,11 @@ impl SubmissionTracker {
                 }
             });
         }
-        self.verifying.shrink_table(self.verifying.count_transactions() + unverified.len());
+        for chunk in unverified.chunks(PREFETCH_COUNT) {
+            self.verifying.lock().update_each(chunk, TransactionMap::remove);
+        }
+        let verifying_count = self.verifying.lock().count_transactions();
+        self.verifying.lock().shrink_table(verifying_count + unverified.len());
         pool.write_batch(batch)?;
         Ok(results)
     }
@@ -228,7 +232,7 @@ fn prefetch_senders(
         let chunk = &transactions[index..transactions.len().min(index + PREFETCH_COUNT)];
         prefetch_transactions(chunk);
         let senders = chunk.iter().map(Transaction::get_sender);
-        pool.get_pending().get_transactions().prefetch_slots(chunk);
+        pool.get_pending().get_transactions().lock().prefetch_slots(chunk);
         pool.get_pending().prefetch_queues(senders.clone());
         ledger.inspect(|ledger| ledger.prefetch_accounts(&Vec::from_iter(senders)));
     }

@@ -32,7 +32,8 @@ impl TransferSearch {
             candidates: Vec::new(),
             candidate_hashes: HashSet::new(),
         };
-        search.add_candidates(mempool.pool.get_pending().iter_transfers_to(&recipient));
+        let pending = Vec::from_iter(mempool.pool.get_pending().iter_transfers_to(&recipient));
+        search.add_candidates(pending.iter());
         search.candidates.sort_unstable_by_key(|it| (it.get_body().sender, it.get_body().nonce));
         Ok(search)
     }

@@ -97,7 +97,11 @@ fn body_leaves_only_distinct_unknown_transactions_for_the_verifier() {
     let mut node = Node::new(Limits::default());
     let transfers = sign_transfers(&node, 4);
     let estimate_cost = |node: &Node, body: &[Transaction]| {
-        node.mempool.prepare_body(&node.dag, &node.ledger, body.to_vec()).unwrap().estimate_cost()
+        node.mempool
+            .get_index()
+            .prepare_body(&node.dag, Some(&node.ledger), body.to_vec())
+            .unwrap()
+            .estimate_cost()
     };
     let signature_cost = estimate_cost(&node, &transfers[..1]);
     node.extend(node.chain_id, 1, &transfers[..1]);

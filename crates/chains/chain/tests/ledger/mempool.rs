@@ -69,8 +69,11 @@ fn transfer_goes_from_pending_to_mined_to_final() {
     let state = TransactionState::Mined { block_hash: node.dag.get_tip().hash };
     assert_eq!(list_transfers(&node), [(state, transfer.clone())]);
     let short_id = u64::from_be_bytes(*transfer.get_hash().0.first_chunk().unwrap());
-    assert_eq!(node.mempool.find_by_short_id(&node.dag, short_id), Some(transfer.clone()));
-    assert_eq!(node.mempool.find_by_short_id(&node.dag, short_id - 1), None);
+    assert_eq!(
+        node.mempool.get_index().find_by_short_id(&node.dag, short_id),
+        Some(transfer.clone())
+    );
+    assert_eq!(node.mempool.get_index().find_by_short_id(&node.dag, short_id - 1), None);
     assert_eq!(node.get_balance(2, StateView::Latest), BALANCE + 10);
     assert_eq!(node.get_balance(2, StateView::Final), BALANCE);
     assert_eq!(node.submit(&transfer), Ok(Admission::Known));

@@ -246,7 +246,8 @@ impl Node {
     }
 
     pub fn verify_body(&self, body: &[Transaction]) -> Result<(), TransactionError> {
-        let body = self.mempool.prepare_body(&self.dag, &self.ledger, body.to_vec())?;
+        let body =
+            self.mempool.get_index().prepare_body(&self.dag, Some(&self.ledger), body.to_vec())?;
         self.verifier.verify_body(body).map(drop)
     }
 
@@ -259,7 +260,11 @@ impl Node {
         let miner =
             mempool::MinerIdentity { miner_tag: self.rng.random(), seed: self.rng.random() };
         self.mempool
-            .select_transactions(&self.dag, &mut self.ledger, template, miner, usize::MAX)
+            .select_transactions(
+                &self.dag,
+                &mut self.ledger,
+                &BlockPlan::new(&self.dag, template, miner, usize::MAX).unwrap(),
+            )
             .unwrap()
     }
 
@@ -269,7 +274,11 @@ impl Node {
         let miner = mempool::MinerIdentity { miner_tag, seed: self.rng.random() };
         let transactions = self
             .mempool
-            .select_transactions(&self.dag, &mut self.ledger, &template, miner, usize::MAX)
+            .select_transactions(
+                &self.dag,
+                &mut self.ledger,
+                &BlockPlan::new(&self.dag, &template, miner, usize::MAX).unwrap(),
+            )
             .unwrap();
         let header = Header {
             version: FORMAT_VERSION,

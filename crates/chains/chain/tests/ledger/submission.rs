@@ -51,8 +51,12 @@ fn body_is_valid_only_if_every_part_is_and_the_last_part_has_the_result() {
     for forged_index in [None, Some(0), Some(valid.len() - 1)] {
         let mut body = valid.clone();
         forged_index.inspect(|&index| body[index] = forge_signature(&valid[index]));
-        let parts =
-            node.mempool.prepare_body(&node.dag, &node.ledger, body).unwrap().split_into_parts();
+        let parts = node
+            .mempool
+            .get_index()
+            .prepare_body(&node.dag, Some(&node.ledger), body)
+            .unwrap()
+            .split_into_parts();
         let results =
             parts.into_iter().rev().map(|part| Some(node.verifier.verify_part(part)?.is_ok()));
         assert_eq!(Vec::from_iter(results), [None, Some(forged_index.is_none())]);

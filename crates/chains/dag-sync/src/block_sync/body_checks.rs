@@ -51,8 +51,8 @@ impl BodySync {
         (source, hash): (ConnectionId, Hash),
         layout: &BodyLayout,
     ) -> bool {
-        let Mirror { dag, mempool, received, .. } = &*sync.mirror;
-        let found = mempool.iter_by_short_ids(dag, &layout.short_ids).zip(&layout.short_ids);
+        let Mirror { dag, index, received, .. } = &*sync.mirror;
+        let found = index.iter_by_short_ids(dag, &layout.short_ids).zip(&layout.short_ids);
         let found = found.map(|(found, id)| {
             found.or_else(|| received.find_block_transaction((*id).into()).cloned())
         });
@@ -83,9 +83,10 @@ impl BodySync {
         if block.is_certified || self.verifications.get_verdict(&hash) == Some(true) {
             return self.blocks.set_body(hash, ReceivedBody { transactions, source });
         }
-        let Mirror { dag, ledger, mempool, .. } = &*sync.mirror;
-        match mempool.prepare_body(dag, ledger, transactions.clone()) {
+        let Mirror { dag, state, index, .. } = &*sync.mirror;
+        match index.prepare_body(dag, state.get_local().map(|it| &it.ledger), transactions) {
             Ok(body) if body.estimate_cost().is_zero() => {
+                let transactions = body.into_transactions();
                 self.blocks.set_body(hash, ReceivedBody { transactions, source })
             }
             Ok(body) => {
@@ -103,14 +104,13 @@ impl BodySync {
 
     /// A valid block is stored also if its link has closed.
     pub(super) fn handle_verdict(&mut self, sync: &mut SyncContext, verdict: BodyVerdict) {
-        let tracked_hashes = self.verifications.finish_verification(&verdict);
+        let tracked = self.verifications.finish_verification(&verdict);
         let BodyVerdict { hash, source, result } = verdict;
-        sync.mirror.mempool.untrack_verification(&tracked_hashes);
+        sync.mirror.index.untrack_verification(&tracked);
         match result {
-            Ok(body) => self.blocks.set_body(
-                hash,
-                ReceivedBody { transactions: body.get_transactions().to_vec(), source },
-            ),
+            Ok(body) => self
+                .blocks
+                .set_body(hash, ReceivedBody { transactions: body.into_transactions(), source }),
             Err(error) => self.refuse_block(sync.context, hash, PeerError::Body(error)),
         }
     }

@@ -95,7 +95,10 @@ impl BlockSync {
                     && self.offers.get_offer(connection, &hash).is_none()
             });
         }
-        mirror.mempool.observe_body(&mirror.ledger, &VerifiedBody::from_trusted(block.transactions))
+        if !block.transactions.is_empty() {
+            mirror.new_bodies.push(VerifiedBody::from_trusted(block.transactions));
+        }
+        Ok(())
     }
 
     /// Announces a block that this node has mined.

@@ -10,7 +10,7 @@ use std::{
 
 use pawl_certificate::Hash;
 use pawl_chain::{
-    TransactionError,
+    Transaction, TransactionError,
     verifier::{UnverifiedBody, VerifiedBody},
 };
 use pawl_gadget::{Priority, Verification};
@@ -31,7 +31,7 @@ pub(crate) struct BodyVerdict {
 #[derive(Default)]
 pub(super) struct Verifications {
     /// When each verification started, and the transactions that the mempool regards as being verified.
-    pending: BTreeMap<Hash, (Duration, Vec<Hash>)>,
+    pending: BTreeMap<Hash, (Duration, Vec<Transaction>)>,
     /// Whether each verified block is valid. A peer can deliver it again unless it is stored.
     verdicts: BTreeMap<Hash, bool>,
     /// The keys of `verdicts`, oldest first.
@@ -66,11 +66,11 @@ impl Verifications {
     pub fn start_verification(
         &mut self,
         context: &mut Context,
-        mirror: &mut Mirror,
+        mirror: &Mirror,
         (source, hash): (ConnectionId, Hash),
         body: UnverifiedBody,
     ) {
-        self.pending.insert(hash, (context.now, mirror.mempool.track_verification(&body)));
+        self.pending.insert(hash, (context.now, mirror.index.track_verification(&body)));
         for part in body.split_into_parts() {
             let (cost, verifier) = (part.estimate_cost(), mirror.verifier.clone());
             let verify_part =
@@ -87,8 +87,8 @@ impl Verifications {
         }
     }
 
-    /// Returns the hashes that the mempool has tracked for it.
-    pub fn finish_verification(&mut self, verdict: &BodyVerdict) -> Vec<Hash> {
+    /// Returns the transactions that the mempool has tracked for it.
+    pub fn finish_verification(&mut self, verdict: &BodyVerdict) -> Vec<Transaction> {
         self.record_verdict(verdict.hash, verdict.result.is_ok());
         self.pending.remove(&verdict.hash).expect("a verdict answers a pending block").1
     }

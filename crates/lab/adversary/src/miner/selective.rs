@@ -22,7 +22,7 @@ impl PendingTransfers {
     ) -> MinerResult<Vec<(Duration, Transaction)>> {
         let now = context.now;
         context.engine.call_backend(now, |backend, context| backend.update_latest(context))?;
-        let mempool = &mut context.engine.get_backend_mut().mirror.mempool;
+        let mempool = &mut context.engine.get_backend_mut().mirror.state.get_mut()?.mempool;
         let mut transactions = mempool.collect_pending_transactions(MAX_TRANSACTIONS);
         transactions.retain(|transaction| transaction.get_body().action.is_transfer());
         let max_age = 2 * (context.delay + context.parameters.get_inclusion_grace());

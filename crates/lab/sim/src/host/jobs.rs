@@ -63,6 +63,8 @@ impl<C: SimulatedChain> Simulator<C> {
                     Priority::Vote => cpu.run_foreground(start, cost, hardware.cpu_share),
                     Priority::Chain => cpu.run_chain_job(start, cost, hardware.cpu_share),
                     Priority::Admission => cpu.run_background(start, cost, hardware.cpu_share),
+                    // Its thread takes no time from the others.
+                    Priority::State => start + cost,
                     Priority::Background => {
                         cpu.run_background(start, cost, hardware.cpu_share)
                             + (jitter * BACKGROUND_JITTER_FACTOR).min(MAX_BACKGROUND_JITTER)

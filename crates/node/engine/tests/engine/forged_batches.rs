@@ -111,7 +111,7 @@ fn measure_deposit_wait(step_count: u64, attack: Attack) -> Result<Duration, boo
         }
     }
     let mirror = &network.engines[MINER].get_backend().mirror;
-    Err(mirror.mempool.has_short_id(&mirror.dag, deposit.get_short_id().into()))
+    Err(mirror.index.has_short_id(&mirror.dag, deposit.get_short_id().into()))
 }
 
 #[test]

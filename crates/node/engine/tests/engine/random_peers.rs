@@ -195,7 +195,7 @@ impl Attacker {
                 found.extend(
                     short_ids
                         .iter()
-                        .filter_map(|id| mirror.mempool.find_by_short_id(&mirror.dag, *id)),
+                        .filter_map(|id| mirror.index.find_by_short_id(&mirror.dag, *id)),
                 );
                 found.truncate(short_ids.len());
                 return Response::Transactions(found);

@@ -101,7 +101,7 @@ impl Replay {
             .execute_checkpoint(&checkpoint)?
             .map_err(|divergence| anyhow!("it {divergence}"))?;
         let (reader, height) =
-            (self.replica.backend.mirror.ledger.get_final_reader(), checkpoint.height);
+            (self.replica.backend.mirror.state.get().ledger.get_final_reader(), checkpoint.height);
         let mut transaction_hashes = Vec::new();
         for hash in candidates {
             let is_final =

@@ -22,7 +22,12 @@ pub(super) use transfer_list::TransferList;
 
 use self::{effects_log::EffectsLog, memory_layer::MemoryLayer, stored_layer::StoredLayer};
 use super::{Account, Stake, load_body};
-use crate::{Transaction, dag::Dag, key_hash::HashedAddress, probe_table::PREFETCH_COUNT};
+use crate::{
+    Transaction,
+    dag::{BlockReader, Dag},
+    key_hash::HashedAddress,
+    probe_table::PREFETCH_COUNT,
+};
 
 /// Blocks that are not in the log may use one part in this many of the memory limit: 4 MiB by default.
 const UNLOGGED_MEMORY_DIVISOR: usize = 320;
@@ -216,10 +221,14 @@ impl LatestState {
     /// Moves the oldest blocks, which are in the ledger order of `dag`, to the store while memory is
     /// above its limit or their pivot time exceeds `overdue_time`. Then logs all but the newest of
     /// the others.
-    pub fn spill_blocks(&mut self, dag: &Dag, overdue_time: Duration) -> StoreResult<()> {
+    pub fn spill_blocks(
+        &mut self,
+        dag: &dyn BlockReader,
+        overdue_time: Duration,
+    ) -> StoreResult<()> {
         while self.memory.count_blocks() > 0
             && (self.memory.count_bytes_from(0) > self.memory_limit
-                || dag.get_pivot_time(&self.memory.get_block(0).pivot.hash)? > Some(overdue_time))
+                || dag.exceeds_pivot_time(&self.memory.get_block(0).pivot.hash, overdue_time)?)
         {
             let effects = self.memory.pop_front().expect("the oldest block exists");
             let mut batch = Batch::default();
@@ -259,6 +268,20 @@ impl LatestState {
             changes.undone_count += undone.transaction_hashes.len() as u64;
             changes.undone_blocks.push(undone.block_hash);
         }
+    }
+
+    /// Returns the blocks that [`Self::undo_blocks`] would undo to follow the pivot chain of `dag`, and the
+    /// height that remains. `None` if that would read the store.
+    pub fn list_displaced_blocks(&self, dag: &Dag) -> StoreResult<Option<(Vec<Hash>, u64)>> {
+        let mut hashes = Vec::new();
+        for block in self.memory.iter_blocks().rev() {
+            if block.is_pivot() && dag.get_pivot_hash(block.pivot.height)? == Some(block.block_hash)
+            {
+                return Ok(Some((hashes, block.pivot.height)));
+            }
+            hashes.push(block.block_hash);
+        }
+        Ok(self.stored.is_empty().then_some((hashes, dag.get_checkpoint().height)))
     }
 
     /// Removes the epochs up to `pivot_height`, which `batch` makes final.
