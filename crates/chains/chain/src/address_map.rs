@@ -1,10 +1,10 @@
 //! Values by address, in an order that is the same in every process.
 
-use std::{fmt, hint::black_box};
+use std::fmt;
 
 use crate::{
     key_hash::{HashedAddress, KeyHash},
-    probe_table::ProbeTable,
+    probe_table::{ProbeTable, prefetch_bytes},
 };
 
 /// The order is that of insertion, except that the last entry fills the index of a removed one.
@@ -102,7 +102,10 @@ impl<V> AddressMap<V> {
         let indexes =
             Vec::from_iter(hashes.filter_map(|it| self.indexes.iter_candidates(it).next()));
         for index in indexes {
-            black_box(self.entries[*index as usize].0.hash);
+            prefetch_bytes(
+                &self.entries[*index as usize].0.address.0,
+                size_of::<(HashedAddress, V)>(),
+            );
         }
     }
 }

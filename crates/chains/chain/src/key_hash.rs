@@ -53,7 +53,7 @@ impl fmt::Debug for KeyHash {
 }
 
 /// 64 bits of a keyed hash of a transaction's hash. Unlike short ids, nobody can make two collide.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Fingerprint(u64);
 
 impl Fingerprint {

@@ -3,15 +3,10 @@
 use crate::{HashedShortId, probe_table::ProbeTable};
 
 /// It has no iterator, so no behavior depends on its order.
+#[derive(Default)]
 pub struct ShortIdMap<V>(ProbeTable<(u64, V)>);
 
-impl<V> Default for ShortIdMap<V> {
-    fn default() -> Self {
-        Self(ProbeTable::default())
-    }
-}
-
-impl<V> ShortIdMap<V> {
+impl<V: Default> ShortIdMap<V> {
     pub fn with_capacity(value_count: usize) -> Self {
         Self(ProbeTable::with_capacity(value_count))
     }

@@ -1,6 +1,6 @@
 //! Signed transactions and account keys.
 
-use std::{hash::Hasher, io, sync::Arc, time::Duration};
+use std::{hash::Hasher, io, mem::offset_of, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{SigningKey, VerificationKeyBytes};
@@ -12,6 +12,7 @@ use pawl_finality::inclusion::Resource;
 
 use crate::{
     key_hash::{HashedAddress, KeyHash},
+    probe_table::prefetch_bytes,
     transaction_map::get_short_id,
 };
 
@@ -190,8 +191,7 @@ impl Transaction {
 /// Loads what execution reads of `transactions` into the CPU's cache, with overlapping waits.
 pub(crate) fn prefetch_transactions<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) {
     for Transaction(signed) in transactions {
-        let SignedBody { hash, byte_count, body, .. } = &**signed;
-        std::hint::black_box((hash.0[0], *byte_count, body.nonce, body.action.is_transfer()));
+        prefetch_bytes(&signed.hash.0, offset_of!(SignedBody, signature));
     }
 }
 

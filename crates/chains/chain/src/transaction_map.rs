@@ -9,21 +9,24 @@ use crate::{
     transaction::prefetch_transactions,
 };
 
+#[derive(Default)]
 struct Entry<V> {
     /// That of `transaction`, so that a probe follows no pointer.
     short_id: u64,
-    transaction: Transaction,
+    /// `None` in an empty slot.
+    transaction: Option<Transaction>,
     value: V,
 }
 
-pub(crate) struct TransactionMap<V> {
-    entries: ProbeTable<Entry<V>>,
+impl<V> Entry<V> {
+    fn has_transaction(&self, transaction: &Transaction) -> bool {
+        self.transaction.as_ref().is_some_and(|it| it.is_same(transaction))
+    }
 }
 
-impl<V> Default for TransactionMap<V> {
-    fn default() -> Self {
-        Self { entries: ProbeTable::default() }
-    }
+#[derive(Default)]
+pub(crate) struct TransactionMap<V> {
+    entries: ProbeTable<Entry<V>>,
 }
 
 pub(crate) fn get_short_id(hash: &Hash) -> u64 {
@@ -36,7 +39,7 @@ pub(crate) fn compute_retained_capacity(length: usize) -> usize {
     2 * length + 256
 }
 
-impl<V> TransactionMap<V> {
+impl<V: Default> TransactionMap<V> {
     /// Frees the memory that `length` entries do not need.
     pub fn shrink_table(&mut self, length: usize) {
         self.entries.shrink_table(length + 128);
@@ -55,6 +58,11 @@ impl<V> TransactionMap<V> {
         self.entries.prefetch_slot(short_id.hash);
     }
 
+    /// As [`Self::prefetch_short_id`], for one that is probably absent.
+    pub fn prefetch_absent_id(&self, short_id: HashedShortId) {
+        self.entries.prefetch_hashes(short_id.hash);
+    }
+
     /// Removes the members of this map from a few hundred `transactions`.
     pub fn retain_absent(&self, transactions: &mut Vec<&Transaction>) {
         transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
@@ -63,7 +71,7 @@ impl<V> TransactionMap<V> {
 
     pub fn get(&self, transaction: &Transaction) -> Option<&V> {
         let mut candidates = self.entries.iter_candidates(transaction.get_short_id_hash());
-        candidates.find(|entry| entry.transaction.is_same(transaction)).map(|entry| &entry.value)
+        candidates.find(|entry| entry.has_transaction(transaction)).map(|entry| &entry.value)
     }
 
     pub fn contains(&self, transaction: &Transaction) -> bool {
@@ -72,23 +80,29 @@ impl<V> TransactionMap<V> {
 
     pub fn find_by_hash(&self, hash: &Hash) -> Option<&Transaction> {
         let candidates = self.entries.iter_candidates(KeyHash::from_short_id(get_short_id(hash)));
-        candidates.map(|entry| &entry.transaction).find(|it| it.get_hash() == *hash)
+        candidates.flat_map(|entry| &entry.transaction).find(|it| it.get_hash() == *hash)
     }
 
     /// Returns the transaction with the smallest hash that starts with `short_id`, big-endian.
     pub fn find_by_short_id(&self, short_id: HashedShortId) -> Option<&Transaction> {
-        let candidates = self.entries.iter_candidates(short_id.hash);
-        let matches = candidates.filter(|entry| entry.short_id == short_id.value);
-        // A single match is returned without a read of its hash.
-        let transactions = matches.map(|entry| &entry.transaction);
-        transactions.min_by(|left, right| left.get_hash().cmp(&right.get_hash()))
+        let mut found = None::<&Transaction>;
+        for entry in self.entries.iter_candidates(short_id.hash) {
+            // A single match is returned without a read of its hash.
+            if let Some(transaction) = entry.transaction.as_ref()
+                && entry.short_id == short_id.value
+                && found.is_none_or(|other| transaction.get_hash() < other.get_hash())
+            {
+                found = Some(transaction);
+            }
+        }
+        found
     }
 
     /// Adds `transaction`, or replaces its value.
     pub fn insert(&mut self, transaction: &Transaction, value: V) {
         let short_id = transaction.get_short_id();
-        let entry = Entry { short_id, transaction: transaction.clone(), value };
-        let is_match = |other: &Entry<V>| other.transaction.is_same(transaction);
+        let entry = Entry { short_id, transaction: Some(transaction.clone()), value };
+        let is_match = |other: &Entry<V>| other.has_transaction(transaction);
         self.entries.insert(transaction.get_short_id_hash(), is_match, entry);
     }
 
@@ -98,7 +112,7 @@ impl<V> TransactionMap<V> {
 
     /// Removes `transaction` if its value satisfies `predicate`.
     pub fn remove_if(&mut self, transaction: &Transaction, predicate: impl Fn(&V) -> bool) {
-        let is_match = |it: &Entry<V>| it.transaction.is_same(transaction) && predicate(&it.value);
+        let is_match = |it: &Entry<V>| it.has_transaction(transaction) && predicate(&it.value);
         self.entries.remove(transaction.get_short_id_hash(), is_match);
     }
 

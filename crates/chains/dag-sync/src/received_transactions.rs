@@ -15,7 +15,7 @@ const MAX_BLOCK_ENTRIES: usize = 1 << 16;
 struct Generation {
     gossip_ids: ShortIdMap<()>,
     /// Those that were requested for a block. They are not verified.
-    block_transactions: ShortIdMap<Transaction>,
+    block_transactions: ShortIdMap<Option<Transaction>>,
 }
 
 #[derive(Default)]
@@ -55,12 +55,12 @@ impl ReceivedTransactions {
         for transaction in
             transactions.into_iter().take(MAX_BLOCK_ENTRIES.saturating_sub(map.count_values()))
         {
-            map.insert((&transaction).into(), transaction);
+            map.insert((&transaction).into(), Some(transaction));
         }
     }
 
     pub fn find_block_transaction(&self, short_id: HashedShortId) -> Option<&Transaction> {
-        self.generations.iter().find_map(|it| it.block_transactions.get(short_id))
+        self.generations.iter().find_map(|it| it.block_transactions.get(short_id)?.as_ref())
     }
 
     pub fn remove_expired(&mut self, now: Duration) {

@@ -366,7 +366,7 @@ impl Dag {
     }
 
     /// Returns the transactions of the recent blocks.
-    pub(crate) fn get_recent_transactions(&self) -> &TransactionMap<impl Sized + use<>> {
+    pub(crate) fn get_recent_transactions(&self) -> &TransactionMap<impl Default + use<>> {
         self.bodies.get_recent_transactions()
     }
 

@@ -12,8 +12,11 @@ pub const RECENT_BODY_BYTES: usize = 24 << 20;
 /// Memory of an indexed transaction beyond its encoded size.
 const TRANSACTION_OVERHEAD_BYTES: usize = 150;
 
+/// An insertion prefetches the slot of the transaction that is this many further.
+const PREFETCH_DISTANCE: usize = 16;
+
 /// Where a transaction is stored.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Location {
     pub segment: Index,
     pub position: u16,
@@ -70,6 +73,9 @@ impl RecentBodies {
         let segment_length = segment.len() as u16;
         let mut byte_count = size_of::<RecentBody>() + size_of_val(transactions);
         for (position, &transaction) in (0..segment_length).zip(segment) {
+            if let Some(later) = segment.get(usize::from(position) + PREFETCH_DISTANCE) {
+                self.locations.prefetch_short_id((*later).into());
+            }
             let location = Location { segment: index, position, segment_length };
             self.locations.insert(transaction, location);
             byte_count += transaction.get_byte_count() + TRANSACTION_OVERHEAD_BYTES;

@@ -18,7 +18,7 @@ const SHARD_COUNT: usize = 256;
 const MAX_CONCURRENT_LOADS: usize = 4;
 const PAGE_ROWS: usize = 4096;
 
-type AccountTable = ProbeTable<(Address, Account)>;
+type AccountTable = ProbeTable<([u8; 32], Account)>;
 
 /// Identifies one [`LoadedAccounts`] by its pointer.
 type OwnerId = Arc<()>;
@@ -46,7 +46,7 @@ pub struct LoadedShard {
 }
 
 fn insert_account(table: &mut AccountTable, (key, account): (HashedAddress, Account)) {
-    table.insert(key.hash, |other| other.0 == key.address, (key.address, account));
+    table.insert(key.hash, |other| other.0 == key.address.0, (key.address.0, account));
 }
 
 impl ShardLoader {
@@ -101,7 +101,11 @@ impl LoadedAccounts {
     pub fn get_account(&self, address: &HashedAddress) -> Option<Account> {
         let table = self.get_table(address)?;
         let mut candidates = table.iter_candidates(address.hash);
-        Some(candidates.find(|it| it.0 == address.address).map_or_else(Account::default, |it| it.1))
+        Some(
+            candidates
+                .find(|it| it.0 == address.address.0)
+                .map_or_else(Account::default, |it| it.1),
+        )
     }
 
     /// Loads the slots of `addresses` into the CPU's cache.

@@ -43,7 +43,7 @@ struct Search {
 }
 
 impl Search {
-    fn search_table<V>(&mut self, table: &TransactionMap<V>) {
+    fn search_table<V: Default>(&mut self, table: &TransactionMap<V>) {
         self.missing.iter().for_each(|(_, short_id)| table.prefetch_short_id(*short_id));
         let mut matches = Vec::with_capacity(self.found.len());
         self.missing.retain(|&(index, short_id)| {
@@ -109,11 +109,9 @@ impl TransactionIndex {
 
     /// Loads what [`Self::has_short_id`] reads into the CPU's cache. A few hundred ids stay there.
     pub fn prefetch_short_ids(&self, dag: &Dag, short_ids: &[HashedShortId]) {
-        for set in [&self.verifying, &self.pending] {
-            let table = set.lock();
-            short_ids.iter().for_each(|short_id| table.prefetch_short_id(*short_id));
-        }
-        short_ids.iter().for_each(|it| dag.get_recent_transactions().prefetch_short_id(*it));
+        short_ids.iter().for_each(|it| dag.get_recent_transactions().prefetch_absent_id(*it));
+        let pending = self.pending.lock();
+        short_ids.iter().for_each(|it| pending.prefetch_short_id(*it));
     }
 
     /// Checks the limits of a block's body (rule L5), and leaves for the verifier only the transactions that

@@ -8,7 +8,7 @@ use crate::{
 /// Each grows by itself, so that no step moves millions of entries.
 const SHARD_COUNT: usize = 256;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Location {
     /// The low bits of the record's position.
     pub position: u32,

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    hint::black_box,
     sync::Arc,
 };
 
@@ -17,6 +16,7 @@ use crate::{
     Transaction,
     key_hash::{HashedAddress, KeyHash},
     ledger::Account,
+    probe_table::prefetch_bytes,
     transaction_map::get_short_id,
 };
 
@@ -138,8 +138,8 @@ impl MemoryLayer {
     /// Loads what [`Self::get_account`] reads into the CPU's cache.
     pub fn prefetch_accounts(&self, addresses: &[HashedAddress]) {
         for location in self.accounts.prefetch_locations(addresses.iter().map(|it| it.hash)) {
-            let (address, account) = self.queue.get_account(location);
-            black_box((address.hash, account.nonce));
+            let (address, _) = self.queue.get_account(location);
+            prefetch_bytes(&address.address.0, size_of::<(HashedAddress, Account)>());
         }
     }
 
@@ -147,7 +147,7 @@ impl MemoryLayer {
     pub fn prefetch_mining_blocks(&self, transactions: &[Transaction]) {
         let hashes = transactions.iter().map(Transaction::get_short_id_hash);
         for location in self.transactions.prefetch_locations(hashes) {
-            black_box(self.queue.get_transaction_hash(location).0[0]);
+            prefetch_bytes(&self.queue.get_transaction_hash(location).0, size_of::<Hash>());
         }
     }
 
