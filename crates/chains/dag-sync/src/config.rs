@@ -17,6 +17,8 @@ pub struct DagConfig {
     pub transaction_push_count: usize,
     /// From this many transactions per second, they are announced by short id.
     pub max_transaction_push_rate: usize,
+    /// See `EngineConfig::always_uses_state_jobs`.
+    pub always_uses_state_jobs: bool,
     /// This node's signing key. A signer writes pivot times at every tick (rule T3), and a member
     /// acknowledges blocks (rule S17).
     pub signer: Option<PublicKey>,

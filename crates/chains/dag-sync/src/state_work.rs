@@ -76,15 +76,19 @@ impl StateWork {
 }
 
 /// A leaky bucket of the work's estimated cost. A node that is not *busy* needs no job, and so no thread.
-#[derive(Default)]
 pub(crate) struct InlineBudget {
+    is_always_busy: bool,
     /// When the bucket is empty.
     empty_at: Duration,
 }
 
 impl InlineBudget {
+    pub fn new(is_always_busy: bool) -> Self {
+        Self { is_always_busy, empty_at: Duration::ZERO }
+    }
+
     pub fn is_busy(&self, now: Duration) -> bool {
-        self.empty_at > now + MAX_INLINE_COST * INLINE_TIME_DIVISOR
+        self.is_always_busy || self.empty_at > now + MAX_INLINE_COST * INLINE_TIME_DIVISOR
     }
 
     pub fn add_cost(&mut self, now: Duration, cost: Duration) {

@@ -32,7 +32,7 @@ impl TransactionPipeline {
         Self {
             admission: AdmissionQueue::default(),
             relay: TransactionRelay::new(config, rng),
-            budget: InlineBudget::default(),
+            budget: InlineBudget::new(config.always_uses_state_jobs),
             latest_updated_at: None,
         }
     }

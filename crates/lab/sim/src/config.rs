@@ -22,6 +22,8 @@ pub struct Config {
     pub transaction_batching: Option<(Duration, usize)>,
     /// Replaces the engine's default.
     pub max_transaction_push_rate: Option<usize>,
+    /// As in the engine's configuration.
+    pub always_uses_state_jobs: bool,
     /// Replaces the engine's default.
     pub max_inbound_peer_count: Option<usize>,
     pub nodes: Vec<NodeConfig>,
@@ -159,6 +161,7 @@ impl Config {
             voter: VoterConfig::default(),
             transaction_batching: None,
             max_transaction_push_rate: None,
+            always_uses_state_jobs: false,
             max_inbound_peer_count: None,
             sybil_link_count: 0,
             nodes: vec![NodeConfig::create_signer(100, 2.0 / signer_count as f64); signer_count],

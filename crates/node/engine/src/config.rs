@@ -39,6 +39,9 @@ pub struct EngineConfig {
     /// From this many transactions per second, they are announced by short id and requested once.
     /// Below it, duplicates cost less than the frames of the requests.
     pub max_transaction_push_rate: usize,
+    /// Whether jobs do the work on the ledger and the mempool also at a low load. It only costs thread wakeups
+    /// there, and lets tests with little traffic cover the jobs (`journal/voter-thread.md`).
+    pub always_uses_state_jobs: bool,
     pub voter: VoterConfig,
     /// The signing key, if its guard is in another process. The node then starts as a standby (rule G11).
     pub remote_signer: Option<PublicKey>,
@@ -73,6 +76,7 @@ impl EngineConfig {
             transaction_batch_delay: Duration::from_millis(200),
             transaction_push_count: 2,
             max_transaction_push_rate: 256,
+            always_uses_state_jobs: false,
             voter: VoterConfig::default(),
             remote_signer: None,
             trusted_checkpoint: None,

@@ -51,6 +51,7 @@ impl Engine {
             transaction_batch_delay: config.transaction_batch_delay,
             transaction_push_count: config.transaction_push_count,
             max_transaction_push_rate: config.max_transaction_push_rate,
+            always_uses_state_jobs: config.always_uses_state_jobs,
             signer: config.remote_signer.or(signer.as_ref().map(|it| it.get_state().public_key)),
             unix_time_origin: config.unix_time_origin,
         };

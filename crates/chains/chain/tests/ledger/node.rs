@@ -295,8 +295,16 @@ impl Node {
         block
     }
 
+    /// Reads an excerpt after every other block, so that the models cover both readers.
     pub fn update(&mut self) {
-        self.mempool.update(&self.dag, &mut self.ledger).unwrap();
+        let Self { dag, ledger, mempool, .. } = self;
+        match mempool.create_excerpt(dag, ledger, None).unwrap() {
+            Some(excerpt) if dag.get_next_arrival_index() % 2 == 0 => {
+                mempool.update(&excerpt, ledger)
+            }
+            _ => mempool.update(dag, ledger),
+        }
+        .unwrap();
         self.dag.discard_dead_blocks(&[]).unwrap();
     }
 

@@ -30,6 +30,7 @@ impl Generator {
         };
         // The traffic of a random run is too low to reach the default rate.
         generator.config.max_transaction_push_rate = seed.is_multiple_of(3).then_some(0);
+        generator.config.always_uses_state_jobs = seed % 7 < 3;
         if seed % 5 < 2 {
             // Ten times as many unstaked peers as nodes, and more than those have relay slots.
             (generator.config.sybil_link_count, generator.config.max_inbound_peer_count) =

@@ -36,6 +36,7 @@ impl SimulatedChain for BuiltinChain {
         if let Some(rate) = simulation.config.max_transaction_push_rate {
             config.max_transaction_push_rate = rate;
         }
+        config.always_uses_state_jobs = simulation.config.always_uses_state_jobs;
         if let Some(batching) = simulation.config.transaction_batching {
             (config.transaction_batch_delay, config.transaction_push_count) = batching;
         }

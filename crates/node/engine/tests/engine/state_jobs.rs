@@ -1,0 +1,88 @@
+//! A busy node lends its ledger and mempool to a job, and no answer depends on when that job runs.
+
+use pawl_chain::{Transaction, mempool::TransactionState};
+use pawl_engine::*;
+
+use crate::network::*;
+
+/// One submission of this many transfers makes a node busy.
+const BURST_LENGTH: u64 = 2500;
+
+fn is_state_job(job: &Job) -> bool {
+    matches!(job, Job::Verify(verification) if verification.priority == Priority::State)
+}
+
+/// Returns a node that has mined, and now neither mines nor runs a job for its state.
+fn create_network() -> Network {
+    let mut network = Network::new(1);
+    network.run_for(5.0);
+    network.engines[0].set_hash_rate(network.now, 0.0);
+    network.run_for(10.0);
+    network.attach_peer(0, network.create_hello());
+    network.engines[0].defer_jobs(is_state_job);
+    network
+}
+
+fn submit_burst(network: &mut Network) -> (SubmissionId, Vec<Transaction>) {
+    let burst = Vec::from_iter((0..BURST_LENGTH).map(|nonce| network.create_transfer(nonce, 1)));
+    let id = network.engines[0].get_engine().submit_transactions(network.now, &burst).unwrap();
+    network.engines[0].run_due_work(network.now).unwrap();
+    (id, burst)
+}
+
+fn query_state(network: &mut Network, transfer: &Transaction) -> Option<TransactionState> {
+    let queries = network.engines[0].query(network.now).unwrap();
+    queries.mempool.get_transaction_state(queries.ledger, &transfer.get_hash()).unwrap()
+}
+
+#[test]
+fn light_load_needs_no_job() {
+    let mut network = create_network();
+    network.engines[0].set_hash_rate(network.now, 2.0 * DIFFICULTY as f64);
+    for first_nonce in (0..1000).step_by(50) {
+        let nonces = first_nonce..first_nonce + 50;
+        let transfers = Vec::from_iter(nonces.map(|nonce| network.create_transfer(nonce, 1)));
+        network.engines[0].submit_transactions(network.now, &transfers).unwrap();
+        network.run_for(0.5);
+    }
+    assert_eq!(network.engines[0].count_deferred_jobs(), 0);
+}
+
+#[test]
+fn burst_is_acknowledged_only_after_its_jobs() {
+    let mut network = create_network();
+    let (id, _) = submit_burst(&mut network);
+    // The first job checks the transfers, and the second admits them.
+    for _ in 0..2 {
+        let engine = &mut network.engines[0];
+        assert_eq!((engine.count_deferred_jobs(), engine.poll_submission()), (1, None));
+        engine.run_oldest_deferred_job(network.now).unwrap();
+        engine.run_due_work(network.now).unwrap();
+    }
+    let expected = (id, vec![Ok(()); BURST_LENGTH as usize]);
+    assert_eq!(network.engines[0].poll_submission(), Some(expected));
+}
+
+#[test]
+fn block_is_rebuilt_while_a_job_has_the_mempool_and_a_query_sees_it() {
+    let mut network = create_network();
+    let (_, burst) = submit_burst(&mut network);
+    network.engines[0].resume_jobs(network.now).unwrap();
+    network.engines[0].defer_jobs(is_state_job);
+    let late_transfer = [network.create_transfer(BURST_LENGTH, 1)];
+    network.engines[0].get_engine().submit_transactions(network.now, &late_transfer).unwrap();
+    network.engines[0].run_due_work(network.now).unwrap();
+    assert_eq!(network.engines[0].count_deferred_jobs(), 1);
+
+    let block = create_block(network.engines[0].get_dag().get_tip(), &[], burst[..100].to_vec());
+    network.send_message(0, create_announcement(&block));
+    assert_eq!(network.engines[0].get_dag().get_tip(), get_block_id(&block));
+    assert_eq!(network.take_requests(), vec![]);
+
+    let block_hash = get_block_id(&block).hash;
+    assert_eq!(query_state(&mut network, &burst[99]), Some(TransactionState::Mined { block_hash }));
+    assert_eq!(query_state(&mut network, &burst[100]), Some(TransactionState::Pending));
+    // The first job ends after the query has done its work.
+    network.engines[0].resume_jobs(network.now).unwrap();
+    assert_eq!(query_state(&mut network, &late_transfer[0]), Some(TransactionState::Pending));
+}
