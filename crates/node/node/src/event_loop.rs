@@ -11,9 +11,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use pawl_finality::signer_policy::check_genesis_time;
-use pawl_gadget::{ChainMessage, Completion, Input, Job, MAX_PRIORITY_TIME, Output};
-use pawl_network::{Network, NetworkEvent, ReservedPeer};
-use pawl_peers::{ConnectionId, NodeId, decode_frame, encode_frame};
+use pawl_gadget::{ChainMessage, Completion, Input, Job, MAX_PRIORITY_TIME, Message, Output};
+use pawl_network::{LinkId, Network, NetworkEvent, ReservedPeer};
+use pawl_peers::{ConnectionId, NodeId, encode_frame};
 use pawl_rpc::{RpcServer, ServedEngine};
 use pawl_signer::GuardEvent;
 use pawl_store::Store;
@@ -21,9 +21,17 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{debug, error, info, warn};
 
 use crate::{
-    NodeConfig, bootstrap::BootstrapResolver, heap_policy::HeapPolicy, hosted_chain::HostedChain,
-    job_pool::JobPool, logging::Logger, metrics::Metrics, remote_signer::RemoteGuard,
-    suspend::SuspensionClock, timer::Timer,
+    NodeConfig,
+    bootstrap::BootstrapResolver,
+    frame_decoder::{DecodedEvent, FrameDecoder},
+    heap_policy::HeapPolicy,
+    hosted_chain::HostedChain,
+    job_pool::JobPool,
+    logging::Logger,
+    metrics::Metrics,
+    remote_signer::RemoteGuard,
+    suspend::SuspensionClock,
+    timer::Timer,
 };
 
 /// After this much work the loop lets the runtime poll sockets and run handshake and RPC tasks.
@@ -54,12 +62,15 @@ impl Signals {
     }
 }
 
-enum Wakeup<E> {
+/// What the peers of the chain `C` send.
+type PeerMessage<C> = Message<ChainMessage<C>>;
+
+enum Wakeup<C: HostedChain> {
     Timer(io::Result<()>),
-    Network(NetworkEvent),
+    Network(DecodedEvent<PeerMessage<C>>),
     Completed(Completion),
     GuardReply(Result<Vec<u8>, String>),
-    Driver(E),
+    Driver(C::DriverEvent),
     Rpc,
     Resolved(Vec<SocketAddr>),
     Reload,
@@ -80,6 +91,7 @@ pub(crate) struct EventLoop<C: HostedChain> {
     /// If present, it takes the requests to the guard in place of `jobs`.
     pub remote_guard: Option<RemoteGuard>,
     pub network: Network,
+    pub decoder: FrameDecoder<PeerMessage<C>>,
     pub rpc: Option<RpcServer<C::Engine>>,
     pub resolver: BootstrapResolver,
     pub signals: Signals,
@@ -141,7 +153,7 @@ impl<C: HostedChain> EventLoop<C> {
                     self.chain.handle_input(now, Input::Timer)?;
                 }
                 Wakeup::Network(event) => {
-                    let input = self.convert_event(event);
+                    let input = self.convert_decoded_event(event);
                     self.chain.handle_input(now, input)?;
                 }
                 Wakeup::Completed(completion) => {
@@ -181,11 +193,13 @@ impl<C: HostedChain> EventLoop<C> {
         &mut self,
         timer: impl Future<Output = io::Result<()>>,
         priority_duration: Duration,
-    ) -> Wakeup<C::DriverEvent> {
+    ) -> Wakeup<C> {
         // `select!` starts at a random branch, so no source starves another of its group.
+        let poll_event =
+            poll_fn(|it| self.decoder.poll_event(it, |it| self.network.poll_event(it)));
         let priority_wakeup = async {
             tokio::select! {
-                event = poll_fn(|context| self.network.poll_event(context)) => Wakeup::Network(event),
+                event = poll_event => Wakeup::Network(event),
                 completion = self.jobs.wait_for_completion() => Wakeup::Completed(completion),
                 reply = wait_for_guard_reply(&mut self.remote_guard) => Wakeup::GuardReply(reply),
             }
@@ -271,7 +285,7 @@ impl<C: HostedChain> EventLoop<C> {
                 Output::Dial { address } => self.network.dial_address(address),
                 Output::Disconnect { connection, reason } => {
                     debug!(connection = connection.0, reason, "closing a peer connection");
-                    self.network.close_link(connection.0);
+                    self.close_link(connection.0);
                 }
                 Output::Job(job) => match (job, &mut self.remote_guard) {
                     (Job::Sign(request), Some(guard)) => {
@@ -294,6 +308,30 @@ impl<C: HostedChain> EventLoop<C> {
         Ok(())
     }
 
+    fn close_link(&mut self, link: LinkId) {
+        self.network.close_link(link);
+        self.decoder.discard_events(link);
+    }
+
+    fn convert_decoded_event(
+        &mut self,
+        event: DecodedEvent<PeerMessage<C>>,
+    ) -> Input<ChainMessage<C>> {
+        match event {
+            DecodedEvent::Frame { link, messages: Ok(messages) } => {
+                Input::Received { connection: ConnectionId(link), messages }
+            }
+            DecodedEvent::Frame { link, messages: Err(error) } => {
+                self.close_link(link);
+                let gadget = self.chain.get_gadget();
+                gadget.report_malformed_frame(ConnectionId(link), &error.to_string());
+                let error = io::Error::new(io::ErrorKind::InvalidData, error);
+                self.convert_event(NetworkEvent::Disconnected { link, error })
+            }
+            DecodedEvent::Other(event) => self.convert_event(event),
+        }
+    }
+
     fn convert_event(&mut self, event: NetworkEvent) -> Input<ChainMessage<C>> {
         match event {
             NetworkEvent::Connected { link, peer_key, address, is_outbound } => {
@@ -306,16 +344,7 @@ impl<C: HostedChain> EventLoop<C> {
                 self.chain.get_gadget().report_dial_error(address, &error.to_string());
                 Input::DialFailed { address }
             }
-            NetworkEvent::Received { link, frame } => match decode_frame(&frame) {
-                Ok(messages) => Input::Received { connection: ConnectionId(link), messages },
-                Err(error) => {
-                    self.network.close_link(link);
-                    let gadget = self.chain.get_gadget();
-                    gadget.report_malformed_frame(ConnectionId(link), &error.to_string());
-                    let error = io::Error::new(io::ErrorKind::InvalidData, error);
-                    self.convert_event(NetworkEvent::Disconnected { link, error })
-                }
-            },
+            NetworkEvent::Received { .. } => unreachable!("the decoder takes every frame"),
             NetworkEvent::Disconnected { link, error } => {
                 debug!(connection = link, error = error.to_string(), "peer disconnected");
                 if error.kind() == io::ErrorKind::InvalidData {

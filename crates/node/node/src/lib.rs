@@ -8,6 +8,7 @@ mod change_file;
 pub mod config;
 mod descriptors;
 mod event_loop;
+mod frame_decoder;
 mod genesis_check;
 mod genesis_summary;
 mod heap_policy;

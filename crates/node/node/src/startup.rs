@@ -312,6 +312,7 @@ impl OpenedNode {
             remote_guard: self.remote_guard,
             store,
             network: self.network,
+            decoder: Default::default(),
             rpc,
             signals: self.signals,
             logger: Logger::default(),
