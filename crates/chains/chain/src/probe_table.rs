@@ -58,13 +58,7 @@ impl<T: Default> ProbeTable<T> {
         if index + 1 == self.hashes.len() { 0 } else { index + 1 }
     }
 
-    /// Starts to load what a probe for an absent key reads.
-    #[inline]
-    pub fn prefetch_hashes(&self, hash: KeyHash) {
-        prefetch_index(&self.hashes, self.get_first_index(hash));
-    }
-
-    /// Also starts to load the values that a probe most probably reads or writes.
+    /// Starts to load what a probe most probably reads or writes.
     #[inline]
     pub fn prefetch_slot(&self, hash: KeyHash) {
         let index = self.get_first_index(hash);

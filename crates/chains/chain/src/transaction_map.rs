@@ -39,6 +39,38 @@ pub(crate) fn compute_retained_capacity(length: usize) -> usize {
     2 * length + 256
 }
 
+/// A set of transactions that finds them by short id.
+pub(crate) trait TransactionLookup {
+    /// Loads what a lookup of `short_id` reads into the CPU's cache.
+    fn prefetch_short_id(&self, short_id: HashedShortId);
+
+    /// Yields the transactions whose hashes start with `short_id`, big-endian, without reading them.
+    fn iter_matches(&self, short_id: HashedShortId) -> impl Iterator<Item = &Transaction>;
+
+    /// Returns the match with the smallest hash.
+    fn find_by_short_id(&self, short_id: HashedShortId) -> Option<&Transaction> {
+        self.iter_matches(short_id).min_by(|left, right| left.get_hash().cmp(&right.get_hash()))
+    }
+
+    /// Removes the members of this set from a few hundred `transactions`.
+    fn retain_absent(&self, transactions: &mut Vec<&Transaction>) {
+        transactions.iter().for_each(|it| self.prefetch_short_id((*it).into()));
+        transactions.retain(|it| !self.iter_matches((*it).into()).any(|other| other.is_same(it)));
+    }
+}
+
+impl<V: Default> TransactionLookup for TransactionMap<V> {
+    fn prefetch_short_id(&self, short_id: HashedShortId) {
+        self.entries.prefetch_slot(short_id.hash);
+    }
+
+    fn iter_matches(&self, short_id: HashedShortId) -> impl Iterator<Item = &Transaction> {
+        let candidates = self.entries.iter_candidates(short_id.hash);
+        candidates
+            .filter_map(move |it| it.transaction.as_ref().filter(|_| it.short_id == short_id.value))
+    }
+}
+
 impl<V: Default> TransactionMap<V> {
     /// Frees the memory that `length` entries do not need.
     pub fn shrink_table(&mut self, length: usize) {
@@ -52,21 +84,6 @@ impl<V: Default> TransactionMap<V> {
     /// Loads the slots of `transactions` into the CPU's cache.
     pub fn prefetch_slots(&self, transactions: &[Transaction]) {
         transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
-    }
-
-    pub fn prefetch_short_id(&self, short_id: HashedShortId) {
-        self.entries.prefetch_slot(short_id.hash);
-    }
-
-    /// As [`Self::prefetch_short_id`], for one that is probably absent.
-    pub fn prefetch_absent_id(&self, short_id: HashedShortId) {
-        self.entries.prefetch_hashes(short_id.hash);
-    }
-
-    /// Removes the members of this map from a few hundred `transactions`.
-    pub fn retain_absent(&self, transactions: &mut Vec<&Transaction>) {
-        transactions.iter().for_each(|it| self.entries.prefetch_slot(it.get_short_id_hash()));
-        transactions.retain(|transaction| !self.contains(transaction));
     }
 
     pub fn get(&self, transaction: &Transaction) -> Option<&V> {
@@ -83,21 +100,6 @@ impl<V: Default> TransactionMap<V> {
         candidates.flat_map(|entry| &entry.transaction).find(|it| it.get_hash() == *hash)
     }
 
-    /// Returns the transaction with the smallest hash that starts with `short_id`, big-endian.
-    pub fn find_by_short_id(&self, short_id: HashedShortId) -> Option<&Transaction> {
-        let mut found = None::<&Transaction>;
-        for entry in self.entries.iter_candidates(short_id.hash) {
-            // A single match is returned without a read of its hash.
-            if let Some(transaction) = entry.transaction.as_ref()
-                && entry.short_id == short_id.value
-                && found.is_none_or(|other| transaction.get_hash() < other.get_hash())
-            {
-                found = Some(transaction);
-            }
-        }
-        found
-    }
-
     /// Adds `transaction`, or replaces its value.
     pub fn insert(&mut self, transaction: &Transaction, value: V) {
         let short_id = transaction.get_short_id();
@@ -107,13 +109,7 @@ impl<V: Default> TransactionMap<V> {
     }
 
     pub fn remove(&mut self, transaction: &Transaction) {
-        self.remove_if(transaction, |_| true);
-    }
-
-    /// Removes `transaction` if its value satisfies `predicate`.
-    pub fn remove_if(&mut self, transaction: &Transaction, predicate: impl Fn(&V) -> bool) {
-        let is_match = |it: &Entry<V>| it.has_transaction(transaction) && predicate(&it.value);
-        self.entries.remove(transaction.get_short_id_hash(), is_match);
+        self.entries.remove(transaction.get_short_id_hash(), |it| it.has_transaction(transaction));
     }
 
     /// Calls `update` for each of `transactions`, after their slots are in the CPU's cache.

@@ -14,7 +14,7 @@ use pawl_chain::{
 use pawl_finality::{election::Handoff, pivot_time::PivotChain};
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis, Manifest,
-    StakeStatus, SyncTicket,
+    StakeStatus, SyncTicket, Verdict,
 };
 use pawl_peers::{ConnectionId, Quota, UnknownBlock};
 use pawl_status::RefusedFork;
@@ -340,6 +340,15 @@ impl DagBackend {
         if self.saves_pivot_times { self.mirror.dag.save_clock() } else { Ok(()) }
     }
 
+    /// The job that frees bodies has a verdict of no listed type.
+    fn handle_verdict(&mut self, context: &mut Context, verdict: Verdict) -> StoreResult<()> {
+        let _ = (verdict.downcast().map(|it| self.transactions.admission.handle_verdict(it)))
+            .or_else(|it| it.downcast().map(|it| self.links.block_sync.queue_verdict(it)))
+            .or_else(|it| it.downcast().map(|JobEnd| self.mirror.state.handle_job_end()))
+            .or_else(|it| it.downcast().map(|shard| self.mirror.loaded_shards.push(shard)));
+        self.mirror.start_ledger_jobs(context)
+    }
+
     fn can_mine(&self) -> bool {
         !self.is_mining_suspended && !self.initial_sync.is_waiting()
     }
@@ -585,20 +594,7 @@ impl ChainBackend for DagBackend {
                 self.transactions.submit_stake_action(context, &mut self.mirror, action)?;
                 self.run_inline_work(context)?;
             }
-            ChainInput::Verified(verdict) => match verdict.downcast() {
-                Ok(verdict) => self.transactions.admission.handle_verdict(verdict),
-                Err(verdict) => match verdict.downcast() {
-                    Ok(verdict) => self.links.block_sync.queue_verdict(verdict),
-                    Err(verdict) => match verdict.downcast() {
-                        Ok(JobEnd) => self.mirror.state.handle_job_end(),
-                        Err(verdict) => {
-                            let shard = verdict.downcast().expect("no other verdict exists");
-                            self.mirror.loaded_shards.push(shard);
-                            self.mirror.start_ledger_jobs(context)?;
-                        }
-                    },
-                },
-            },
+            ChainInput::Verified(verdict) => self.handle_verdict(context, verdict)?,
         }
         Ok(())
     }

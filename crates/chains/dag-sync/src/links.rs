@@ -48,24 +48,19 @@ impl FetchHost for Host<'_> {
         self.context.peers.get(connection).map_or(Duration::ZERO, |peer| peer.last_received_at)
     }
 
-    fn is_missing(&self, item: &Item, need: Need) -> bool {
-        match item {
-            Item::Transaction(short_id) => {
-                !(need == Need::Gossip && self.mirror.received.has_gossip(*short_id)
-                    || self.mirror.has_transaction(*short_id))
-            }
+    fn retain_missing(&self, items: &mut Vec<Item>, need: Need) {
+        let mut short_ids = Vec::with_capacity(items.len());
+        short_ids.extend(items.iter().filter_map(Item::get_short_id));
+        if need == Need::Gossip {
+            self.mirror.received.retain_unreceived(&mut short_ids);
+        }
+        self.mirror.retain_missing_ids(&mut short_ids);
+        let mut missing_ids = short_ids.into_iter().peekable();
+        items.retain(|item| match item {
+            Item::Transaction(short_id) => missing_ids.next_if_eq(short_id).is_some(),
             Item::Layout(hash) => self.bodies.lacks_layout(hash),
             Item::Body(hash) => self.bodies.lacks_body(hash),
-        }
-    }
-
-    fn prefetch_short_ids(&self, short_ids: &[HashedShortId], need: Need) {
-        let Mirror { dag, index, received, .. } = self.mirror;
-        if need == Need::Gossip {
-            index.prefetch_short_ids(dag, &received.list_unreceived(short_ids));
-        } else {
-            index.prefetch_short_ids(dag, short_ids);
-        }
+        });
     }
 
     fn accepts_gossip(&mut self, connection: ConnectionId, is_idle: bool) -> bool {
@@ -211,10 +206,9 @@ impl Links {
                     return Ok(transactions);
                 } else {
                     sync.mirror.received.add_block_transactions(transactions);
-                    let short_ids = items.iter().filter_map(Item::get_short_id);
-                    let short_ids = HashSet::from_iter(
-                        short_ids.filter(|it| !sync.mirror.has_transaction(*it)).map(|it| it.value),
-                    );
+                    let mut short_ids = Vec::from_iter(items.iter().filter_map(Item::get_short_id));
+                    sync.mirror.retain_missing_ids(&mut short_ids);
+                    let short_ids = HashSet::from_iter(short_ids.iter().map(|it| it.value));
                     bodies.abandon_transactions(connection, &short_ids);
                 }
             }

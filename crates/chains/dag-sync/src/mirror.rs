@@ -19,6 +19,8 @@ use crate::{
     received_transactions::ReceivedTransactions, transaction_rate::TransactionRate,
 };
 
+/// The estimated time to free a transaction that is not in the CPU's cache.
+const FREE_COST: Duration = Duration::from_nanos(300);
 const MAX_MEMORY_FACTOR: usize = 5;
 
 /// The memory limits suit blocks of the default size and rate. Returns the factor by which they grow
@@ -151,13 +153,13 @@ impl Mirror {
         Ok(self.dag.get_arrival_index(hash)?.is_some())
     }
 
-    /// Returns whether a body can be rebuilt with the transaction `short_id`.
-    pub(crate) fn has_transaction(&self, short_id: HashedShortId) -> bool {
-        self.index.has_short_id(&self.dag, short_id)
-            || self.received.find_block_transaction(short_id).is_some()
+    /// Removes those of `short_ids` with which a body can be rebuilt.
+    pub(crate) fn retain_missing_ids(&self, short_ids: &mut Vec<HashedShortId>) {
+        short_ids.retain(|short_id| self.received.find_block_transaction(*short_id).is_none());
+        self.index.retain_missing_ids(&self.dag, short_ids);
     }
 
-    /// Yields the indexes of the `short_ids` for which [`Self::has_transaction`] fails.
+    /// Yields the indexes of the `short_ids` that [`Self::retain_missing_ids`] would keep.
     pub(crate) fn iter_missing_indexes<'a>(
         &'a self,
         short_ids: &'a [u64],
@@ -187,7 +189,13 @@ impl Mirror {
         (hash, block): (Hash, &Block),
         event: Event,
     ) -> StoreResult<Result<BlockStatus, BlockError>> {
-        Ok(self.dag.insert_block(block)?.map(|insertion| {
+        let insertion = self.dag.insert_block(block)?;
+        let evicted = self.dag.take_evicted_bodies();
+        if !evicted.is_empty() {
+            let cost = FREE_COST * evicted.iter().map(|body| body.len() as u32).sum();
+            context.start_verification(Verification::new(Priority::Chain, cost, || drop(evicted)));
+        }
+        Ok(insertion.map(|insertion| {
             context.emit_event(event);
             let (header, transaction_count) = (&block.header, block.transactions.len());
             self.flow_control.record_block(

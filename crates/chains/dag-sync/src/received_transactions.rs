@@ -36,18 +36,12 @@ impl ReceivedTransactions {
         short_ids.into_iter().for_each(|short_id| ids.insert(short_id, ()));
     }
 
-    /// Returns those of a few hundred `short_ids` for which [`Self::has_gossip`] fails.
-    pub fn list_unreceived(&self, short_ids: &[HashedShortId]) -> Vec<HashedShortId> {
-        let mut short_ids = short_ids.to_vec();
+    /// Removes those of a few hundred `short_ids` that have arrived as gossip.
+    pub fn retain_unreceived(&self, short_ids: &mut Vec<HashedShortId>) {
         for Generation { gossip_ids, .. } in &self.generations {
-            gossip_ids.prefetch_slots(&short_ids);
+            gossip_ids.prefetch_slots(short_ids);
             short_ids.retain(|short_id| gossip_ids.get(*short_id).is_none());
         }
-        short_ids
-    }
-
-    pub fn has_gossip(&self, short_id: HashedShortId) -> bool {
-        self.generations.iter().any(|it| it.gossip_ids.get(short_id).is_some())
     }
 
     pub fn add_block_transactions(&mut self, transactions: Vec<Transaction>) {

@@ -17,7 +17,7 @@ use super::{
     recent_bodies::{Location, RECENT_BODY_BYTES, RecentBodies},
     record::Index,
 };
-use crate::{Transaction, TransactionBody, fork_join::join_calls, transaction_map::TransactionMap};
+use crate::{Transaction, TransactionBody, fork_join::join_calls};
 
 /// A body uses another block's segment only if it repeats at least one part in this many of it.
 /// That bounds what is read for a body to as many times its transactions.
@@ -40,6 +40,11 @@ pub struct BodyStore {
 }
 
 impl super::Dag {
+    /// Returns large bodies that have left the cache, so that another thread can free their transactions.
+    pub fn take_evicted_bodies(&mut self) -> Vec<Arc<[Transaction]>> {
+        self.bodies.recent.take_evicted()
+    }
+
     /// Multiplies the memory for decoded bodies by `factor`.
     pub fn scale_body_cache(&mut self, factor: usize) {
         self.bodies.recent.byte_limit = factor * RECENT_BODY_BYTES;
@@ -55,8 +60,8 @@ impl BodyStore {
         self.recent.byte_limit
     }
 
-    pub fn get_recent_transactions(&self) -> &TransactionMap<Location> {
-        self.recent.get_locations()
+    pub fn get_recent_transactions(&self) -> &RecentBodies {
+        &self.recent
     }
 
     /// Adds the body of the new block `index` to `batch`, which is written before the next call.
@@ -79,16 +84,17 @@ impl BodyStore {
             batch.put(Table::SegmentReferences, &segment.to_be_bytes(), &reference_count);
         }
         let (mut own_segment, mut entries) = (Vec::new(), Vec::with_capacity(transactions.len()));
-        for (transaction, location) in transactions.iter().zip(locations) {
+        for (body_position, location) in (0..u16::MAX).zip(locations) {
             let shared_entry = location.and_then(|Location { segment, position, .. }| {
                 Some((segments.binary_search(&segment).ok()? as u16, position))
             });
             entries.push(shared_entry.unwrap_or((segments.len() as u16, own_segment.len() as u16)));
-            own_segment.extend(shared_entry.is_none().then_some(transaction));
+            own_segment.extend(shared_entry.is_none().then_some(body_position));
         }
         let add_segment = || {
             if !own_segment.is_empty() {
-                batch.put(Table::Bodies, &index.to_be_bytes(), &own_segment);
+                let segment = own_segment.iter().map(|it| &transactions[usize::from(*it)]);
+                batch.put(Table::Bodies, &index.to_be_bytes(), &Vec::from_iter(segment));
             }
         };
         let add_recent = || self.recent.insert_body(now, index, transactions, &own_segment);

@@ -52,7 +52,7 @@ pub use self::{
     reader::{DagReader, StoredBlock},
     window::{is_window_complete, restore_window},
 };
-use crate::{Block, Parameters, Transaction, has_valid_work, transaction_map::TransactionMap};
+use crate::{Block, Parameters, Transaction, has_valid_work, transaction_map::TransactionLookup};
 
 /// Where a stored block stands relative to the newest checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -366,7 +366,7 @@ impl Dag {
     }
 
     /// Returns the transactions of the recent blocks.
-    pub(crate) fn get_recent_transactions(&self) -> &TransactionMap<impl Default + use<>> {
+    pub(crate) fn get_recent_transactions(&self) -> &impl TransactionLookup {
         self.bodies.get_recent_transactions()
     }
 

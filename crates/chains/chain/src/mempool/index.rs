@@ -9,8 +9,12 @@ use std::{
 };
 
 use crate::{
-    HashedShortId, Transaction, TransactionError, dag::Dag, ledger::Ledger,
-    transaction::prefetch_transactions, transaction_map::TransactionMap, verifier::UnverifiedBody,
+    HashedShortId, Transaction, TransactionError,
+    dag::Dag,
+    ledger::Ledger,
+    transaction::prefetch_transactions,
+    transaction_map::{TransactionLookup, TransactionMap},
+    verifier::UnverifiedBody,
 };
 
 /// The lookups under one lock. They end before a waiting thread stops spinning.
@@ -43,7 +47,7 @@ struct Search {
 }
 
 impl Search {
-    fn search_table<V: Default>(&mut self, table: &TransactionMap<V>) {
+    fn search_table(&mut self, table: &impl TransactionLookup) {
         self.missing.iter().for_each(|(_, short_id)| table.prefetch_short_id(*short_id));
         let mut matches = Vec::with_capacity(self.found.len());
         self.missing.retain(|&(index, short_id)| {
@@ -62,12 +66,12 @@ impl TransactionIndex {
             missing: short_ids.iter().copied().map(HashedShortId::from).enumerate().collect(),
             found: vec![None; if needs_transactions { short_ids.len() } else { 0 }],
         };
-        search.search_table(&self.pending.lock());
+        search.search_table(&*self.pending.lock());
         search.search_table(dag.get_recent_transactions());
         // A transaction enters `pending` before it leaves `verifying`, so this order misses none that moves.
         for set in [&self.verifying, &self.pending] {
             if !search.missing.is_empty() {
-                search.search_table(&set.lock());
+                search.search_table(&*set.lock());
             }
         }
         search
@@ -101,17 +105,20 @@ impl TransactionIndex {
 
     /// Returns whether [`Self::find_by_short_id`] finds a transaction.
     pub fn has_short_id(&self, dag: &Dag, short_id: HashedShortId) -> bool {
-        let contains = |set: &SharedSet| set.lock().find_by_short_id(short_id).is_some();
-        contains(&self.verifying)
-            || contains(&self.pending)
-            || dag.get_recent_transactions().find_by_short_id(short_id).is_some()
+        let mut short_ids = vec![short_id];
+        self.retain_missing_ids(dag, &mut short_ids);
+        short_ids.is_empty()
     }
 
-    /// Loads what [`Self::has_short_id`] reads into the CPU's cache. A few hundred ids stay there.
-    pub fn prefetch_short_ids(&self, dag: &Dag, short_ids: &[HashedShortId]) {
-        short_ids.iter().for_each(|it| dag.get_recent_transactions().prefetch_absent_id(*it));
-        let pending = self.pending.lock();
-        short_ids.iter().for_each(|it| pending.prefetch_short_id(*it));
+    /// Removes those of up to a few hundred `short_ids` for which [`Self::has_short_id`] holds.
+    pub fn retain_missing_ids(&self, dag: &Dag, short_ids: &mut Vec<HashedShortId>) {
+        fn retain_absent(table: &impl TransactionLookup, short_ids: &mut Vec<HashedShortId>) {
+            short_ids.iter().for_each(|short_id| table.prefetch_short_id(*short_id));
+            short_ids.retain(|short_id| table.iter_matches(*short_id).next().is_none());
+        }
+        retain_absent(&*self.verifying.lock(), short_ids);
+        retain_absent(&*self.pending.lock(), short_ids);
+        retain_absent(dag.get_recent_transactions(), short_ids);
     }
 
     /// Checks the limits of a block's body (rule L5), and leaves for the verifier only the transactions that

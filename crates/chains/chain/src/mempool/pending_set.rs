@@ -25,6 +25,7 @@ use crate::{
     key_hash::HashedAddress,
     ledger::{Account, Ledger, execution::State},
     probe_table::PREFETCH_COUNT,
+    transaction_map::TransactionLookup,
 };
 
 /// Memory of a pending transaction beyond its encoded size: its decoded form and the indexes.

@@ -15,8 +15,8 @@ use super::{
     window::{Lane, LinkWindow},
 };
 
-/// The number of entries whose lookups are prefetched together.
-const PREFETCH_COUNT: usize = 64;
+/// Upper bound on the entries whose lookups are made together, with overlapping waits for memory.
+const MAX_CHECK_COUNT: usize = 128;
 
 /// The items of a request count as owed for as long as this exists.
 pub(super) struct RequestToken {
@@ -42,8 +42,8 @@ impl OwedItems {
         .upgrade()
     }
 
-    pub fn prefetch_short_ids(&self, short_ids: &[HashedShortId]) {
-        self.transactions.prefetch_slots(short_ids);
+    fn prefetch_id(&self, short_id: HashedShortId) {
+        self.transactions.prefetch_slots(&[short_id]);
     }
 
     pub fn insert_item(&mut self, item: Item, token: &Arc<RequestToken>) {
@@ -92,13 +92,41 @@ pub(super) struct EntryQueue {
     pub hedge_at: Option<Duration>,
     /// Whether [`Link::peek_entry`] has returned the first of `deferred`.
     is_hedging: bool,
-    /// The leading entries of `unrequested` and of `deferred` whose lookups are prefetched.
-    prefetched_counts: [usize; 2],
+    /// The leading entries of `unrequested` and of `deferred` that this pass has found missing.
+    checked_counts: [usize; 2],
+    /// The entries that this pass has checked. The next check takes as many, so at most half are wasted.
+    total_check_count: usize,
+}
+
+/// Removes those of the first `count` of `queue` that `retain_missing` rejects. Returns how many remain.
+fn check_entries<T: Copy>(
+    queue: &mut VecDeque<T>,
+    count: usize,
+    get_item: impl Fn(&T) -> Item,
+    retain_missing: impl Fn(&mut Vec<Item>),
+) -> usize {
+    let mut items = Vec::from_iter(queue.range(..count).map(&get_item));
+    retain_missing(&mut items);
+    // The missing entries move to the end of the checked range.
+    let (missing_count, mut start) = (items.len(), count);
+    for index in (0..count).rev() {
+        if items.pop_if(|item| *item == get_item(&queue[index])).is_some() {
+            start -= 1;
+            queue[start] = queue[index];
+        }
+    }
+    queue.drain(..start);
+    missing_count
 }
 
 impl EntryQueue {
     pub fn count_entries(&self) -> usize {
         self.unrequested.len() + self.deferred.len()
+    }
+
+    /// Must start each pass.
+    pub fn forget_checks(&mut self) {
+        (self.checked_counts, self.total_check_count) = Default::default();
     }
 
     /// Returns since when the entry that [`Link::peek_entry`] has returned was deferred, if it was.
@@ -113,24 +141,26 @@ impl EntryQueue {
         } else {
             self.unrequested.pop_front();
         }
-        let count = &mut self.prefetched_counts[usize::from(self.is_hedging)];
-        *count = count.saturating_sub(1);
+        self.checked_counts[usize::from(self.is_hedging)] -= 1;
     }
 
-    /// Returns the first entry of `deferred` if `is_hedging`, and otherwise that of `unrequested`.
-    fn peek_first(&mut self, prefetch_ids: impl Fn(&[HashedShortId])) -> Option<Entry> {
-        let get_entry = |index: usize| match self.is_hedging {
-            true => self.deferred.get(index).map(|it| it.0),
-            false => self.unrequested.get(index).copied(),
-        };
-        let (first, count) = (get_entry(0)?, &mut self.prefetched_counts[self.is_hedging as usize]);
-        if *count == 0 {
-            let entries = (0..PREFETCH_COUNT).map_while(get_entry);
-            let short_ids = Vec::from_iter(entries.filter_map(|it| it.item.get_short_id()));
-            prefetch_ids(&short_ids);
-            *count = short_ids.len().max(1);
+    /// Returns the first missing entry of `deferred` if `is_hedging`, and otherwise that of `unrequested`.
+    /// Drops the entries before it.
+    fn peek_missing(&mut self, retain_missing: impl Fn(&mut Vec<Item>)) -> Option<Entry> {
+        let Self { unrequested, deferred, is_hedging, checked_counts, total_check_count, .. } =
+            self;
+        let checked_count = &mut checked_counts[usize::from(*is_hedging)];
+        while *checked_count == 0 {
+            let length = if *is_hedging { deferred.len() } else { unrequested.len() };
+            let count = Some(length.min((*total_check_count).clamp(1, MAX_CHECK_COUNT)))
+                .filter(|it| *it > 0)?;
+            *total_check_count += count;
+            *checked_count = match is_hedging {
+                true => check_entries(deferred, count, |it| it.0.item, &retain_missing),
+                false => check_entries(unrequested, count, |it| it.item, &retain_missing),
+            };
         }
-        Some(first)
+        Some(if *is_hedging { deferred[0].0 } else { unrequested[0] })
     }
 }
 
@@ -184,30 +214,23 @@ impl Link {
         let hedge_delay = self.window.get_hedge_delay(need.get_lane());
         let postponed_until = self.get_postponed_time(need.get_lane());
         // `Err` if the entry is to be dropped, and otherwise the time of the request that defers it.
-        let find_request_time = |item: &Item| {
-            if !host.is_missing(item, need) {
-                return Err(());
+        let find_request_time = |item: &Item| match owed_items.find_request(item) {
+            Some(it) if it.connection == connection && it.need.get_lane() == need.get_lane() => {
+                Err(())
             }
-            match owed_items.find_request(item) {
-                Some(it)
-                    if it.connection == connection && it.need.get_lane() == need.get_lane() =>
-                {
-                    Err(())
-                }
-                Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
-                    Ok(Some(it.requested_at))
-                }
-                _ => Ok(None),
+            Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
+                Ok(Some(it.requested_at))
             }
+            _ => Ok(None),
         };
-        let prefetch_ids = |short_ids: &[HashedShortId]| {
-            host.prefetch_short_ids(short_ids, need);
-            owed_items.prefetch_short_ids(short_ids);
+        let retain_missing = |items: &mut Vec<Item>| {
+            host.retain_missing(items, need);
+            items.iter().filter_map(Item::get_short_id).for_each(|it| owed_items.prefetch_id(it));
         };
         let queue = &mut self.queues[need as usize];
         loop {
             (queue.hedge_at, queue.is_hedging) = (None, true);
-            while let Some(entry) = queue.peek_first(prefetch_ids) {
+            while let Some(entry) = queue.peek_missing(retain_missing) {
                 let Ok(requested_at) = find_request_time(&entry.item) else {
                     queue.remove_peeked();
                     continue;
@@ -224,7 +247,7 @@ impl Link {
             }
             queue.is_hedging = false;
             loop {
-                let entry = queue.peek_first(prefetch_ids)?;
+                let entry = queue.peek_missing(retain_missing)?;
                 let request_time = find_request_time(&entry.item);
                 if request_time == Ok(None) {
                     return Some(entry);

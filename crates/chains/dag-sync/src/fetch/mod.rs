@@ -103,9 +103,8 @@ pub(crate) trait FetchHost {
     fn is_trusted(&self, connection: ConnectionId) -> bool;
     /// Returns when the last frame arrived on `connection`.
     fn get_receive_time(&self, connection: ConnectionId) -> Duration;
-    fn is_missing(&self, item: &Item, need: Need) -> bool;
-    /// Loads what [`Self::is_missing`] reads for `short_ids` into the CPU's cache.
-    fn prefetch_short_ids(&self, _short_ids: &[HashedShortId], _: Need) {}
+    /// Removes the items that this node has, and keeps the order of the others.
+    fn retain_missing(&self, items: &mut Vec<Item>, need: Need);
     /// Returns whether this node can verify more gossip from a link. One that `is_idle` owes nothing.
     fn accepts_gossip(&mut self, connection: ConnectionId, is_idle: bool) -> bool;
     fn send_request(&mut self, connection: ConnectionId, id: RequestId, request: Request);
@@ -386,6 +385,7 @@ impl FetchQueue {
         let (lane, is_trusted) = (need.get_lane(), host.is_trusted(connection));
         let create_token = || RequestToken { connection, need, is_trusted, requested_at: now };
         let mut has_borrowed = false;
+        self.links.entry(connection).and_modify(|link| link.queues[need as usize].forget_checks());
         let is_complete = loop {
             let link = self.links.get_mut(&connection).expect("the pass has found the link");
             let Some(first) = link.peek_entry(&create_token(), &self.owed_items, host) else {

@@ -24,8 +24,8 @@ impl FetchHost for Host {
         Duration::ZERO
     }
 
-    fn is_missing(&self, item: &Item, _: Need) -> bool {
-        !self.received_items.contains(item)
+    fn retain_missing(&self, items: &mut Vec<Item>, _: Need) {
+        items.retain(|item| !self.received_items.contains(item));
     }
 
     fn accepts_gossip(&mut self, _: ConnectionId, _: bool) -> bool {
