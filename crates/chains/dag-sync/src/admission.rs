@@ -22,8 +22,8 @@ use crate::{
 /// While this many batches are queued, pushed transactions wait in the inbox. Each takes up to 20 ms
 /// to verify, which bounds the wait of a block that names its transactions.
 const MAX_QUEUED_BATCHES: usize = 16;
-/// One work takes no further batch for either of its steps once it has this many transactions, about 4 ms.
-const MAX_STEP_TRANSACTIONS: usize = 4096;
+/// One work checks no further batch once it has this many transactions, about 6 ms.
+const MAX_CHECKED_TRANSACTIONS: usize = 4096;
 /// A batch that fails is verified again one by one, which takes 4.4 times as long in all.
 const FORGED_BATCH_COST_FACTOR: u32 = 5;
 
@@ -174,14 +174,21 @@ impl AdmissionQueue {
     }
 
     /// Returns whether [`Self::take_work`] has a batch. They are checked and admitted in order.
-    pub fn has_work(&self) -> bool {
-        self.batches.front().is_some_and(|it| matches!(it.stage, Stage::Verified(_)))
+    pub fn has_work(&self, max_admitted_batches: usize) -> bool {
+        let first_stage =
+            self.batches.front().filter(|_| max_admitted_batches > 0).map(|it| &it.stage);
+        matches!(first_stage, Some(Stage::Verified(_)))
             || self.batches.back().is_some_and(|it| matches!(it.stage, Stage::Unchecked(_)))
     }
 
     /// The caller passes its results to [`Self::finish_batch`] and [`Self::start_verification`], in order,
     /// before the next call.
-    pub fn take_work(&mut self, now: Duration, mirror: &Mirror) -> AdmissionWork {
+    pub fn take_work(
+        &mut self,
+        now: Duration,
+        mirror: &Mirror,
+        max_admitted_batches: usize,
+    ) -> AdmissionWork {
         let Mirror { state, load, flow_control, checkpoint_capacity, .. } = mirror;
         let counts = state.get_counts();
         let mut work = AdmissionWork {
@@ -194,18 +201,17 @@ impl AdmissionQueue {
                 .min(checkpoint_capacity.compute_backlog_limit()),
             ..AdmissionWork::default()
         };
-        let (mut verified_count, mut unchecked_count) = (0, 0);
+        let mut unchecked_count = 0;
         for (index, batch) in self.batches.iter_mut().enumerate() {
             let length = batch.short_ids.len();
             batch.stage = match mem::replace(&mut batch.stage, Stage::Checking) {
                 Stage::Verified(submission)
-                    if index == work.verified.len() && verified_count < MAX_STEP_TRANSACTIONS =>
+                    if index == work.verified.len() && index < max_admitted_batches =>
                 {
-                    verified_count += length;
                     work.verified.push((submission, length));
                     Stage::Admitting
                 }
-                Stage::Unchecked(transactions) if unchecked_count < MAX_STEP_TRANSACTIONS => {
+                Stage::Unchecked(transactions) if unchecked_count < MAX_CHECKED_TRANSACTIONS => {
                     unchecked_count += length;
                     work.unchecked.push((batch.source, transactions));
                     Stage::Checking

@@ -36,7 +36,7 @@ use crate::{
     serve::answer_request,
     state_cell::JobEnd,
     state_work::WorkResult,
-    transaction_pipeline::TransactionPipeline,
+    transaction_pipeline::{InlineStep, TransactionPipeline},
     work_proof,
 };
 
@@ -123,7 +123,7 @@ impl DagBackend {
         let (mirror, transactions) = (&mut self.mirror, transactions.to_vec());
         let id =
             self.transactions.queue_submission(context, mirror, Source::Client, transactions)?;
-        self.run_inline_work(context).map(|_| id)
+        self.check_batches(context).map(|()| id)
     }
 
     /// Returns the oldest submission's results, once its accepted transactions are durable.
@@ -258,6 +258,7 @@ impl DagBackend {
                     self.links.handle_response(context, mirror, (connection, id), response)?;
                 if !gossip.is_empty() {
                     self.transactions.handle_transactions(now, connection, gossip);
+                    self.check_batches(context)?;
                 }
             }
             DagMessage::Request { id, request } => {
@@ -270,6 +271,7 @@ impl DagBackend {
             }
             DagMessage::Transactions(transactions) => {
                 self.transactions.handle_transactions(now, connection, transactions);
+                self.check_batches(context)?;
             }
             DagMessage::TransactionIds(short_ids) => {
                 self.links.add_announced_ids(context, connection, &short_ids);
@@ -310,21 +312,21 @@ impl DagBackend {
             self.handle_tick(context)?;
         }
         if self.transactions.budget.is_busy(context.now) {
-            self.start_work(context, true)?;
+            self.start_work(context, InlineStep::MineBlock)?;
         }
         let mut cost = Duration::ZERO;
         while cost < SLICE_COST && !self.mirror.state.is_recovering() {
             // A pass follows each round, so that a burst of announcements overflows no offer queue.
-            if let Some(work_cost) = self.run_inline_work(context)? {
-                cost += work_cost;
-            } else if self.links.run_block_pass(context, &mut self.mirror)? {
+            if self.links.run_block_pass(context, &mut self.mirror)? {
                 cost += PASS_COST;
+            } else if self.has_inline_work(context.now) {
+                cost += self.start_work(context, InlineStep::AdmitBatch)?;
             } else if !self.handle_round(context, &mut cost)? {
                 break;
             }
         }
-        self.start_work(context, true)?;
         self.links.send_requests(context, &mut self.mirror, &self.transactions.admission);
+        self.start_work(context, InlineStep::MineBlock)?;
         self.mirror.flow_control.send_acknowledgements(context);
         Ok(())
     }
@@ -353,24 +355,29 @@ impl DagBackend {
         !self.is_mining_suspended && !self.initial_sync.is_waiting()
     }
 
-    /// Starts the queued work of a node that is not busy. Returns its estimated cost, if there was any.
-    fn run_inline_work(&mut self, context: &mut Context) -> StoreResult<Option<Duration>> {
-        let is_due = self.transactions.has_work(&self.mirror)
-            && !self.transactions.budget.is_busy(context.now);
-        is_due.then(|| self.start_work(context, false)).transpose()
+    fn has_inline_work(&self, now: Duration) -> bool {
+        self.transactions.has_work(&self.mirror) && !self.transactions.budget.is_busy(now)
+    }
+
+    /// A node that is not busy checks new batches at once, so that the next announcement finds their transactions.
+    fn check_batches(&mut self, context: &mut Context) -> StoreResult<()> {
+        if self.has_inline_work(context.now) {
+            self.start_work(context, InlineStep::None)?;
+        }
+        Ok(())
     }
 
     /// See [`TransactionPipeline::start_work`]. It does nothing while the state is lent or recovering.
-    fn start_work(&mut self, context: &mut Context, may_mine: bool) -> StoreResult<Duration> {
+    fn start_work(&mut self, context: &mut Context, step: InlineStep) -> StoreResult<Duration> {
         self.finish_work(context)?;
         if self.mirror.state.get_local().is_none() || self.mirror.state.is_recovering() {
             return Ok(Duration::ZERO);
         }
-        let found_block = match may_mine && self.can_mine() {
+        let found_block = match step == InlineStep::MineBlock && self.can_mine() {
             true => self.miner.find_block(context.now, &self.mirror)?,
             false => None,
         };
-        let cost = self.transactions.start_work(context, &mut self.mirror, found_block)?;
+        let cost = self.transactions.start_work(context, &mut self.mirror, found_block, step)?;
         self.finish_work(context).map(|()| cost)
     }
 
@@ -381,7 +388,7 @@ impl DagBackend {
         else {
             return Ok(());
         };
-        if !admitted.is_empty() || !checked.is_empty() {
+        if !admitted.is_empty() {
             self.links.handle_admission();
         }
         let TransactionPipeline { admission, relay, .. } = &mut self.transactions;
@@ -592,7 +599,7 @@ impl ChainBackend for DagBackend {
             }
             ChainInput::SubmitStakeAction(action) => {
                 self.transactions.submit_stake_action(context, &mut self.mirror, action)?;
-                self.run_inline_work(context)?;
+                self.check_batches(context)?;
             }
             ChainInput::Verified(verdict) => self.handle_verdict(context, verdict)?,
         }

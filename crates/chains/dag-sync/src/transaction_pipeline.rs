@@ -20,6 +20,17 @@ use crate::{
 /// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
 const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 
+/// A job admits up to this many batches, about 12 ms.
+const MAX_JOB_BATCHES: usize = 8;
+
+/// What a node that is not busy does besides checking new batches and observing new bodies.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum InlineStep {
+    None,
+    AdmitBatch,
+    MineBlock,
+}
+
 pub(crate) struct TransactionPipeline {
     pub admission: AdmissionQueue,
     pub relay: TransactionRelay,
@@ -82,7 +93,7 @@ impl TransactionPipeline {
     /// Returns whether the state is local, and something waits for [`Self::start_work`].
     pub fn has_work(&self, mirror: &Mirror) -> bool {
         mirror.state.get_local().is_some()
-            && (self.admission.has_work() || !mirror.new_bodies.is_empty())
+            && (self.admission.has_work(1) || !mirror.new_bodies.is_empty())
     }
 
     /// Runs the queued work and the selection for `found_block`, or lends the state to a job for them if this
@@ -93,20 +104,25 @@ impl TransactionPipeline {
         context: &mut Context,
         mirror: &mut Mirror,
         found_block: Option<FoundBlock>,
+        step: InlineStep,
     ) -> StoreResult<Duration> {
         let (now, ChainState { ledger, mempool, .. }) = (context.now, mirror.state.get());
+        let max_admitted_batches = match self.budget.is_busy(now) {
+            true => MAX_JOB_BATCHES,
+            false => usize::from(step == InlineStep::AdmitBatch),
+        };
+        let has_batches = self.admission.has_work(max_admitted_batches);
         // A busy node follows every block, or else the engine's thread would do so for the next query.
         let follows_blocks = self.budget.is_busy(now) && !mirror.is_catching_up;
         let needs_update = found_block.is_some()
             || !ledger.is_current(mirror.dag.get_tip())
-                && (follows_blocks
-                    || self.admission.has_work() && !self.is_latest_recent(now, mirror));
+                && (follows_blocks || has_batches && !self.is_latest_recent(now, mirror));
         let mut work = StateWork { found_block, ..StateWork::default() };
         if needs_update {
             let plan = work.found_block.as_ref().map(|block| &block.plan);
             work.excerpt = mempool.create_excerpt(&mirror.dag, ledger, plan)?;
             self.latest_updated_at = Some(now);
-        } else if !self.has_work(mirror) {
+        } else if !has_batches && mirror.new_bodies.is_empty() {
             return Ok(Duration::ZERO);
         }
         let needs_dag = needs_update && work.excerpt.is_none();
@@ -119,7 +135,7 @@ impl TransactionPipeline {
         work.new_bodies = mem::take(&mut mirror.new_bodies);
         // Other miners repeat a block's transactions until they have it, so it waits for no admission.
         if work.found_block.is_none() {
-            work.admission = self.admission.take_work(now, mirror);
+            work.admission = self.admission.take_work(now, mirror, max_admitted_batches);
         }
         let cost = work.estimate_cost();
         self.budget.add_cost(now, cost);

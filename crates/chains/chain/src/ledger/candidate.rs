@@ -8,6 +8,7 @@ use super::{
     ExecutionSummary,
     epoch_quota::load_quota,
     execution::{Changes, Executor, State},
+    iter_prefetched,
     latest::BlockEffects,
     load_body, load_epoch, require_stored,
 };
@@ -29,7 +30,9 @@ impl Candidate {
         let (mut candidate, mut executor) = (Self::default(), Executor::new(final_state));
         for (block_hash, quota) in list_blocks(dag, pivot)? {
             candidate.block_count += 1;
-            for transaction in load_body(dag, &block_hash)?.iter().take(quota) {
+            for transaction in
+                iter_prefetched(final_state, &load_body(dag, &block_hash)?).take(quota)
+            {
                 if executor.apply(transaction)? {
                     candidate.add_transaction(transaction);
                 }

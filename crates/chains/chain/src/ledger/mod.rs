@@ -287,7 +287,7 @@ impl Ledger {
         let body = load_body(dag, &block_hash)?;
         let mut executor = Executor::with_changes(self, Changes::with_capacity(2 * body.len()));
         let (mut effective, mut skipped) = (Vec::with_capacity(body.len()), Vec::new());
-        for (index, transaction) in self.iter_prefetched(&body).enumerate() {
+        for (index, transaction) in iter_prefetched(self, &body).enumerate() {
             match index < quota && executor.apply(transaction)? {
                 true => effective.push(transaction),
                 false => skipped.push(transaction.clone()),
@@ -334,23 +334,6 @@ impl Ledger {
         transactions: &'a [Transaction],
     ) -> impl Iterator<Item = &'a Transaction> {
         self.latest_state.iter_with_mining_blocks(transactions)
-    }
-
-    /// Yields `transactions`, and loads the accounts of the next ones into the CPU's cache.
-    pub(crate) fn iter_prefetched<'a>(
-        &'a self,
-        transactions: &'a [Transaction],
-    ) -> impl Iterator<Item = &'a Transaction> {
-        let prefetch_chunk = |chunk: &&[Transaction]| {
-            prefetch_transactions(*chunk);
-            let mut addresses = Vec::with_capacity(2 * chunk.len());
-            for transaction in *chunk {
-                addresses.push(transaction.get_sender());
-                addresses.extend(transaction.get_recipient());
-            }
-            self.prefetch_accounts(&addresses);
-        };
-        transactions.chunks(PREFETCH_COUNT / 2).inspect(prefetch_chunk).flatten()
     }
 
     /// Returns a read of final accounts that a busy node wants in memory. The caller runs it on any
@@ -487,6 +470,23 @@ impl State for Ledger {
     fn get_parameters(&self) -> &Parameters {
         self.final_state.get_parameters()
     }
+}
+
+/// Yields `transactions`, and loads the accounts of the next ones in `state` into the CPU's cache.
+pub(crate) fn iter_prefetched<'a>(
+    state: &'a dyn State,
+    transactions: &'a [Transaction],
+) -> impl Iterator<Item = &'a Transaction> {
+    let prefetch_chunk = |chunk: &&[Transaction]| {
+        prefetch_transactions(*chunk);
+        let mut addresses = Vec::with_capacity(2 * chunk.len());
+        for transaction in *chunk {
+            addresses.push(transaction.get_sender());
+            addresses.extend(transaction.get_recipient());
+        }
+        state.prefetch_accounts(&addresses);
+    };
+    transactions.chunks(PREFETCH_COUNT / 2).inspect(prefetch_chunk).flatten()
 }
 
 /// Turns the absence of something that the ledger's invariants guarantee into a store error.

@@ -24,7 +24,7 @@ use crate::{
         Account, Ledger, Stake,
         epoch_quota::load_quota,
         execution::{Changes, Executor, State},
-        load_body,
+        iter_prefetched, load_body,
     },
     verifier::MAX_BLOCK_PAIRING_TRANSACTIONS,
 };
@@ -191,7 +191,7 @@ pub(super) fn select_transactions<'a>(
     let mut executor = Executor::new(ledger);
     // What the referenced blocks do is not repeated. Under a censoring miner they are many.
     for block_hash in merged_blocks {
-        for transaction in ledger.iter_prefetched(&load_body(dag, block_hash)?).take(quota) {
+        for transaction in iter_prefetched(ledger, &load_body(dag, block_hash)?).take(quota) {
             executor.apply(transaction)?;
         }
     }

@@ -142,7 +142,7 @@ fn block_overtakes_a_backlog_of_gossip() {
     (0..10_000).for_each(|_| _ = model.offer_item(Need::Gossip));
     for _ in 0..50 {
         let (item, offered_at) = (model.offer_item(Need::Block), model.now);
-        while model.host.is_missing(&item, Need::Block) {
+        while !model.host.received_items.contains(&item) {
             model.run_step();
         }
         assert!(
@@ -160,7 +160,7 @@ fn no_number_of_silent_links_delays_an_item_by_more_than_two_deferrals() {
         round_trips.push(Some(Duration::from_millis(100)));
         let mut model = Model::new(round_trips, 1e8, 100_000);
         let items = Vec::from_iter((0..100).map(|_| model.offer_item(need)));
-        while items.iter().any(|item| model.host.is_missing(item, need)) {
+        while items.iter().any(|item| !model.host.received_items.contains(item)) {
             model.run_step();
             assert!(model.now < Duration::from_secs(8), "{silent_count} links, {need:?}");
         }

@@ -68,7 +68,8 @@ pub struct Chain {
     pub blocks_per_s: f64,
     pub difficulty: u64,
     pub max_epoch_blocks: u32,
-    pub max_block_transaction_bytes: u32,
+    /// By default that of a new chain, or the greatest if `max_checkpoint_transactions` is above its default.
+    pub max_block_transaction_bytes: Option<u32>,
     pub max_checkpoint_transactions: u32,
     pub seat_count: u32,
     pub cohort_count: u32,
@@ -92,7 +93,7 @@ impl Default for Chain {
             blocks_per_s: 2.0,
             difficulty: defaults.difficulty,
             max_epoch_blocks: defaults.max_epoch_blocks,
-            max_block_transaction_bytes: defaults.limits.max_block_transaction_bytes,
+            max_block_transaction_bytes: None,
             max_checkpoint_transactions: defaults.limits.max_checkpoint_transactions,
             seat_count: defaults.seat_count,
             cohort_count: defaults.cohort_count,
@@ -107,6 +108,16 @@ impl Default for Chain {
 }
 
 impl Chain {
+    /// Ten blocks of the default size a second fill only checkpoints of about the default size.
+    fn get_max_block_bytes(&self) -> u32 {
+        let defaults = Parameters::DEFAULT.limits;
+        let is_large = self.max_checkpoint_transactions > defaults.max_checkpoint_transactions;
+        self.max_block_transaction_bytes.unwrap_or(match is_large {
+            true => pawl_chain::MAX_BLOCK_TRANSACTION_BYTES as u32,
+            false => defaults.max_block_transaction_bytes,
+        })
+    }
+
     pub fn to_parameters(&self) -> Parameters {
         let to_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
         let parameters = Parameters {
@@ -120,7 +131,7 @@ impl Chain {
             term_length: self.term_length,
             evidence_terms: self.evidence_terms,
             limits: pawl_certificate::SizeLimits {
-                max_block_transaction_bytes: self.max_block_transaction_bytes,
+                max_block_transaction_bytes: self.get_max_block_bytes(),
                 max_checkpoint_transactions: self.max_checkpoint_transactions,
                 ..Parameters::DEFAULT.limits
             },
