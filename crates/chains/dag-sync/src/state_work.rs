@@ -17,10 +17,10 @@ use crate::{
     miner::{FoundBlock, SelectedBlock},
 };
 
-/// The engine's thread gives this work one part in this many of its time: about 4,000 transfers a second.
-const INLINE_TIME_DIVISOR: u32 = 50;
-/// It may run ahead of that share by this much.
-const MAX_INLINE_COST: Duration = Duration::from_millis(2);
+/// The engine's thread gives this work one part in this many of its time: about 20,000 transfers a second.
+const INLINE_TIME_DIVISOR: u32 = 10;
+/// It may run ahead of that share by this much, which exceeds a block of the default size.
+const MAX_INLINE_COST: Duration = Duration::from_millis(20);
 /// After a heavy load, the work stays in jobs for this long.
 const MAX_BUSY_TIME: Duration = Duration::from_secs(2);
 

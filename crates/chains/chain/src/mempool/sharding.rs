@@ -148,8 +148,13 @@ impl Sharding {
         ready_count: usize,
     ) -> ShardFilter {
         let (now, rates, share) = (dag.get_time(), plan.rates, &plan.miner_share);
-        let block_bytes = f64::from(dag.get_parameters().limits.max_block_transaction_bytes);
-        let backlog_blocks = ((ready_count * MIN_TRANSACTION_BYTES) as f64 / block_bytes).max(1.0);
+        let body_capacity = dag.get_parameters().limits.max_block_transaction_bytes as usize
+            / MIN_TRANSACTION_BYTES;
+        // A saturated node's blocks are short of its time, and not of space.
+        let backlog_blocks = match self.limits.max_count >= body_capacity {
+            true => (ready_count as f64 / body_capacity as f64).max(1.0),
+            false => 1.0,
+        };
         let shard_count = compute_shard_count(rates, ready_count, backlog_blocks);
         let filler_wait = MAX_WAIT.div_f64(backlog_blocks).max(MIN_FILLER_WAIT);
         let width = ((share.end - share.start).max(1.0 / shard_count) * RING_LENGTH) as u64;

@@ -6,7 +6,7 @@ use pawl_engine::*;
 use crate::network::*;
 
 /// One submission of this many transfers makes a node busy.
-const BURST_LENGTH: u64 = 2500;
+const BURST_LENGTH: u64 = 25_000;
 
 fn is_state_job(job: &Job) -> bool {
     matches!(job, Job::Verify(verification) if verification.priority == Priority::State)
