@@ -30,6 +30,12 @@ const MAX_LOOKAHEAD_BYTES: usize = 24 << 20;
 const TOTAL_LOOKAHEAD_BYTES: usize = 128 << 20;
 /// A shorter body is not worth the round trip for its layout.
 const MIN_LAYOUT_REQUEST_LENGTH: u32 = 8;
+/// A layout of this length is *useless* if the node holds less than one part in `USELESS_LAYOUT_DIVISOR`. Its
+/// block is then old, and at a high rate peers no longer find its transactions by their short ids.
+const MIN_USELESS_LAYOUT_LENGTH: usize = 1024;
+const USELESS_LAYOUT_DIVISOR: usize = 16;
+/// After a useless layout, that of one block in this many is requested.
+const LAYOUT_PROBE_INTERVAL: u64 = 16;
 /// The size that is expected of a layout, per transaction.
 const LAYOUT_ENTRY_BYTES: u32 = 8;
 /// A slower link may no longer find transactions by their short ids when the request arrives.
@@ -69,6 +75,8 @@ pub(crate) struct BodySync {
     pub(super) blocks: MissingBlocks,
     pub(super) verifications: Verifications,
     links: BTreeMap<ConnectionId, LinkPlans>,
+    /// Whether the last layout of at least `MIN_USELESS_LAYOUT_LENGTH` was useless.
+    are_layouts_useless: bool,
 }
 
 impl Plan {
@@ -328,7 +336,9 @@ impl BodySync {
             (Plan::Undecided | Plan::Layout, Some(layout)) => *plan = Plan::from_layout(layout),
             (Plan::Undecided, None)
                 if mirror.transaction_rate.was_recently_high()
-                    && block.transaction_count >= MIN_LAYOUT_REQUEST_LENGTH =>
+                    && block.transaction_count >= MIN_LAYOUT_REQUEST_LENGTH
+                    && (!self.are_layouts_useless
+                        || block.sequence % LAYOUT_PROBE_INTERVAL == 0) =>
             {
                 let entry = Entry {
                     item: Item::Layout(hash),
@@ -341,29 +351,37 @@ impl BodySync {
             _ => {}
         }
         if let Plan::Rebuild { layout, held_count, is_queued } = plan {
-            let mut missing =
-                mirror.iter_missing_indexes(&layout.short_ids[*held_count..]).peekable();
-            let Some(&index) = missing.peek() else {
-                drop(missing);
+            // Once they are queued, only the first missing transaction matters.
+            let missing = mirror.iter_missing_indexes(&layout.short_ids[*held_count..]);
+            let missing = Vec::from_iter(missing.take(if *is_queued { 1 } else { usize::MAX }));
+            let Some(&index) = missing.first() else {
                 let layout = layout.clone();
+                self.are_layouts_useless &= layout.short_ids.len() < MIN_USELESS_LAYOUT_LENGTH;
                 if !self.rebuild_body(sync, (connection, hash), &layout) {
                     self.abandon_layout(&hash, &layout);
                     self.blocks.changed_links.insert(connection);
                 }
                 return self.lacks_body(&hash);
             };
-            if fetch_queue.get_response_time(connection) > MAX_REBUILD_RESPONSE_TIME && !*is_queued
-            {
-                drop(missing);
-                *plan = Plan::Whole;
-                return self.advance_plan(sync, connection, hash);
-            } else if !mem::replace(is_queued, true) {
-                fetch_queue.add_entries(
-                    now,
-                    source,
-                    missing
-                        .map(|it| HashedShortId::from(layout.short_ids[*held_count + it]).into()),
-                );
+            if !mem::replace(is_queued, true) {
+                let short_ids = missing.iter().map(|it| layout.short_ids[*held_count + it]);
+                let (short_ids, length) = (Vec::from_iter(short_ids), layout.short_ids.len());
+                let is_long = length >= MIN_USELESS_LAYOUT_LENGTH;
+                let is_almost_all =
+                    |count: usize| USELESS_LAYOUT_DIVISOR * (length - count) < length;
+                // A transaction that the body repeats is requested once.
+                let is_useless = is_long
+                    && is_almost_all(short_ids.len())
+                    && is_almost_all(HashSet::<_>::from_iter(&short_ids).len());
+                self.are_layouts_useless = is_useless || self.are_layouts_useless && !is_long;
+                if is_useless
+                    || fetch_queue.get_response_time(connection) > MAX_REBUILD_RESPONSE_TIME
+                {
+                    *plan = Plan::Whole;
+                    return self.advance_plan(sync, connection, hash);
+                }
+                let entries = short_ids.into_iter().map(|it| HashedShortId::from(it).into());
+                fetch_queue.add_entries(now, source, entries);
             }
             *held_count += index;
             return true;
