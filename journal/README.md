@@ -125,6 +125,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [6,000 transfers a second](throughput.md)
 - [One thread limits the throughput](engine-cost.md)
 - [Taking transfers off the voter's thread](voter-thread.md)
+- [The ledger and the mempool in a job](state-job.md)
 - [The ledger pays for a transfer once](transfer-cost.md)
 - [Memory and CPU of the ledger per transfer](ledger-cost.md)
 - [The latest state and the final state in bounded memory](latest-state.md)
