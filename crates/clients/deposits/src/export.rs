@@ -18,6 +18,7 @@ use crate::{
     database::CREDITS_TABLE,
     export_source::{CheckpointProofs, ProofSource},
     network_check::BUILT_IN_NETWORK_NAME,
+    position::Position,
     registry::{load_entries, load_texts},
     state::State,
     store::{CHUNK_ROW_COUNT, Store},
@@ -38,18 +39,35 @@ pub enum PeriodBound {
 /// The `checkpoint_height`, `receipt_index` and `id` of a credit.
 type RowPosition = (u64, u32, i64);
 
+/// Returns the first checkpoint of a database that has skipped earlier ones, unless it has credits of those.
+fn find_start_height(store: &mut Store, state: &State) -> Result<Option<u64>> {
+    let Position { chain_index, height } = state.first_position;
+    if chain_index != state.chain_index || height <= 1 {
+        return Ok(None);
+    }
+    let query = format!("SELECT 1 FROM pawl_credits WHERE checkpoint_height < {height} LIMIT 1");
+    Ok(store.scan_number(&query)?.is_none().then_some(height))
+}
+
 /// Fails unless the database has every credit of the period.
 fn select_period(
+    store: &mut Store,
     state: &State,
     from: Option<PeriodBound>,
     to: Option<PeriodBound>,
 ) -> Result<Period> {
-    state.require_scanned()?;
     let mut period = Period { last_height: state.cursor.checkpoint_height, ..Period::default() };
     match from {
         Some(PeriodBound::Height(height)) => period.first_height = Some(height),
         Some(PeriodBound::Time(times)) => period.first_time_ms = Some(*times.start()),
         None => {}
+    }
+    if let Some(height) = find_start_height(store, state)? {
+        let first_height = *period.first_height.get_or_insert(height);
+        ensure!(
+            first_height >= height,
+            "--from is {first_height}, but the database starts at checkpoint {height}"
+        );
     }
     let advice = "omit --to for all credits so far";
     match to {
@@ -78,6 +96,11 @@ fn select_period(
             && period.first_time_ms <= period.last_time_ms.or(Some(u64::MAX)),
         "--from is after the end of the period: {period}"
     );
+    let get_position = |height| Position::new(state.chain_index, height);
+    let positions = period.first_height.map_or(Position::MIN, get_position)
+        ..get_position(period.last_height + 1);
+    let unscanned = state.unscanned.intersection(&[positions].into()).collect();
+    State { unscanned, ..state.clone() }.require_scanned()?;
     Ok(period)
 }
 
@@ -218,7 +241,7 @@ impl Operator {
                 actual == chain_id,
                 "the database is of chain {actual}, and --committee of {chain_id}"
             );
-            let period = select_period(&state, from, to)?;
+            let period = select_period(store, &state, from, to)?;
             let condition = format_condition(store, &state, &period)?;
             list_positions(store, &state, &condition).map(|positions| (state, period, positions))
         })?;

@@ -25,6 +25,7 @@ use super::{
 };
 use crate::{
     Role, ServiceConfig, TransferKey,
+    address_filter::extend_digest,
     registry::load_entries,
     state::State,
     store::{CHUNK_ROW_COUNT, Store, parse_address},
@@ -52,8 +53,8 @@ pub(super) struct Tracker {
     /// The first is the one that is listed. A failure moves it to the end.
     clients: Vec<Client>,
     view: NodeView,
-    /// The last row of `pawl_address_changes` that `view` reflects, and whether the wildcard applied.
-    registry_version: (i64, bool),
+    /// The last row of `pawl_address_changes` that `view` reflects, its digest, and whether the wildcard applied.
+    registry_version: (i64, Hash, bool),
     lookup_times: HashMap<Hash, Instant>,
 }
 
@@ -158,7 +159,7 @@ impl Tracker {
             runtime: runtime::Builder::new_current_thread().enable_all().build()?,
             clients: clients.collect::<Result<_, _>>()?,
             view: NodeView::default(),
-            registry_version: (0, false),
+            registry_version: (0, Hash::ZERO, false),
             lookup_times: HashMap::new(),
         })
     }
@@ -177,17 +178,19 @@ impl Tracker {
 
     /// Looks up the new recipients, and those whose role has changed since the last round.
     fn classify_recipients(&mut self, store: &mut Store, state: &State) -> Result<()> {
-        let ((last_id, had_wildcard), version) =
-            (self.registry_version, (state.address_changes.last_id, state.has_wildcard()));
+        let (last_id, digest, had_wildcard) = self.registry_version;
+        let version = (state.address_changes.last_id, state.registry_digest, state.has_wildcard());
         if version != self.registry_version {
             let query = format!(
                 "SELECT address FROM pawl_address_changes WHERE id > {last_id} ORDER BY id LIMIT {CHUNK_ROW_COUNT}"
             );
             let rows = store.query_rows(&query, &[])?;
-            let is_complete =
-                rows.len() < CHUNK_ROW_COUNT && last_id < version.0 && had_wildcard == version.1;
-            let addresses: HashSet<_> =
+            let addresses: Vec<_> =
                 rows.iter().map(|row| parse_address(&row[0])).collect::<Result<_>>()?;
+            // The digest differs if there are further rows, or if a restore has replaced earlier ones.
+            let is_complete = (addresses.iter().fold(digest, extend_digest), had_wildcard)
+                == (version.1, version.2);
+            let addresses = HashSet::<_>::from_iter(addresses);
             self.view.reset_recipients(|address| !is_complete || addresses.contains(address));
             self.registry_version = version;
         }

@@ -161,6 +161,20 @@ fn export_refuses_an_incomplete_period_and_a_changed_row(database: TestDatabase)
     assert!(is_temporary_failure(&export_period(None, None).unwrap_err()));
 }
 
+#[test]
+fn period_starts_with_the_database_and_needs_only_its_own_checkpoints() {
+    let (setup, database) = (create_setup(), TestDatabase::create_sqlite());
+    run_with(ServiceConfig { start_height: Some(6), ..setup.create_config(&database, 10) }, |_| {})
+        .unwrap();
+    let export_period = |from, to| export(&setup, &database, 0, [from, to]);
+    let report = verify(&setup.chain.committees[0], &export_period(None, None).unwrap()).unwrap();
+    assert_eq!(report.period.to_string(), "checkpoints 6 to 10");
+    assert_error(export_period(Some(Height(5)), None), "starts at checkpoint 6");
+    register(&database, 9, Role::Deposit, RegistrationStart::From(9.into())).unwrap();
+    export_period(None, Some(Height(8))).unwrap();
+    assert_error(export_period(None, Some(Height(9))), "1 checkpoints are unscanned");
+}
+
 fn rows_have_the_certified_block(database: TestDatabase) {
     let setup = Setup::new(TestChain::create_sample(2));
     setup.watch_recipients(&[0, 2]);

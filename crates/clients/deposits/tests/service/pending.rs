@@ -18,6 +18,7 @@ test_on_each_database!(
     pending_deposits_follow_random_events_and_are_never_also_credited,
     only_a_denial_by_every_node_drops_a_deposit,
     failing_cache_delays_no_credit,
+    registration_after_a_restore_gets_its_pending_deposit,
 );
 
 const WAIT_MS: u64 = 600_000;
@@ -210,4 +211,25 @@ fn failing_cache_delays_no_credit(database: TestDatabase) {
     assert_eq!(database.query_rows("SELECT state FROM pawl_unfinalized_cache").len(), 6);
     database.execute_sql("ALTER TABLE pawl_unfinalized_cache RENAME COLUMN other TO dropped_at");
     assert_eq!(database.query_rows("SELECT state FROM pawl_pending_deposits").len(), 0);
+}
+
+/// The restored log has as many rows as before, and on SQLite the same ids.
+fn registration_after_a_restore_gets_its_pending_deposit(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(1));
+    setup.watch_recipients(&[0]);
+    setup.node.set_final_height(0);
+    setup.node.lock_pool().mempool =
+        create_receipts(101..103).into_iter().map(|it| (it.transaction_hash, it)).collect();
+    let service = start_service(&setup, setup.create_config(&database, 1));
+    create_backup(&database, 0);
+    register(&database, 1, Role::Deposit, RegistrationStart::Unused).unwrap();
+    create_backup(&database, 1);
+    restore_backup(&database, 0);
+    register(&database, 2, Role::Deposit, RegistrationStart::Unused).unwrap();
+    wait_until(|| list_states(&database).contains_key(&create_receipt(102).transaction_hash));
+    database.execute_sql("DELETE FROM pawl_unfinalized_cache");
+    restore_backup(&database, 1);
+    wait_until(|| list_states(&database).contains_key(&create_receipt(101).transaction_hash));
+    setup.node.set_final_height(1);
+    service.join().unwrap().unwrap();
 }
