@@ -77,7 +77,7 @@ enum Status {
 }
 
 pub(crate) struct AddressFile {
-    role: Role,
+    pub role: Role,
     path: PathBuf,
     file: Arc<TextFile>,
     is_pipe: bool,
@@ -161,7 +161,8 @@ impl Additions {
                     Entry { first_position: Position::MIN, ..entry }
                 }
                 entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
-            })
+            }
+            .pin_own_role(role))
         })?;
         state.mark_registered(derivations, Position::MIN);
         if let Some(first_address) = changed_addresses.first() {
@@ -211,6 +212,11 @@ impl AddressFile {
     /// Returns whether [`Self::advance_registration`] has more to do.
     pub fn is_busy(&self) -> bool {
         matches!(self.status, Status::Unread | Status::Reading(_) | Status::Registering(_))
+    }
+
+    /// Returns the record of the newest contents, once they are registered.
+    pub fn get_record(&self) -> Option<FileRecord> {
+        if let Status::Registered(record) = self.status { Some(record) } else { None }
     }
 
     /// Returns whether `state` lacks the record of the registered contents, as after a restore.

@@ -8,6 +8,7 @@ use serde::Serialize;
 use crate::{
     Role,
     database::CREDITS_TABLE,
+    own_address_check::OwnAddressCheck,
     registry::{load_entries, load_texts},
     schema::format_held_query,
     store::{Store, parse_address, parse_key},
@@ -27,7 +28,8 @@ pub(crate) struct Transfer {
     recipient: Address,
     /// The recipient in Base58 or Bech32, if it was registered so.
     address: Option<String>,
-    /// The label of the recipient, or else of its descriptor, at the time of the transfer's row.
+    /// The label of the recipient, or else of its descriptor. A restore can lose the former for a while, so
+    /// find the customer by `address`, `recipient` or `derivation_index`.
     label: Option<String>,
     /// The index of the recipient in its descriptor.
     derivation_index: Option<u32>,
@@ -116,6 +118,7 @@ fn load_rows(
 /// ones that a recovery has lost, and the ones whose recipient is no longer a deposit address.
 pub(crate) fn load_credit_page(
     store: &mut Store,
+    own_addresses: &OwnAddressCheck,
     recipient: Option<Address>,
     after_id: i64,
     limit: usize,
@@ -123,9 +126,15 @@ pub(crate) fn load_credit_page(
     let condition = recipient.map(|it| format!("AND recipient = '{it}'")).unwrap_or_default();
     store.run_transaction(false, |store| {
         let state = store.load_state()?;
+        own_addresses.require_registered(&state)?;
         let (mut credits, last_id, has_more) =
             load_rows(store, CREDITS_TABLE, &condition, after_id, limit)?;
         let entries = load_entries(store, &state, credits.iter().map(|it| it.recipient))?;
+        // The address may have got its label after the row, as when a registration is repeated after a restore.
+        for credit in &mut credits {
+            let label = entries.get(&credit.recipient).and_then(|it| it.label.clone());
+            credit.label = label.or(credit.label.take());
+        }
         credits.retain(|credit| {
             !state.lost_credit_ids.contains(&credit.id)
                 && entries.get(&credit.recipient).is_none_or(|it| it.role == Role::Deposit)

@@ -113,8 +113,12 @@ impl DerivedRange {
                     ..Entry::new(role, Position::MIN)
                 });
             };
-            listed.extend(entry.derivation.is_none().then_some(derivation));
-            let is_member = *entry.derivation.get_or_insert(derivation) == derivation;
+            if entry.derivation.is_none() {
+                listed.push(derivation);
+                let listed_role = entry.role;
+                entry = Entry { derivation: Some(derivation), ..entry }.pin_own_role(listed_role);
+            }
+            let is_member = entry.derivation == Some(derivation);
             // As with `--own-addresses`: an internal transfer can become a credit, but not the reverse.
             let is_replaced = (role == Role::Own && entry.role == Role::Deposit)
                 || (is_member && previous_role == Some(entry.role));

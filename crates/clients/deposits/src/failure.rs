@@ -66,6 +66,7 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     }
     let sqlite_code = cause.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
     cause.is::<TemporaryFailure>()
+        || cause.is::<crate::own_address_check::OwnAddressesPending>()
         || matches!(
             sqlite_code,
             Some(

@@ -34,6 +34,7 @@ mod migration;
 mod network_check;
 mod nodes;
 mod operator;
+mod own_address_check;
 mod pending;
 mod position;
 mod postgres;

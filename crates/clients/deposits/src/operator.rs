@@ -119,7 +119,8 @@ impl Operator {
         check_addresses(&addresses, &state)?;
         let labels = index_labels(labels).map_err(Refusal::from_invalid)?;
         sort_addresses(&mut addresses);
-        let mut lowest_position = state.get_next_position();
+        let mut lowest_position =
+            if addresses.is_empty() { state.get_next_position() } else { Position::MAX };
         for (index, chunk) in addresses.chunks(REGISTRATION_CHUNK_SIZE).enumerate() {
             if index > 0 {
                 pause_registration();
@@ -145,7 +146,7 @@ impl Operator {
                     derivations.extend(entry.derivation);
                     let first_position = entry.first_position.min(position);
                     lowest_position = lowest_position.min(first_position);
-                    Ok(Entry { first_position, label, ..entry })
+                    Ok(Entry { first_position, label, ..entry }.pin_own_role(role))
                 })?;
                 state.mark_registered(derivations, position);
                 Ok(())

@@ -16,6 +16,7 @@ use crate::{
     position::Position,
     state::State,
     store::{Store, parse_address},
+    webhook_cursor::rewind_webhooks,
 };
 
 /// The addresses that one transaction registers, which bounds how long it blocks crediting.
@@ -74,7 +75,7 @@ pub(crate) struct Entry {
     pub role: Role,
     /// An earlier transfer to the address gets no row.
     pub first_position: Position,
-    /// Whether `set-role` has chosen `role`, so that no file changes it.
+    /// Whether the operator has chosen `role` for this very address, so that no file or descriptor changes it.
     pub is_explicit: bool,
     /// Copied to the rows of transfers. The crediting rule reads neither it nor `derivation`.
     pub label: Option<String>,
@@ -93,6 +94,14 @@ impl Entry {
             derivation: None,
             descriptor_label: None,
         }
+    }
+
+    /// Records that the operator has named the address with `listed_role`. If that is `own`, it stays so when
+    /// its descriptor gets another role.
+    pub fn pin_own_role(mut self, listed_role: Role) -> Self {
+        self.is_explicit |=
+            self.derivation.is_some() && (listed_role, self.role) == (Role::Own, Role::Own);
+        self
     }
 
     pub fn get_row_label(&self) -> Option<String> {
@@ -207,6 +216,7 @@ pub(crate) fn write_entries(
     let (mut rows, mut first_unscanned) = (Vec::new(), Position::MAX);
     // The addresses that lose the role `deposit`, and those that gain it.
     let mut changed_addresses = [Vec::new(), Vec::new()];
+    let mut revalidated_addresses = Vec::new();
     for listed @ (address, _) in addresses {
         let old = old_entries.get(address).cloned();
         let entry @ Entry { role, first_position, is_explicit, .. } =
@@ -216,6 +226,9 @@ pub(crate) fn write_entries(
         }
         if old.as_ref().is_some_and(|it| it.role == Role::Foreign) && role != Role::Foreign {
             state.add_unscanned(first_position..Position::MAX);
+        }
+        if old.as_ref().is_some_and(|it| it.role != Role::Deposit) && role == Role::Deposit {
+            revalidated_addresses.push(*address);
         }
         let old = old.unwrap_or(Entry::new(Role::Foreign, Position::MAX));
         if entry.get_first_covered() < old.get_first_covered() {
@@ -251,6 +264,7 @@ pub(crate) fn write_entries(
         state.held_count =
             (state.held_count + held?.len() as u64).saturating_sub(released?.len() as u64);
     }
+    rewind_webhooks(store, revalidated_addresses)?;
     insert_texts(store, addresses).map(|()| first_unscanned)
 }
 

@@ -51,7 +51,8 @@ struct ExportEntry<'a> {
 
 /// Returns whether `text` is meant as a descriptor, and not as a path or an address.
 pub fn resembles_descriptor(text: &str) -> bool {
-    (text.contains('(') && !Path::new(text).exists()) || is_extended_key(text)
+    let has_end = text.ends_with(')') || text.contains(")#") || text.contains('*');
+    (text.contains('(') && has_end && !Path::new(text).exists()) || is_extended_key(text)
 }
 
 fn parse_index(value: &Value) -> Result<Option<u32>> {
@@ -79,9 +80,12 @@ fn collect_entries<'a>(
     } else if let Some(elements) = value.as_array() {
         elements.iter().try_for_each(|it| collect_entries(it, is_change, entries))?;
     } else {
-        for (name, is_change) in
-            [("descriptors", None), ("receive", Some(false)), ("internal", Some(true))]
-        {
+        for (name, is_change) in [
+            ("result", None),
+            ("descriptors", None),
+            ("receive", Some(false)),
+            ("internal", Some(true)),
+        ] {
             value.get(name).map_or(Ok(()), |it| collect_entries(it, is_change, entries))?;
         }
     }
@@ -140,7 +144,8 @@ pub fn read_descriptors(argument: &str, role: Role) -> Result<Vec<WalletDescript
     let (json, mut entries): (Value, _) =
         (serde_json::from_str(&text).unwrap_or_default(), Vec::new());
     if json.is_null() {
-        ensure!(!text.trim_start().starts_with('{'), "the file is no valid JSON");
+        let start = text.trim_start_matches(|it: char| it == '[' || it.is_whitespace());
+        ensure!(!start.starts_with('{'), "the file is no valid JSON");
         let lines = text.split(['\r', '\n']).map(|it| it.trim().trim_matches('"'));
         let lines = lines.filter(|it| !it.is_empty() && !it.starts_with('#'));
         entries.extend(lines.map(|text| ExportEntry { text, ..Default::default() }));

@@ -31,6 +31,7 @@ use crate::{
     DatabaseConfig, WebhookKeys,
     credit_page::{CreditPage, load_credit_page},
     metrics::Metrics,
+    own_address_check::{OwnAddressCheck, OwnAddressesPending},
     postgres_connection::create_tls_config,
     store::Store,
     watchdog::Watchdog,
@@ -86,6 +87,7 @@ pub(crate) struct WebhookSender {
     id: String,
     client: Client<HttpsConnector<HttpConnector>, String>,
     metrics: Arc<Metrics>,
+    own_addresses: Arc<OwnAddressCheck>,
     status: WebhookStatus,
     /// The claim of another instance, and when it was first read.
     foreign_claim: (String, Instant),
@@ -103,7 +105,11 @@ fn create_claim() -> String {
 }
 
 impl WebhookSender {
-    pub fn new(config: WebhookConfig, metrics: Arc<Metrics>) -> Result<Self> {
+    pub fn new(
+        config: WebhookConfig,
+        metrics: Arc<Metrics>,
+        own_addresses: Arc<OwnAddressCheck>,
+    ) -> Result<Self> {
         let is_valid = |uri: &Uri| {
             matches!(uri.scheme_str(), Some("http" | "https"))
                 && uri
@@ -132,6 +138,7 @@ impl WebhookSender {
             uri,
             client: Client::builder(TokioExecutor::new()).build(connector),
             metrics,
+            own_addresses,
             status: WebhookStatus::default(),
             foreign_claim: (String::new(), Instant::now()),
         })
@@ -217,11 +224,24 @@ impl WebhookSender {
         let mut cursor = WebhookCursor { claim: create_claim(), ..stored };
         let mut has_claim = replace_cursor(store, &self.id, &stored, &cursor)?;
         while has_claim {
-            let page = load_credit_page(store, None, cursor.last_credit_id, PAGE_ROW_COUNT)?;
+            let page = match load_credit_page(
+                store,
+                &self.own_addresses,
+                None,
+                cursor.last_credit_id,
+                PAGE_ROW_COUNT,
+            ) {
+                Err(error) if error.is::<OwnAddressesPending>() => {
+                    let released = WebhookCursor { claim: String::new(), ..cursor };
+                    return replace_cursor(store, &self.id, &cursor, &released)
+                        .map(|_| Ok(Progress::Idle));
+                }
+                result => result?,
+            };
             if let Some(credit) = page.credits.first() {
                 self.record_cursor(&cursor, Some(credit.id));
             }
-            let result = runtime.block_on(self.post_page(&page));
+            let result = runtime.block_on(self.post_page(&page, &cursor.claim));
             let should_continue =
                 result.is_ok() && page.has_more && newest_ids.has_changed().is_ok();
             let next = WebhookCursor {
@@ -237,10 +257,12 @@ impl WebhookSender {
         Ok(Ok(Progress::Busy))
     }
 
-    async fn post_page(&self, page: &CreditPage) -> Result<()> {
-        let Some(first) = page.credits.first() else { return Ok(()) };
-        let (id, body) =
-            (format!("credits_{}_{}", first.id, page.last_id), serde_json::to_string(page)?);
+    /// Each request has its own id, so that no receiver discards a replay by it.
+    async fn post_page(&self, page: &CreditPage, claim: &str) -> Result<()> {
+        if page.credits.is_empty() {
+            return Ok(());
+        }
+        let (id, body) = (format!("msg_{claim}"), serde_json::to_string(page)?);
         let timestamp_s = UNIX_EPOCH.elapsed()?.as_secs();
         let request = Request::post(&self.uri)
             .header(CONTENT_TYPE, "application/json")

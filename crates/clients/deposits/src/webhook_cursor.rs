@@ -1,15 +1,16 @@
 //! The row of `pawl_webhooks` that has a receiver's position.
 //!
-//! Invariant: `last_credit_id` passes a credit only after the receiver has acknowledged it, or by the
-//! operator's command. A claim keeps instances from sending the same page, and needs no common clock.
+//! Invariant: `last_credit_id` passes a credit only after the receiver has acknowledged it, while it is
+//! invalid, or by the operator's command.
+//! A claim keeps instances from sending the same page, and needs no common clock.
 //! No statement here takes PostgreSQL's crediting lock.
 
-use anyhow::Result;
-use pawl_certificate::hash_value;
+use anyhow::{Result, ensure};
+use pawl_certificate::{Address, hash_value};
 use pawl_client::SecretUrl;
 use postgres::error::SqlState;
 
-use crate::{Operator, store::Store};
+use crate::{Operator, failure::Refusal, state::State, store::Store};
 
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct WebhookCursor {
@@ -71,6 +72,20 @@ pub(crate) fn replace_cursor(
     change_rows(store, &statement, &[&new.claim, id, &old.claim])
 }
 
+/// Moves each webhook back before the first credit of `addresses`, which pages have omitted while those had
+/// another role. It also voids the deliveries in progress, whose pages may omit them.
+pub(crate) fn rewind_webhooks(store: &mut Store, addresses: Vec<Address>) -> Result<()> {
+    let query = "SELECT CAST(id AS text) AS id_text FROM pawl_credits WHERE recipient = $1 ORDER BY id LIMIT 1";
+    let rows = store.query_each(query, addresses)?;
+    let ids = rows.iter().map(|row| row[0].parse()).collect::<Result<Vec<i64>, _>>()?;
+    let Some(id) = ids.into_iter().min() else { return Ok(()) };
+    let statement = format!(
+        "UPDATE pawl_webhooks SET claim = '',
+             last_credit_id = CASE WHEN last_credit_id < {id} THEN last_credit_id ELSE {id} - 1 END"
+    );
+    store.query_rows(&statement, &[]).map(drop)
+}
+
 impl Operator {
     /// Makes the webhook `url` continue with the credits after `after_id`. A delivery in progress cannot undo it.
     pub fn replay_webhook(&mut self, url: &SecretUrl, after_id: i64) -> Result<()> {
@@ -79,12 +94,12 @@ impl Operator {
              ON CONFLICT (id) DO UPDATE SET last_credit_id = {after_id}, claim = ''"
         );
         let id = compute_webhook_id(url);
-        let replace = |store: &mut Store, state: &mut crate::state::State| {
+        let replace = |store: &mut Store, state: &mut State| {
             // A greater id would also skip credits that do not exist yet.
             let last_id = state.credits.last_id;
-            anyhow::ensure!(
+            ensure!(
                 (0..=last_id).contains(&after_id),
-                crate::failure::Refusal::Invalid(format!(
+                Refusal::Invalid(format!(
                     "after_id is {after_id}, expected 0 to the id of the last credit, {last_id}"
                 ))
             );

@@ -27,6 +27,7 @@ use crate::{
     metrics::{LimitReport, Metrics},
     network_check::UnconfirmedNetwork,
     nodes::Nodes,
+    own_address_check::OwnAddressCheck,
     pending::PendingMonitor,
     position::Position,
     recovery::open_histories,
@@ -59,6 +60,7 @@ struct Worker {
     /// The file of own addresses is first.
     files: Vec<AddressFile>,
     descriptors: DescriptorRegistration,
+    own_addresses: Arc<OwnAddressCheck>,
     /// The id of the last credit, which wakes the webhook.
     newest_credit_id: watch::Sender<i64>,
     live: LiveStream,
@@ -137,8 +139,12 @@ impl Worker {
             .filter_map(|(path, role)| Some(AddressFile::open(path.as_ref()?, role)));
         let files = watchdog
             .run_operation("an address file", Duration::MAX, || files.collect::<Result<_>>())?;
-        let webhook =
-            config.webhook.clone().map(|it| WebhookSender::new(it, metrics.clone())).transpose()?;
+        let own_addresses = Arc::new(OwnAddressCheck::new(&config));
+        let webhook = config
+            .webhook
+            .clone()
+            .map(|it| WebhookSender::new(it, metrics.clone(), own_addresses.clone()))
+            .transpose()?;
         let api = config.api.as_ref().map(|api| {
             (runtime
                 .block_on(TcpListener::bind(&api.address))
@@ -157,7 +163,10 @@ impl Worker {
         webhook
             .map(|it| it.start(config.database.clone(), newest_credit_id.subscribe()))
             .transpose()?;
-        api.map(|(listener, tokens)| start_api(listener, tokens, &config, &runtime)).transpose()?;
+        api.map(|(listener, tokens)| {
+            start_api(listener, tokens, &config, &own_addresses, &runtime)
+        })
+        .transpose()?;
         let state = watch::Sender::new(state);
         let backfill =
             Backfill::start(config.clone(), nodes.clone(), histories, state.subscribe(), &runtime);
@@ -176,6 +185,7 @@ impl Worker {
             row_audit,
             files,
             descriptors: DescriptorRegistration::default(),
+            own_addresses,
             newest_credit_id,
             live,
             backfill,
@@ -296,6 +306,9 @@ impl Worker {
         self.descriptors.advance_registration(&mut self.store, &mut state)?;
         for file in &mut self.files {
             file.advance_registration(&mut self.store, &mut state, &self.nodes)?;
+            if file.role == Role::Own && file.has_predecessor(&state) {
+                self.own_addresses.set_file_record(file.get_record());
+            }
             if file.get_error().is_some() {
                 break;
             }

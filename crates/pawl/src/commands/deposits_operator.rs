@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, BufWriter, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
 };
 
@@ -73,7 +73,7 @@ pub enum Command {
         label: Option<String>,
         #[command(flatten)]
         lookaheads: LookaheadArguments,
-        /// Addresses, or descriptors
+        /// Addresses, or descriptors as --descriptor takes them
         #[arg(value_name = "ADDRESS")]
         addresses: Vec<String>,
         #[command(flatten)]
@@ -147,6 +147,12 @@ pub enum Command {
     },
 }
 
+/// Returns whether `argument` is a descriptor, or the file of a wallet's export.
+fn names_descriptors(argument: &str) -> bool {
+    resembles_descriptor(argument)
+        || (parse_address(argument).is_err() && Path::new(argument).exists())
+}
+
 fn print_json_lines(values: &[impl serde::Serialize]) -> Result<()> {
     let mut output = BufWriter::new(io::stdout().lock());
     for value in values {
@@ -164,7 +170,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
                 None if unused => RegistrationStart::Unused,
                 None => RegistrationStart::Earliest,
             };
-            if addresses.iter().any(|it| resembles_descriptor(it)) {
+            if addresses.iter().any(|it| names_descriptors(it)) {
                 let mut descriptors =
                     lookaheads.read_descriptors("descriptor", &addresses, role)?;
                 descriptors.iter_mut().for_each(|it| it.label = label.clone().or(it.label.take()));
@@ -193,7 +199,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             );
             database.open_operator()?.end_wildcard()?;
         }
-        Command::SetRole { address, role, database } if resembles_descriptor(&address) => {
+        Command::SetRole { address, role, database } if names_descriptors(&address) => {
             database.open_operator()?.set_descriptor_roles(&read_descriptors(&address, role)?)?;
         }
         Command::SetRole { address, role, database } => {

@@ -71,7 +71,8 @@ struct RegisterAddresses {
     /// True if nobody knows the addresses yet, so that no earlier checkpoint is scanned for them.
     #[serde(default)]
     is_unused: bool,
-    /// Ignore the transfers below this checkpoint, `HEIGHT` or `CHAIN_ID:HEIGHT`. By default all count.
+    /// Ignore the transfers below this checkpoint, `HEIGHT` or `CHAIN_ID:HEIGHT`, also future ones. It is
+    /// no block height. By default all count.
     #[serde(default)]
     from: Option<String>,
 }
@@ -142,6 +143,8 @@ struct RegisteredAddress {
     /// The address as transfers have it.
     recipient: Address,
     role: Role,
+    /// The checkpoint from which its transfers count.
+    from: String,
     /// The label of the address, or else of its descriptor.
     label: Option<String>,
     descriptor_id: Option<i64>,
@@ -156,14 +159,16 @@ impl Endpoint for GetAddress {
 
     fn handle_request(self, context: Context) -> Result<RegisteredAddress> {
         let (recipient, _) = parse_address_field("address", &self.address)?;
-        let mut entries = context.operator.store.run_transaction(false, |store| {
-            store.load_state().and_then(|state| load_entries(store, &state, [recipient]))
+        let (mut entries, state) = context.operator.store.run_transaction(false, |store| {
+            let state = store.load_state()?;
+            Ok((load_entries(store, &state, [recipient])?, state))
         })?;
         let entry = entries.remove(&recipient);
         let entry = entry.ok_or(Refusal::NotFound("the address is not registered".into()))?;
         Ok(RegisteredAddress {
             recipient,
             role: entry.role,
+            from: state.name_position(entry.first_position.max(state.first_position)).to_string(),
             label: entry.get_row_label(),
             descriptor_id: entry.derivation.map(|it| it.descriptor_id),
             derivation_index: entry.get_derivation_index(),
@@ -241,6 +246,7 @@ impl Endpoint for ListCredits {
         let address = self.address.map(|text| parse_address_field("address", &text)).transpose()?;
         load_credit_page(
             &mut context.operator.store,
+            context.own_addresses,
             address.map(|it| it.0),
             self.after_id,
             self.limit.0,

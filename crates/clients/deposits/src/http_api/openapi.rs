@@ -23,10 +23,7 @@ fn list_query_parameters(request: &Value) -> Vec<Value> {
 
 fn describe_webhook(page: Value) -> Value {
     let headers = [
-        (
-            "webhook-id",
-            "Identifies the page. A retry can have more credits, and then has another id.",
-        ),
+        ("webhook-id", "Unique for each request. Recognize a repeated credit by its `key`."),
         ("webhook-timestamp", "The Unix time of this attempt, in seconds."),
         (
             "webhook-signature",

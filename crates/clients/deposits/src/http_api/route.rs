@@ -5,12 +5,13 @@ use hyper::Method;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Operator, ServiceConfig, failure::Refusal};
+use crate::{Operator, ServiceConfig, failure::Refusal, own_address_check::OwnAddressCheck};
 
 /// What an endpoint works with.
 pub(super) struct Context<'a> {
     pub operator: &'a mut Operator,
     pub config: &'a ServiceConfig,
+    pub own_addresses: &'a OwnAddressCheck,
 }
 
 /// A request. Its fields are the query of a `GET`, or the JSON body of a `POST`.

@@ -32,7 +32,7 @@ use super::{
 };
 use crate::{
     ApiTokens, Operator, ServiceConfig, failure::Refusal, is_temporary_failure,
-    registry::pause_registration,
+    own_address_check::OwnAddressCheck, registry::pause_registration,
 };
 
 pub(super) const MAX_BODY_BYTES: usize = 1 << 20;
@@ -81,11 +81,15 @@ fn describe_failure(error: &anyhow::Error) -> (StatusCode, String) {
 }
 
 /// Starts threads that each connect at their first job, and end when the returned sender is dropped.
-fn start_threads(thread_count: usize, config: &ServiceConfig) -> Result<mpsc::Sender<Job>> {
+fn start_threads(
+    thread_count: usize,
+    config: &ServiceConfig,
+    own_addresses: &Arc<OwnAddressCheck>,
+) -> Result<mpsc::Sender<Job>> {
     let (sender, jobs) = mpsc::channel::<Job>(MAX_CONNECTION_COUNT);
     let jobs = Arc::new(Mutex::new(jobs));
     for _ in 0..thread_count {
-        let (jobs, config) = (jobs.clone(), config.clone());
+        let (jobs, config, own_addresses) = (jobs.clone(), config.clone(), own_addresses.clone());
         thread::Builder::new().name("http-api".into()).spawn(move || {
             let receive_job = || jobs.lock().expect("no receiver panics").blocking_recv();
             let mut connection = None;
@@ -95,7 +99,11 @@ fn start_threads(thread_count: usize, config: &ServiceConfig) -> Result<mpsc::Se
                 let operator =
                     connection.take().map_or_else(|| Operator::open(&config.database), Ok);
                 let result = operator.and_then(|it| {
-                    let context = Context { operator: connection.insert(it), config: &config };
+                    let context = Context {
+                        operator: connection.insert(it),
+                        config: &config,
+                        own_addresses: &own_addresses,
+                    };
                     (route.handle_request)(&input, context)
                 });
                 connection.take_if(|_| result.as_ref().is_err_and(|it| !it.is::<Refusal>()));
@@ -221,13 +229,14 @@ pub(crate) fn start_api(
     listener: TcpListener,
     tokens: ApiTokens,
     config: &ServiceConfig,
+    own_addresses: &Arc<OwnAddressCheck>,
     runtime: &Handle,
 ) -> Result<()> {
     let server = Arc::new(Server {
         tokens,
         document: serde_json::to_string_pretty(&create_openapi_document())?,
-        reads: start_threads(READER_COUNT, config)?,
-        writes: start_threads(1, config)?,
+        reads: start_threads(READER_COUNT, config, own_addresses)?,
+        writes: start_threads(1, config, own_addresses)?,
     });
     let connections = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     runtime.spawn(async move {

@@ -20,6 +20,7 @@ test_on_each_database!(
     credit_limit_counts_the_payments_beyond_the_first_lookahead,
     bulk_registration_resumes_and_does_not_hold_new_checkpoints,
     only_set_role_changes_the_role_of_a_descriptor,
+    listed_own_address_stays_so_when_its_descriptor_changes_its_role,
     lost_rows_of_derived_addresses_are_registered_again,
     unused_descriptor_needs_no_backfill,
 );
@@ -210,6 +211,27 @@ fn only_set_role_changes_the_role_of_a_descriptor(database: TestDatabase) {
     assert_eq!(run_wallet(&setup, &database, 2, 5), [0; 0]);
     assert_eq!(database.read_transfers("pawl_invalid_credits"), []);
     assert_eq!(database.read_transfers("pawl_held_transfers").len(), 1);
+}
+
+/// Index 1 is listed before it is derived, 2 while its descriptor has the role `deposit`, and 3 while that is `own`.
+fn listed_own_address_stays_so_when_its_descriptor_changes_its_role(database: TestDatabase) {
+    let setup = create_deposits(&[&[], &[0, 1, 2, 3]]);
+    let run_with_list = |descriptors: &[WalletDescriptor], last_index, height| {
+        write_addresses(&setup.own_address_file, (1..=last_index).map(|it| derive_address(0, it)));
+        run_config(ServiceConfig {
+            descriptors: descriptors.into(),
+            ..setup.create_config(&database, height)
+        })
+        .unwrap()
+    };
+    let (wallet, mut own_wallet) = (create_wallet(5), create_wallet(5));
+    own_wallet[0].role = Role::Own;
+    run_with_list(&[], 1, 1);
+    run_with_list(&wallet, 2, 1);
+    open_operator(&database).set_descriptor_roles(&own_wallet).unwrap();
+    run_with_list(&own_wallet, 3, 1);
+    open_operator(&database).set_descriptor_roles(&wallet).unwrap();
+    assert_eq!(run_with_list(&wallet, 3, 2), [0]);
 }
 
 fn lost_rows_of_derived_addresses_are_registered_again(database: TestDatabase) {

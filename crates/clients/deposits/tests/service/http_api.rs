@@ -101,8 +101,9 @@ impl Service {
     }
 
     pub fn wait_for_credits(&self, count: usize) {
-        wait_until(|| {
-            self.get_json("/v1/credits?limit=1000")["credits"].as_array().unwrap().len() == count
+        wait_until(|| match self.send_request("GET", "/v1/credits?limit=1000", "") {
+            (503, _) => false,
+            (_, page) => page["credits"].as_array().unwrap().len() == count,
         });
     }
 
@@ -182,6 +183,17 @@ fn addresses_credits_and_held_transfers_are_served(database: TestDatabase) {
     assert_eq!(
         (&credits[0]["id"], &credits[1]["label"]),
         (&resolution["credit_id"], &"customer 7".into())
+    );
+    let late_label = json!({"role": "deposit", "from": "900", "addresses": [{"address": address, "label": "late"}]});
+    assert_eq!(service.post_json("/v1/addresses", late_label).0, 200);
+    assert_eq!(service.get_json("/v1/credits")["credits"][0]["label"], "late");
+    let future =
+        json!({"role": "deposit", "from": "900", "addresses": [{"address": Address([8; 32])}]});
+    let from = service.post_json("/v1/addresses", future).1["from"].take();
+    assert!(from.as_str().unwrap().ends_with(":900"), "{from}");
+    assert_eq!(
+        service.get_json(&format!("/v1/addresses?address={}", Address([8; 32])))["from"],
+        from
     );
     set_role(&database, 7, Role::Own);
     let page = service.get_json(&format!("/v1/credits?after_id={}", credits[0]["id"]));

@@ -19,6 +19,7 @@ test_on_each_database!(
     webhook_retries_pages_in_order_across_a_restart_and_replays,
     stalled_receiver_delays_no_credit_and_another_instance_takes_over,
     two_instances_deliver_each_credit_once,
+    credit_of_an_own_address_is_omitted_from_the_start_and_delivered_after_a_correction,
     credits_that_a_restore_has_lost_are_delivered_again,
 );
 
@@ -185,6 +186,29 @@ fn two_instances_deliver_each_credit_once(database: TestDatabase) {
     }
     services.into_iter().for_each(|it| drop(it.wait_for_exit().unwrap()));
     assert!(receiver.deliveries.try_recv().is_err());
+}
+
+/// The registration of so many own addresses takes longer than the webhook's start.
+fn credit_of_an_own_address_is_omitted_from_the_start_and_delivered_after_a_correction(
+    database: TestDatabase,
+) {
+    let (setup, receiver) = (create_deposits(&[&[0, 1, 2], &[]]), Receiver::start());
+    setup.node.set_final_height(1);
+    run_with(create_config(&setup, &database, 1, 300), |_| {}).unwrap();
+    let others = (0..10_000).map(|it| Address(pawl_certificate::hash_value("own", &it).0));
+    write_addresses(&setup.own_address_file, others.chain([derive_address(0, 1)]));
+    let own_address_file = Some(setup.own_address_file.path().into());
+    let service = Service::start(ServiceConfig {
+        own_address_file,
+        ..receiver.create_config(&setup, &database, 2, 600)
+    });
+    service.wait_for_credits(2);
+    assert_eq!(receiver.answer_delivery(200), [0, 2]);
+    wait_until(|| database.query_rows("SELECT claim FROM pawl_webhooks") == [[""]]);
+    open_operator(&database).set_role((derive_address(0, 1), None), Role::Deposit).unwrap();
+    assert_eq!(receiver.answer_delivery(200), [1, 2]);
+    setup.node.set_final_height(2);
+    service.wait_for_exit().unwrap();
 }
 
 /// The restore leaves `pawl_webhooks` ahead of the credits, which is the harder case.

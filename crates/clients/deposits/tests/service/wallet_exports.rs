@@ -139,6 +139,7 @@ fn each_exported_file_names_its_change() {
             {"desc": change, "active": true, "internal": true, "range": [0, 999], "next": 0},
         ]}),
         json!([{"desc": receiving, "range": 100, "timestamp": "now"}, {"desc": change, "internal": true}]),
+        json!({"result": {"descriptors": [{"desc": receiving}, {"desc": change}]}, "error": null}),
         json!({"receive": [receiving], "internal": [change]}),
         json!({"label": "w", "descriptor": format!("wpkh({key}/<0;1>/*)")}),
     ];
