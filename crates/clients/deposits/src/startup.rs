@@ -38,7 +38,7 @@ struct Startup<'a> {
     proven_cursors: HashMap<u64, StreamCursor>,
 }
 
-/// Returns the committed state, and whether a recovery history has added chains to it.
+/// Returns the committed state, and whether the credits of a recovery history should precede the next checkpoint.
 pub(crate) fn initialize_database(
     config: &ServiceConfig,
     store: &mut Store,
@@ -201,7 +201,8 @@ impl Startup<'_> {
         Ok((state, has_new_chains))
     }
 
-    /// Moves `state` to the chain of the record. Returns whether a recovery history has added chains to it.
+    /// Moves `state` to the chain of the record. Returns whether a recovery history has added chains to it, or
+    /// precedes a chain that the cursor has yet to enter.
     fn follow_chain(&self, store: &mut Store, state: &mut State) -> Result<bool> {
         let (config, chain_count) = (self.config, state.halted_chains.len());
         let (stored, trusted) = (state.cursor.chain_id, config.initial_cursor.chain_id);
@@ -224,7 +225,8 @@ impl Startup<'_> {
         }
         let Some((recovery, history)) = recovery else { return Ok(false) };
         add_earlier_chains(recovery, history, state)?;
-        Ok(state.halted_chains.len() > chain_count)
+        // An earlier start may have moved the cursor, and then failed at a corrupt line of the history.
+        Ok(state.halted_chains.len() > chain_count || state.cursor.checkpoint_height == 0)
     }
 
     /// A changed value replaces the start of an unused database, and can only lower that of a used one.

@@ -65,7 +65,7 @@ struct Worker {
     newest_credit_id: watch::Sender<i64>,
     live: LiveStream,
     backfill: Backfill,
-    /// Whether this start has added halted chains, whose credits should precede those of the current chain.
+    /// Whether the credits of halted chains should precede the next ones of the current chain.
     should_await_history: bool,
     stock_node: StockNodeMonitor,
     /// Whether the credit limit has held a checkpoint in the last pass.
