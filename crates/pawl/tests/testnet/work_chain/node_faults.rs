@@ -351,7 +351,8 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
     let paths = paths.chain([root.join("crates/node/rpc/src/bitcoin_transactions.rs")]);
     let sources = String::from_iter(
         paths
-            .filter(|it| !it.ends_with("rpc_methods.rs"))
+            // Only `pawl profile check` runs the second file, and docs/profiles.md lists its calls.
+            .filter(|it| !it.ends_with("rpc_methods.rs") && !it.ends_with("profile_check.rs"))
             .map(|it| fs::read_to_string(it).unwrap()),
     );
     let is_method = |word: &&str| {
