@@ -192,7 +192,7 @@ async fn every_method_matches_the_openrpc_document() {
     for _ in 1..crate::node::TERM_LENGTH {
         node.finalize_transactions(&[]);
     }
-    node.mine_block(&[node.create_transfer(2, 1)]);
+    let block_hash = node.mine_block(&[node.create_transfer(2, 1)]);
     let client = WsClientBuilder::new().build(format!("ws://{}", node.address)).await.unwrap();
     let document: Value = client.request("rpc.discover", rpc_params![]).await.unwrap();
     let assert_valid = |descriptor: &Value, value: &Value| {
@@ -212,11 +212,12 @@ async fn every_method_matches_the_openrpc_document() {
         "limit": 5, "public_key": get_signing_key().get_public_key(), "term": 0, "wait_ms": 0,
         "transaction": encode_transfer(&node, 3), "transaction_hash": transfers[1].get_hash(),
         "transactions": [encode_transfer(&node, 4)], "trusted_term": 1, "min_height": 1,
-        "end_index": 1, "page_index": 0,
+        "end_index": 1, "page_index": 0, "block_hash": block_hash,
+        "transaction_hashes": [node.create_transfer(3, 1).get_hash()],
     });
     let reference = include_str!("../../../../../docs/rpc.md");
     let methods = document["methods"].as_array().unwrap();
-    assert_eq!(methods.len(), 29);
+    assert_eq!(methods.len(), 33);
     for method in methods {
         let name = method["name"].as_str().unwrap();
         assert!(reference.contains(&format!("`{name}`")), "docs/rpc.md lacks {name}");
@@ -260,6 +261,12 @@ async fn extreme_numbers_get_an_answer() {
         create_call("pawl_getStakeTable", json!({ "term": u64::MAX })),
         create_call("pawl_getReceipts", json!({ "height": 1, "index": u32::MAX })),
         create_call("pawl_getDeposits", json!({ "cursor": cursor })),
+        create_call("pawl_getUnfinalizedBlocks", json!({ "height": u64::MAX })),
+        create_call("pawl_getPendingHashes", json!({ "index": u32::MAX })),
+        create_call(
+            "pawl_getMinedTransfers",
+            json!({ "block_hash": node.mine_block(&[]), "index": u32::MAX }),
+        ),
         create_call("pawl_getCommittee", json!({ "height": u64::MAX })),
     ];
     for method in ["pawl_getHeaders", "pawl_getDag", "pawl_getCertificates", "pawl_getCheckpoints"]
