@@ -390,7 +390,7 @@ pub async fn read_history(
             );
             ensure!(
                 joint.fee.is_none() || transaction.fee.is_none(),
-                "two of the wallets have paid transaction {hash}; reconcile each by itself"
+                "two of the wallets have paid transaction {hash}; name only one of them, and reconcile the other by itself"
             );
             joint.fee = joint.fee.or(transaction.fee);
             joint.received.extend(transaction.received);
