@@ -51,7 +51,7 @@ define_error_codes! {
     InvalidTransaction = 1010,
     /// The transaction can never take effect, because another final one has its nonce or spends its input.
     InapplicableTransaction = 1011,
-    /// The node is overloaded. Send the transaction again after `data.retry_after_ms`.
+    /// The node is overloaded. Repeat the call after `data.retry_after_ms`.
     MempoolFull = 1012,
     /// The node has not stored the transaction, for a reason that can change, such as a pending one
     /// with its nonce or a low balance. It may still take effect through another node, or later.
@@ -99,7 +99,7 @@ impl RpcError {
         Self::new(ErrorCode::InvalidParams, format!("invalid parameter `{field}`: {reason}"))
     }
 
-    /// Returns the refusal of a transaction by an overloaded node.
+    /// Returns the refusal by an overloaded node.
     pub fn for_overload(message: impl Into<String>, retry_delay: Duration) -> Self {
         let retry_after_ms = Some(retry_delay.as_millis() as u64);
         let data = Some(ErrorData { retry_after_ms, ..ErrorData::default() });

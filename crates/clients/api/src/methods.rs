@@ -106,7 +106,7 @@ define_methods! {
         pub include_committee: Option<bool>,
         /// How long to wait for `height` to become final; 0 by default.
         pub wait_ms: Option<u64>,
-    } -> CheckpointPage | BehindCursor | Pruned;
+    } -> CheckpointPage | BehindCursor | Pruned | MempoolFull;
 
     /// Returns one page of a final checkpoint's receipts.
     "pawl_getReceipts" GetReceipts {
@@ -143,7 +143,10 @@ define_methods! {
         /// The recipients to return. All by default.
         pub addresses: Option<Vec<AddressText>>,
         pub limit: Option<usize>,
-    } -> DepositPage | BehindCursor | ScanIncomplete | Pruned | MissingRecoveryHistory;
+        /// How long to wait for a deposit before an empty page is returned; 0 by default.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub wait_ms: Option<u64>,
+    } -> DepositPage | BehindCursor | ScanIncomplete | Pruned | MissingRecoveryHistory | MempoolFull;
 
     /// Returns the newest final transfers to an address, for display. Credit from `pawl_getDeposits`.
     "pawl_findDeposits" FindDeposits {
@@ -230,13 +233,16 @@ define_methods! {
         pub cursor: Option<Cursor>,
         /// The recipients to return. All by default.
         pub addresses: Option<Vec<AddressText>>,
-    } -> DepositPage | BehindCursor | Pruned | MissingRecoveryHistory;
+        /// After this long without a deposit, an empty page advances the cursor. Never by default.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        pub wait_ms: Option<u64>,
+    } -> DepositPage | BehindCursor | Pruned | MissingRecoveryHistory | MempoolFull;
 
     /// Sends every certificate from a height, one per notification.
     "pawl_subscribeCertificates" SubscribeCertificates {
         /// The first checkpoint height to send. The next one by default.
         pub height: Option<u64>,
-    } -> Certificate | Pruned;
+    } -> Certificate | Pruned | MempoolFull;
 }
 
 impl Subscription for SubscribeDeposits {

@@ -41,6 +41,6 @@ fn dense_response_takes_less_than_eight_times_its_size() {
         r#""id":0,"result":{"unknown":@}"#,
     );
     check_memory(GetCertificate { height: None }, r#""id":0,"result":{"signers":@}"#);
-    let parameters = GetDeposits { cursor: None, addresses: None, limit: None };
+    let parameters = GetDeposits { cursor: None, addresses: None, limit: None, wait_ms: None };
     check_memory(parameters, r#""id":0,"result":{"deposits":[{"unknown":@}]}"#);
 }

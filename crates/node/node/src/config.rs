@@ -3,6 +3,7 @@
 use std::{
     env,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::NonZeroU32,
     path::{self, Component, Path, PathBuf},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
@@ -184,6 +185,9 @@ pub struct RpcConfig {
     pub allowed_hosts: Vec<AllowedHost>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allowed_origins: Vec<AllowedOrigin>,
+    /// By default as many as the limit on open files allows, up to the server's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_connections: Option<NonZeroU32>,
 }
 
 impl Default for RpcConfig {
@@ -192,6 +196,7 @@ impl Default for RpcConfig {
             listen_address: DEFAULT_RPC_ADDRESS,
             allowed_hosts: Vec::new(),
             allowed_origins: Vec::new(),
+            max_connections: None,
         }
     }
 }

@@ -186,7 +186,8 @@ impl OpenedNode {
         if let Some(expected) = config.chain_id {
             require_chain_id(chain_id, expected)?;
         }
-        let socket_limits = SocketLimits::reserve_descriptors(config.mining.is_some())?;
+        let socket_limits =
+            SocketLimits::reserve_descriptors(config.rpc.as_ref(), config.mining.is_some())?;
         let (resolver, bootstrap_addresses) =
             BootstrapResolver::start(&config.network.bootstrap_addresses).await;
         let (mut seed, mut signer, mut remote_guard) = (rand::random(), None, None);
@@ -261,15 +262,21 @@ impl OpenedNode {
         &self,
         start_server: impl AsyncFnOnce(&pawl_rpc::RpcConfig, Arc<dyn Store>) -> io::Result<RpcServer<E>>,
     ) -> Result<Option<RpcServer<E>>> {
-        let Some(RpcConfig { listen_address, allowed_hosts, allowed_origins }) =
+        let Some(RpcConfig { listen_address, allowed_hosts, allowed_origins, .. }) =
             self.config.rpc.clone()
         else {
             return Ok(None);
         };
         let defaults = pawl_rpc::RpcConfig::new(listen_address);
-        let max_connections = self.socket_limits.connection_count as u32;
-        let config =
-            pawl_rpc::RpcConfig { allowed_hosts, allowed_origins, max_connections, ..defaults };
+        let max_connections = self.socket_limits.reader_count as u32;
+        let reserved_connections = self.socket_limits.connection_count as u32;
+        let config = pawl_rpc::RpcConfig {
+            allowed_hosts,
+            allowed_origins,
+            max_connections,
+            reserved_connections,
+            ..defaults
+        };
         let server = start_server(&config, self.resources.store.clone()).await.map(Some);
         server.with_context(|| format!("cannot listen on rpc.listen_address {listen_address}"))
     }

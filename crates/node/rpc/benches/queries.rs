@@ -94,6 +94,7 @@ async fn main() {
             cursor: select_cursor(number).await,
             addresses: addresses.clone(),
             limit: None,
+            wait_ms: None,
         };
         report_latency(node, detail, create).await;
     }
@@ -105,6 +106,7 @@ async fn main() {
             cursor: None,
             addresses: Some(vec![Address([255; 32]).into()]),
             limit: None,
+            wait_ms: None,
         })
         .await;
     println!(

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
     ServedEngine,
+    feed::SharedFeeds,
     read_queue::{Read, ReadContext},
     submission::{Submission, SubmissionResults, Submitter},
     transport::{Caller, Scheduler},
@@ -58,6 +59,7 @@ pub(crate) struct EngineClient {
     views: ViewSource,
     lookup_scheduler: Scheduler,
     submitter: Submitter,
+    pub feeds: SharedFeeds,
 }
 
 impl EngineClient {
@@ -66,11 +68,55 @@ impl EngineClient {
         let views = ViewSource::start(channels.clone(), store);
         let submitter = Submitter::start(channels.submissions.clone());
         let lookup_scheduler = Scheduler::new(MAX_QUEUED_LOOKUPS);
-        Arc::new(Self { channels, views, lookup_scheduler, submitter })
+        Arc::new(Self {
+            channels,
+            views,
+            lookup_scheduler,
+            submitter,
+            feeds: SharedFeeds::default(),
+        })
     }
 
     pub fn create_handle(self: &Arc<Self>, caller: Caller) -> EngineHandle {
         EngineHandle { client: self.clone(), caller }
+    }
+
+    async fn get_new_trusted_view(&self) -> Result<Arc<NodeView>, RpcError> {
+        let view = self.views.get_new_view().await?;
+        require_trusted_history(view.is_trusted, &view.status).map(|()| view)
+    }
+
+    /// Returns a view with every checkpoint that the node has reported. It may be older than this
+    /// call, so it supports no answer that something is absent. Refused by rule C13.
+    pub async fn get_recent_view(&self) -> Result<Arc<NodeView>, RpcError> {
+        match self.views.find_kept_view() {
+            Some((view, true)) => Ok(view),
+            _ => self.get_new_trusted_view().await,
+        }
+    }
+
+    /// Passes a store error to the event loop, which stops the node.
+    pub async fn convert_result<T>(&self, result: QueryResult<T>) -> Result<T, RpcError> {
+        match result {
+            Ok(value) => Ok(value),
+            Err(QueryError::Refused(error)) => Err(error),
+            Err(QueryError::Store(error)) => {
+                drop(
+                    self.channels
+                        .views
+                        .send(Box::new(|context| context.fatal_error = Some(error)))
+                        .await,
+                );
+                Err(create_shutdown_error())
+            }
+        }
+    }
+
+    /// Returns a receiver that reports the changes of finality from now on.
+    pub fn watch_finality(&self) -> watch::Receiver<()> {
+        let mut receiver = self.channels.finality_changes.clone();
+        receiver.mark_unchanged();
+        receiver
     }
 }
 
@@ -99,13 +145,23 @@ pub(crate) async fn run_read<T: Send + 'static>(
 
 /// The engine, for one call. Every method charges its time to that call's client.
 pub(crate) struct EngineHandle {
-    client: Arc<EngineClient>,
+    pub client: Arc<EngineClient>,
     pub caller: Caller,
 }
 
 impl EngineHandle {
     pub async fn get_view(&self) -> Result<Arc<NodeView>, RpcError> {
         self.client.views.get_new_view().await
+    }
+
+    /// Returns [`EngineClient::get_recent_view`] in the caller's turn, for short work on this thread.
+    pub async fn get_recent_view(&self) -> Result<Arc<NodeView>, RpcError> {
+        self.caller.wait_for_turn(self.client.get_recent_view()).await
+    }
+
+    /// As [`Self::get_recent_view`], with a view that is created after this call.
+    pub async fn get_new_trusted_view(&self) -> Result<Arc<NodeView>, RpcError> {
+        self.caller.wait_for_turn(self.client.get_new_trusted_view()).await
     }
 
     pub async fn get_status(&self) -> Result<Status, RpcError> {
@@ -156,7 +212,7 @@ impl EngineHandle {
         &self,
         query: impl FnOnce() -> QueryResult<T> + Send + 'static,
     ) -> Result<T, RpcError> {
-        self.convert_result(self.caller.run_job(query).await).await
+        self.client.convert_result(self.caller.run_job(query).await).await
     }
 
     /// [`Self::inspect_engine`] for the built-in chain's mempool and latest state.
@@ -183,7 +239,7 @@ impl EngineHandle {
             let engine = (engine as &dyn Any).downcast_ref();
             answer(engine.expect("a server registers the methods of its own engine"), status)
         };
-        self.convert_result(self.run_charged_read(kind, read).await?).await
+        self.client.convert_result(self.run_charged_read(kind, read).await?).await
     }
 
     pub async fn render_metrics(&self) -> Result<String, RpcError> {
@@ -208,24 +264,6 @@ impl EngineHandle {
         Ok(result)
     }
 
-    /// Passes a store error to the event loop, which stops the node.
-    async fn convert_result<T>(&self, result: QueryResult<T>) -> Result<T, RpcError> {
-        match result {
-            Ok(value) => Ok(value),
-            Err(QueryError::Refused(error)) => Err(error),
-            Err(QueryError::Store(error)) => {
-                drop(
-                    self.client
-                        .channels
-                        .views
-                        .send(Box::new(|context| context.fatal_error = Some(error)))
-                        .await,
-                );
-                Err(create_shutdown_error())
-            }
-        }
-    }
-
     pub async fn submit_transactions(
         &self,
         transactions: Vec<Transaction>,
@@ -233,10 +271,7 @@ impl EngineHandle {
         self.client.submitter.submit_transactions(&self.caller, transactions).await
     }
 
-    /// Returns a receiver that reports the changes of finality from now on.
     pub fn watch_finality(&self) -> watch::Receiver<()> {
-        let mut receiver = self.client.channels.finality_changes.clone();
-        receiver.mark_unchanged();
-        receiver
+        self.client.watch_finality()
     }
 }

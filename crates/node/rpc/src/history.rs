@@ -29,7 +29,7 @@ pub(crate) fn resolve_limit(limit: Option<usize>, maximum: usize) -> Result<usiz
     }
 }
 
-fn require_final_height(status: &Status, height: u64) -> QueryResult<()> {
+pub(crate) fn require_final_height(status: &Status, height: u64) -> QueryResult<()> {
     let newest = status.checkpoint_height;
     if height == 0 {
         let reason = "expected at least 1; checkpoint 0 is genesis and has no certificate";

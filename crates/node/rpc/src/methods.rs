@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use futures::Stream;
+use futures::TryFutureExt;
 use pawl_api::{RpcError, SendOutcome, SentTransaction, limits::MAX_SENT_TRANSACTIONS, methods::*};
 use pawl_chain::Transaction;
 use pawl_engine::Queries;
@@ -22,7 +22,7 @@ use crate::{
     proofs, recovered_history,
     refusals::submit_transactions,
     search,
-    transport::Registry,
+    transport::{Answer, Feed, Registry},
     view::NodeView,
 };
 
@@ -60,21 +60,23 @@ pub(crate) fn create_registry(
     builder.add_method(|handle, _: GetStatus| async move { handle.get_status().await });
     builder.add_read(history::get_certificate);
     builder.add_read(history::get_certificates);
-    builder.add_method(feed::get_checkpoints);
+    builder.add_encoded_method(feed::get_checkpoints);
     builder.add_method(history::get_receipts);
     builder.add_read(history::get_committee);
     builder.add_read(history::get_stake_table);
     builder.add_method(history::get_conflict);
     builder.add_read(recovered_history::get_recovery);
     builder.add_read(chain_id_preimage::get_chain_id_preimage);
-    builder.add_method(move |handle, parameters| feed::get_deposits(handle, parameters, format));
+    builder.add_encoded_method(move |handle, parameters| {
+        feed::get_deposits(handle, parameters, format)
+    });
     builder.add_method(move |handle: EngineHandle, parameters| async move {
         handle.read_view(move |view| search::find_deposits(view, parameters, format)).await
     });
     builder.add_read(proofs::get_history_proof);
     register_chain_methods(&mut builder);
-    builder.add_subscription(move |handle, it| feed::stream_deposits(handle, it, format));
-    builder.add_subscription(feed::stream_certificates);
+    builder.add_subscription(move |handle, it| feed::open_deposit_feed(handle, it, format));
+    builder.add_subscription(feed::open_certificate_feed);
     let RegistryBuilder { mut registry, descriptions, .. } = builder;
     // Concurrent sends share one sync.
     registry.concurrent_method = SendTransaction::NAME;
@@ -89,7 +91,7 @@ pub(crate) fn create_registry(
     registry.add_method("rpc.discover", &[], move |_, _: IgnoredAny| {
         let render_document =
             || to_raw_value(&create_document(&descriptions)).expect("a Value is valid JSON").into();
-        std::future::ready(Ok(document.get_or_init(render_document).clone()))
+        std::future::ready(Ok(Answer::Value(document.get_or_init(render_document).clone())))
     });
     registry
 }
@@ -123,6 +125,17 @@ impl RegistryBuilder<'_> {
         &mut self,
         answer: impl Fn(EngineHandle, M) -> F + Clone + Send + Sync + 'static,
     ) {
+        self.add_encoded_method(move |handle, it| answer(handle, it).map_ok(Answer::Value));
+    }
+
+    /// Adds a method that may return its result as JSON.
+    fn add_encoded_method<M, F>(
+        &mut self,
+        answer: impl Fn(EngineHandle, M) -> F + Clone + Send + Sync + 'static,
+    ) where
+        M: Method,
+        F: Future<Output = Result<Answer<M::Output>, RpcError>> + Send,
+    {
         let client = self.client.clone();
         self.descriptions.push(describe_method::<M>);
         self.registry.add_method(M::NAME, M::PARAMETER_NAMES, move |caller, parameters| {
@@ -132,16 +145,16 @@ impl RegistryBuilder<'_> {
 
     fn add_subscription<M, S, F>(
         &mut self,
-        open_stream: impl Fn(EngineHandle, M) -> F + Copy + Send + Sync + 'static,
+        open_feed: impl Fn(EngineHandle, M) -> F + Copy + Send + Sync + 'static,
     ) where
         M: Subscription,
-        S: Stream<Item = Result<M::Output, RpcError>> + Send + 'static,
+        S: Feed<Item = M::Output>,
         F: Future<Output = Result<S, RpcError>> + Send,
     {
         let client = self.client.clone();
         self.descriptions.push(describe_subscription::<M>);
         self.registry.add_subscription(move |caller, parameters| {
-            open_stream(client.create_handle(caller), parameters)
+            open_feed(client.create_handle(caller), parameters)
         });
     }
 }

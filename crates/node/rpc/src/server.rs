@@ -6,7 +6,7 @@ use futures::FutureExt;
 use pawl_api::Status;
 use pawl_engine::{Engine, EngineError, Event};
 use pawl_store::Store;
-use tokio::{net::TcpListener, sync::watch};
+use tokio::sync::watch;
 use tokio_util::sync::DropGuard;
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     read_queue::{ReadContext, ReadQueue},
     routes::serve_path,
     submission::SubmissionQueue,
-    transport::{Application, start_listener},
+    transport::{Application, bind_listener, start_listener},
 };
 
 /// A listening server. It has no thread before its first connection, and no timer while it is
@@ -49,7 +49,7 @@ impl<E: ServedEngine> RpcServer<E> {
         format: AddressFormat,
         register_chain_methods: impl FnOnce(&mut RegistryBuilder) + Clone + Send + 'static,
     ) -> io::Result<Self> {
-        let listener = TcpListener::bind(config.listen_address).await?;
+        let listener = bind_listener(config.listen_address)?;
         let local_address = listener.local_addr()?;
         let (view_sender, views) = ReadQueue::new(1);
         let (lookup_sender, lookups) = ReadQueue::new(MAX_QUEUED_LOOKUPS as usize);

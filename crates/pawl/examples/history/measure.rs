@@ -120,7 +120,7 @@ async fn measure_queries(client: &Client, status: &Status) -> Result<()> {
         let receipt_count = checkpoint.checkpoint.receipt_count;
         let cursor =
             Some(Cursor::new(&status.chain_id, height, &checkpoint.checkpoint_hash, receipt_count));
-        let call = GetDeposits { cursor, addresses: None, limit: Some(100) };
+        let call = GetDeposits { cursor, addresses: None, limit: Some(100), wait_ms: None };
         let page = time_call(client, &mut feed_times, call).await?;
         hashes.extend(page.deposits.last().map(|deposit| deposit.receipt.transaction_hash));
     }

@@ -198,7 +198,7 @@ async fn every_deposit_is_credited_once_after_half_of_the_signers_are_destroyed(
     network.credit_deposits(0, "--database a.sqlite").await.unwrap();
     let credited_amount = network.sum_credits("a.sqlite");
     let page = network.clients[0]
-        .call(GetDeposits { cursor: None, addresses: None, limit: Some(3) })
+        .call(GetDeposits { cursor: None, addresses: None, limit: Some(3), wait_ms: None })
         .await
         .unwrap();
     network.run_load(0, 1).await;
@@ -282,7 +282,7 @@ async fn every_deposit_is_credited_once_after_half_of_the_signers_are_destroyed(
     }
     let (mut cursor, mut deposit_count) = (Some(page.next_cursor), page.deposits.len() as u64);
     while let page = network.clients[0]
-        .call(GetDeposits { cursor, addresses: None, limit: Some(7) })
+        .call(GetDeposits { cursor, addresses: None, limit: Some(7), wait_ms: None })
         .await
         .unwrap()
         && !page.deposits.is_empty()

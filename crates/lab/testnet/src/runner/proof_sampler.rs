@@ -41,7 +41,12 @@ async fn check_proof(
                     proof.index,
                 );
                 let start = Instant::now();
-                let parameters = GetDeposits { cursor: Some(cursor), addresses: None, limit: None };
+                let parameters = GetDeposits {
+                    cursor: Some(cursor),
+                    addresses: None,
+                    limit: None,
+                    wait_ms: None,
+                };
                 // A fault can stop the node between the two calls.
                 let Ok(page) = client.call(parameters).await else {
                     ensure!(start <= deadline, "no node has served its page");

@@ -4,21 +4,28 @@ use std::{
     future::poll_fn,
     io::Cursor,
     pin::pin,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
+    time::Duration,
 };
 
+use pawl_api::RpcError;
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
 use super::{
+    Answer,
     budget::{ChargedBuffer, Reservation},
     listener::ServerState,
     scheduler::{ClientId, FlowId, Permit},
+    share_table::Slot,
 };
 
 /// JSON up to this size is parsed and serialized on the connections' thread, in about the time
 /// that waking a worker would take.
 pub(super) const MAX_INLINE_BYTES: usize = 4096;
+
+/// The delay that a refusal at a limit advises.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
     pub server: Arc<ServerState>,
@@ -26,9 +33,20 @@ pub(super) struct Connection {
     pub client: ClientId,
     /// Closes the connection.
     pub cancellation: CancellationToken,
+    /// Its entry among all connections.
+    pub slot: Slot,
+    /// Its entry among the readers, from its upgrade or its first long poll on.
+    pub reader_slot: OnceLock<Slot>,
 }
 
 impl Connection {
+    /// Returns whether the connection is a reader, which it becomes if there is room.
+    pub fn admit_reader(&self) -> bool {
+        let add_entry = || self.server.readers.add_entry(self.client, 1, &self.cancellation);
+        self.reader_slot.get().is_some()
+            || add_entry().is_some_and(|it| self.reader_slot.set(it).is_ok())
+    }
+
     pub fn create_request_reservation(&self) -> Reservation {
         self.server.request_budget.create_reservation(self.id, &self.cancellation)
     }
@@ -50,6 +68,32 @@ impl Caller {
     pub(super) fn new(connection: &Arc<Connection>, method: &str) -> Self {
         let flow = FlowId::new(connection.client, method, connection.id);
         Self { flow, connection: connection.clone(), retained_permit: Arc::default() }
+    }
+
+    /// Must precede the wait of a long poll.
+    pub fn admit_reader(&self) -> Result<(), RpcError> {
+        let message = "the node is at rpc.max_connections for WebSockets and long polls";
+        self.connection
+            .admit_reader()
+            .then_some(())
+            .ok_or_else(|| RpcError::for_overload(message, RETRY_DELAY))
+    }
+
+    pub(super) fn reserve_subscription_bytes(&self, byte_count: usize) -> Result<Slot, RpcError> {
+        let Connection { server, client, cancellation, .. } = &*self.connection;
+        let message = "the parameters of the open subscriptions are at the node's limit";
+        let slot = server.subscription_bytes.add_entry(*client, byte_count, cancellation);
+        slot.ok_or_else(|| RpcError::for_overload(message, RETRY_DELAY))
+    }
+
+    /// Returns `result` once it is the caller's turn. Its work on this thread, until it next waits or
+    /// its answer is encoded, is then charged like a job.
+    pub async fn wait_for_turn<T>(&self, result: impl Future<Output = T>) -> T {
+        self.replace_permit(None);
+        let result = result.await;
+        let permit = self.connection.server.workers.acquire_permit(self.flow, 1).await;
+        self.replace_permit(Some(permit));
+        result
     }
 
     /// Runs `job` on a worker thread, and charges its duration to the caller.
@@ -89,6 +133,27 @@ impl Caller {
             poll
         })
         .await
+    }
+
+    /// Encodes the message that `create_message` builds, in which `None` stands for an encoded answer.
+    pub(super) async fn encode_answer<T, M: Serialize + Send + 'static>(
+        &self,
+        answer: Result<Answer<T>, RpcError>,
+        create_message: impl FnOnce(Result<Option<T>, RpcError>) -> M,
+    ) -> ChargedBuffer {
+        let result = match answer {
+            Ok(Answer::Encoded(text)) => {
+                let text = text.insert_into_message(&create_message(Ok(None)));
+                self.replace_permit(None);
+                return ChargedBuffer::from_text(
+                    text,
+                    self.connection.create_response_reservation(),
+                );
+            }
+            Ok(Answer::Value(value)) => Ok(Some(value)),
+            Err(error) => Err(error),
+        };
+        self.serialize_message(create_message(result)).await
     }
 
     pub(super) async fn serialize_message(

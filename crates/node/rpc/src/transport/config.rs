@@ -11,8 +11,12 @@ pub struct RpcConfig {
     pub allowed_hosts: Vec<AllowedHost>,
     /// Accepted in `Origin`, beside the origin that `Host` names.
     pub allowed_origins: Vec<AllowedOrigin>,
-    /// Upper bound on HTTP connections, and separately on WebSocket connections.
+    /// Upper bound on the readers: WebSocket connections, and HTTP connections with long polls.
     pub max_connections: u32,
+    /// Further connections, which readers cannot take.
+    pub reserved_connections: u32,
+    /// Upper bound on the parameters of all open subscriptions together.
+    pub max_subscription_bytes: usize,
     /// Upper bound on the incomplete and running requests of all connections together.
     pub max_request_bytes: usize,
     /// Upper bound on the unsent responses of all connections together.
@@ -22,12 +26,16 @@ pub struct RpcConfig {
 }
 
 impl RpcConfig {
+    pub const DEFAULT_MAX_CONNECTIONS: u32 = 16_384;
+
     pub fn new(listen_address: SocketAddr) -> Self {
         Self {
             listen_address,
             allowed_hosts: Vec::new(),
             allowed_origins: Vec::new(),
-            max_connections: 512,
+            max_connections: Self::DEFAULT_MAX_CONNECTIONS,
+            reserved_connections: 512,
+            max_subscription_bytes: 128 << 20,
             max_request_bytes: 48 << 20,
             max_unsent_bytes: 128 << 20,
             request_timeout: Duration::from_secs(30),

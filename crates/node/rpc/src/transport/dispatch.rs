@@ -84,7 +84,7 @@ impl Dispatcher<'_> {
         Some(match (operation, self.subscriptions) {
             (Operation::Call(call), _) => {
                 let (response, id) = (call(caller, id.clone().unwrap_or_default()).await, id?);
-                if response.bytes.len() > MAX_RESPONSE_BYTES as usize {
+                if response.count_bytes() > MAX_RESPONSE_BYTES as usize {
                     return Some(create_error(
                         self.connection,
                         id,
@@ -133,17 +133,18 @@ impl Dispatcher<'_> {
             ChargedBuffer::new(Vec::new(), self.connection.create_response_reservation());
         while let Some((response, id)) = responses.next().await {
             let Some(id) = id else { continue };
-            batch.append_bytes(if batch.bytes.is_empty() { b"[" } else { b"," });
-            match response.filter(|it| batch.bytes.len() + it.bytes.len() <= MAX_BATCH_RESULT_BYTES)
+            batch.append_bytes(if batch.count_bytes() == 0 { b"[" } else { b"," });
+            match response
+                .filter(|it| batch.count_bytes() + it.count_bytes() <= MAX_BATCH_RESULT_BYTES)
             {
-                Some(response) => batch.append_bytes(&response.bytes),
+                Some(response) => response.iter_parts().for_each(|it| batch.append_bytes(it)),
                 None => {
                     is_full.store(true, Ordering::Relaxed);
                     batch.append_bytes(&encode_error(id, ProtocolError::OversizedBatchResponse));
                 }
             }
         }
-        (!batch.bytes.is_empty()).then(|| {
+        (batch.count_bytes() > 0).then(|| {
             batch.append_bytes(b"]");
             batch
         })

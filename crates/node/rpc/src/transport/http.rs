@@ -1,9 +1,14 @@
 //! One HTTP connection.
 
-use std::{convert::Infallible, future::poll_fn, sync::Arc};
+use std::{
+    convert::Infallible,
+    future::poll_fn,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use http::{HeaderValue, Method, StatusCode, header};
-use http_body_util::{BodyExt, Full};
+use http_body_util::BodyExt;
 use hyper::{
     body::{Body, Bytes, Incoming},
     server::conn::http1,
@@ -16,20 +21,22 @@ use tokio::{net::TcpStream, time::timeout};
 
 use super::{
     Caller,
+    body::ResponseBody,
     budget::ChargedBuffer,
     caller::Connection,
-    connection_table::ConnectionSlot,
     dispatch::Dispatcher,
     message::{ProtocolError, RequestId, encode_error},
     websocket::serve_websocket,
 };
 
-/// The read buffer, which must hold a request's headers: 16 MiB for 512 connections.
+/// The read buffer, which must hold a request's headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
+/// At the limit, a connection yields to a new one of its address once it has had no request for this long.
+const IDLE_DELAY: Duration = Duration::from_secs(5);
 const JSON_TYPE: &str = "application/json; charset=utf-8";
 
 type HttpRequest = http::Request<Incoming>;
-pub(crate) type HttpResponse = http::Response<Full<Bytes>>;
+pub(crate) type HttpResponse = http::Response<ResponseBody>;
 
 pub(crate) fn create_response(
     code: StatusCode,
@@ -39,7 +46,7 @@ pub(crate) fn create_response(
     http::Response::builder()
         .status(code)
         .header(header::CONTENT_TYPE, HeaderValue::from_static(content_type))
-        .body(Full::new(body.into()))
+        .body(ResponseBody::new(vec![body.into()]))
         .expect("the status and header are valid")
 }
 
@@ -48,17 +55,19 @@ fn create_refusal(code: StatusCode, reason: impl std::fmt::Display) -> HttpRespo
 }
 
 /// Returns when the connection is closed or upgraded.
-pub(super) async fn serve_http(
-    connection: Arc<Connection>,
-    stream: TcpStream,
-    slot: ConnectionSlot,
-) {
+pub(super) async fn serve_http(connection: Arc<Connection>, stream: TcpStream) {
     let is_loopback =
         stream.local_addr().map_or(true, |address| address.ip().to_canonical().is_loopback());
     let service = service_fn(|request| {
-        slot.record_request();
         let connection = connection.clone();
-        async move { Ok::<_, Infallible>(handle_request(&connection, request, is_loopback).await) }
+        async move {
+            connection.slot.set_idle_time(None);
+            let response = handle_request(&connection, request, is_loopback).await;
+            if connection.reader_slot.get().is_none() {
+                connection.slot.set_idle_time(Some(Instant::now() + IDLE_DELAY));
+            }
+            Ok::<_, Infallible>(response)
+        }
     });
     // With vectored writes, a response's buffer stays charged until it is written, and is not copied.
     let serve_requests = http1::Builder::new()
@@ -127,9 +136,10 @@ async fn handle_post(connection: &Arc<Connection>, body: Incoming) -> HttpRespon
             return create_refusal(StatusCode::REQUEST_TIMEOUT, reason);
         }
     };
-    let ChargedBuffer { bytes, reservation: _reservation } = request;
-    match (Dispatcher { connection, subscriptions: None }).handle_message(bytes).await {
-        Some(response) => create_response(StatusCode::OK, JSON_TYPE, Bytes::from_owner(response)),
+    let ChargedBuffer { text, reservation: _reservation } = request;
+    match (Dispatcher { connection, subscriptions: None }).handle_message(text.bytes).await {
+        Some(response) => create_response(StatusCode::OK, JSON_TYPE, "")
+            .map(|_| ResponseBody::new(response.into_parts())),
         None => create_response(StatusCode::NO_CONTENT, JSON_TYPE, ""),
     }
 }
@@ -140,7 +150,7 @@ async fn read_body(
     mut body: Incoming,
 ) -> hyper::Result<Option<ChargedBuffer>> {
     let mut request = ChargedBuffer::new(Vec::new(), connection.create_request_reservation());
-    while body.size_hint().lower().saturating_add(request.bytes.len() as u64)
+    while body.size_hint().lower().saturating_add(request.count_bytes() as u64)
         <= MAX_REQUEST_BYTES.into()
     {
         poll_fn(|context| request.reservation.poll_capacity(context)).await;
@@ -151,20 +161,18 @@ async fn read_body(
 }
 
 fn upgrade_connection(connection: &Arc<Connection>, request: HttpRequest) -> HttpResponse {
-    let Connection { server, id, client, cancellation } = &**connection;
-    let Some(slot) = server.websockets.add_connection(*id, *client, cancellation) else {
-        return create_refusal(StatusCode::TOO_MANY_REQUESTS, "too many WebSocket connections");
-    };
     let response = match Server::new().receive_request(&request) {
         Ok(response) => response,
         Err(error) => return create_refusal(StatusCode::BAD_REQUEST, error),
     };
+    if !connection.admit_reader() {
+        return create_refusal(StatusCode::TOO_MANY_REQUESTS, "the node is at rpc.max_connections");
+    }
     let (cancellation, connection) = (connection.cancellation.clone(), connection.clone());
     tokio::spawn(cancellation.run_until_cancelled_owned(async move {
         if let Ok(stream) = hyper::upgrade::on(request).await {
             serve_websocket(connection, stream).await;
         }
-        drop(slot);
     }));
-    response.map(|()| Full::default())
+    response.map(|()| ResponseBody::default())
 }

@@ -1,25 +1,36 @@
 //! The thread that accepts and serves connections. It starts with the first connection, and its
 //! worker threads start with their jobs.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{
+    io::{self, Write},
+    net::SocketAddr,
+    sync::{Arc, OnceLock},
+    thread,
+    time::{Duration, Instant},
+};
 
 use futures::future::BoxFuture;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
-    Caller, HttpResponse, Registry, RpcConfig, Scheduler,
-    access::AccessPolicy,
-    budget::MemoryBudget,
-    caller::Connection,
-    connection_table::{ConnectionTable, OverflowPolicy},
-    http::serve_http,
-    scheduler::ClientId,
+    Caller, HttpResponse, Registry, RpcConfig, Scheduler, access::AccessPolicy,
+    budget::MemoryBudget, caller::Connection, http::serve_http, scheduler::ClientId,
+    share_table::ShareTable,
 };
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Workers take at most half of the cores, and at most this many.
 const MAX_WORKER_COUNT: usize = 4;
+/// Connections that are accepted in one turn, which on a busy thread is long.
+const ACCEPT_GROUP_SIZE: u64 = 16;
+/// Lets thousands of clients reconnect at once.
+const LISTEN_BACKLOG: u32 = 4096;
+/// Bounds what the kernel queues for a client that does not read, without limiting what is in flight.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
+const REFUSAL: &[u8] = b"HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\n\
+    content-length: 35\r\n\r\nthe node is at rpc.max_connections\n";
 const IS_REGISTERED: &str = "the socket is registered with the current runtime";
 
 /// What a server serves.
@@ -35,9 +46,20 @@ pub(super) struct ServerState {
     pub access_policy: AccessPolicy,
     pub request_budget: MemoryBudget,
     pub response_budget: MemoryBudget,
-    pub websockets: Arc<ConnectionTable>,
+    pub readers: Arc<ShareTable>,
+    pub subscription_bytes: Arc<ShareTable>,
     pub workers: Scheduler,
     pub request_timeout: Duration,
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit it.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
 }
 
 /// Waits on the current runtime for the first connection. `create_application` then runs on the
@@ -94,12 +116,19 @@ fn spawn_thread(
                 },
                 request_budget: MemoryBudget::new(config.max_request_bytes),
                 response_budget: MemoryBudget::new(config.max_unsent_bytes),
-                websockets: ConnectionTable::new(config.max_connections, OverflowPolicy::Refuse),
+                readers: ShareTable::new(
+                    "WebSockets and long polls",
+                    config.max_connections as usize,
+                ),
+                subscription_bytes: ShareTable::new(
+                    "bytes of subscriptions",
+                    config.max_subscription_bytes,
+                ),
                 workers: Scheduler::new(worker_count as u32),
                 request_timeout: config.request_timeout,
             };
-            accept_connections(listener, first_stream, Arc::new(server), config.max_connections)
-                .await;
+            let limit = config.max_connections as usize + config.reserved_connections as usize;
+            accept_connections(listener, first_stream, Arc::new(server), limit).await;
         }));
     })?;
     Ok(())
@@ -137,10 +166,9 @@ async fn accept_connections(
     listener: TcpListener,
     first_stream: TcpStream,
     server: Arc<ServerState>,
-    limit: u32,
+    limit: usize,
 ) {
-    // Idle connections must not lock out the other clients of a proxy.
-    let connections = ConnectionTable::new(limit, OverflowPolicy::ReplaceOwnConnection);
+    let connections = ShareTable::new("connections", limit);
     let mut first_stream = Some(first_stream);
     for id in 0.. {
         let stream = match first_stream.take() {
@@ -152,11 +180,19 @@ async fn accept_connections(
             continue;
         };
         let (client, cancellation) = (ClientId::new(address.ip()), CancellationToken::new());
-        if let Some(slot) = connections.add_connection(id, client, &cancellation) {
-            let connection = Connection { server: server.clone(), id, client, cancellation };
-            tokio::spawn(serve_http(Arc::new(connection), stream, slot));
+        if let Some(slot) = connections.add_entry(client, 1, &cancellation) {
+            // Connections without a request must not lock out the other clients of a proxy.
+            slot.set_idle_time(Some(Instant::now()));
+            let (server, reader_slot) = (server.clone(), OnceLock::new());
+            let connection = Connection { server, id, client, cancellation, slot, reader_slot };
+            tokio::spawn(serve_http(Arc::new(connection), stream));
+        } else {
+            // The socket does not block, and the client may already have gone.
+            drop(stream.into_std().and_then(|mut stream| stream.write(REFUSAL)));
         }
-        // A displaced connection must close its descriptor before the next one is accepted.
-        tokio::task::yield_now().await;
+        // A displaced connection must close its descriptor before many more are accepted.
+        if id % ACCEPT_GROUP_SIZE == 0 {
+            tokio::task::yield_now().await;
+        }
     }
 }

@@ -2,32 +2,34 @@
 
 use std::collections::HashMap;
 
-use futures::{
-    FutureExt, Stream, StreamExt,
-    future::BoxFuture,
-    stream::{self, BoxStream},
-};
+use futures::{FutureExt, future::BoxFuture};
 use pawl_api::{RpcError, methods::Subscription};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    Caller,
+    Answer, Caller, Feed,
     budget::ChargedBuffer,
-    message::{Notification, ProtocolError, RequestId, Response, parse_parameters},
+    message::{ProtocolError, RequestId, Response, parse_parameters},
+    subscriptions::Subscriber,
 };
 
-pub(super) type Notifications = BoxStream<'static, ChargedBuffer>;
-/// Takes the id of the new subscription.
-pub(super) type Subscribe =
-    Box<dyn FnOnce(Caller, u64) -> BoxFuture<'static, Result<Notifications, RpcError>> + Send>;
+/// Opens a subscription, and returns the future that sends its notifications.
+pub(super) type Subscribe = Box<
+    dyn FnOnce(Caller, Subscriber) -> BoxFuture<'static, Result<BoxFuture<'static, ()>, RpcError>>
+        + Send,
+>;
 type Call = Box<dyn FnOnce(Caller, RequestId) -> BoxFuture<'static, ChargedBuffer> + Send>;
 type Parser = Box<dyn Fn(&str) -> Result<Operation, RpcError> + Send + Sync>;
 
 /// A method with its parsed parameters.
 pub(super) enum Operation {
     Call(Call),
-    Subscribe(Subscribe),
-    Unsubscribe { method: &'static str, subscription: u64 },
+    /// With the size of its parameters.
+    Subscribe((Subscribe, usize)),
+    Unsubscribe {
+        method: &'static str,
+        subscription: u64,
+    },
 }
 
 #[derive(Default)]
@@ -48,45 +50,35 @@ impl Registry {
     ) where
         P: DeserializeOwned + Send + 'static,
         T: Serialize + Send + 'static,
-        F: Future<Output = Result<T, RpcError>> + Send,
+        F: Future<Output = Result<Answer<T>, RpcError>> + Send,
     {
         self.add_parser(name, move |text| {
             let (parameters, answer) = (parse_parameters(text, parameter_names)?, answer.clone());
             let call = async move |caller: Caller, id| {
                 let result = caller.wait_for_result(answer(caller.clone(), parameters)).await;
-                caller.serialize_message(Response::new(id, result)).await
+                caller.encode_answer(result, |result| Response::new(id, result)).await
             };
             Ok(Operation::Call(Box::new(|caller, id| call(caller, id).boxed())))
         });
     }
 
-    /// The stream is polled at the subscriber's pace. It must end after an error.
     pub fn add_subscription<M, S, F>(
         &mut self,
-        open_stream: impl Fn(Caller, M) -> F + Clone + Send + Sync + 'static,
+        open_feed: impl Fn(Caller, M) -> F + Clone + Send + Sync + 'static,
     ) where
         M: Subscription,
-        S: Stream<Item = Result<M::Output, RpcError>> + Send + 'static,
+        S: Feed<Item = M::Output>,
         F: Future<Output = Result<S, RpcError>> + Send,
     {
         self.add_parser(M::NAME, move |text| {
-            let (parameters, open_stream) =
-                (parse_parameters(text, M::PARAMETER_NAMES)?, open_stream.clone());
-            let subscribe = async move |caller: Caller, id| {
-                let items = caller.wait_for_result(open_stream(caller.clone(), parameters)).await?;
-                let notifications = stream::unfold(
-                    (items.boxed(), caller),
-                    move |(mut items, caller)| async move {
-                        let item = caller.wait_for_result(items.next()).await?;
-                        Some((
-                            caller.serialize_message(Notification::new(id, item)).await,
-                            (items, caller),
-                        ))
-                    },
-                );
-                Ok(notifications.boxed())
+            let (parameters, open_feed) =
+                (parse_parameters(text, M::PARAMETER_NAMES)?, open_feed.clone());
+            let subscribe = async move |caller: Caller, subscriber: Subscriber| {
+                let feed = caller.wait_for_result(open_feed(caller.clone(), parameters)).await?;
+                Ok(subscriber.send_items(feed).boxed())
             };
-            Ok(Operation::Subscribe(Box::new(|caller, id| subscribe(caller, id).boxed())))
+            let subscribe: Subscribe = Box::new(|caller, it| subscribe(caller, it).boxed());
+            Ok(Operation::Subscribe((subscribe, text.len())))
         });
         self.add_parser(M::UNSUBSCRIBE_NAME, |text| {
             #[derive(Deserialize)]

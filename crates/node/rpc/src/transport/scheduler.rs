@@ -2,7 +2,7 @@
 //! one address calls, then between its connections. A proxy's clients share one address.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     hash::{DefaultHasher, Hash, Hasher},
     net::IpAddr,
     sync::{Arc, Mutex, MutexGuard},
@@ -12,7 +12,7 @@ use std::{
 use tokio::sync::oneshot;
 
 /// An IPv4 address, or the /64 network of an IPv6 address, all of which one host can use.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ClientId(u64);
 
 impl ClientId {
@@ -53,6 +53,11 @@ struct FlowNode {
     running_count: usize,
     /// The active children, and idle ones whose `used_time` exceeds `virtual_time`.
     children: HashMap<u64, FlowNode>,
+    active_child_count: u32,
+    /// The children with waiters, by `used_time`, `running_count` and key.
+    waiting_children: BTreeSet<(Duration, usize, u64)>,
+    /// By `used_time` and key.
+    idle_children: BTreeSet<(Duration, u64)>,
     waiters: VecDeque<Waiter>,
 }
 
@@ -61,21 +66,38 @@ impl FlowNode {
         self.waiting_count + self.running_count > 0
     }
 
+    /// Applies `update` to the child at `key`, which is created if necessary, and keeps the indexes.
+    fn update_child<T>(&mut self, key: u64, update: impl FnOnce(&mut FlowNode) -> T) -> T {
+        let child = self.children.entry(key).or_default();
+        self.active_child_count -= u32::from(child.is_active());
+        self.waiting_children.remove(&(child.used_time, child.running_count, key));
+        self.idle_children.remove(&(child.used_time, key));
+        let result = update(child);
+        self.active_child_count += u32::from(child.is_active());
+        if child.waiting_count > 0 {
+            self.waiting_children.insert((child.used_time, child.running_count, key));
+        } else if !child.is_active() {
+            self.idle_children.insert((child.used_time, key));
+        }
+        result
+    }
+
     fn push_waiter(&mut self, path: &[u64], waiter: Waiter) {
         self.waiting_count += 1;
         let [key, path @ ..] = path else { return self.waiters.push_back(waiter) };
-        let child = self.children.entry(*key).or_default();
-        if !child.is_active() {
-            child.used_time = child.used_time.max(self.virtual_time);
-        }
-        child.push_waiter(path, waiter);
+        let virtual_time = self.virtual_time;
+        self.update_child(*key, |child| {
+            if !child.is_active() {
+                child.used_time = child.used_time.max(virtual_time);
+            }
+            child.push_waiter(path, waiter);
+        });
     }
 
     /// Removes the waiter of the flow with the least `used_time`, unless it needs more units.
     fn pop_waiter(&mut self, available_units: u32) -> Option<Waiter> {
-        let children = self.children.values_mut().filter(|child| child.waiting_count > 0);
-        let waiter = match children.min_by_key(|child| (child.used_time, child.running_count)) {
-            Some(child) => child.pop_waiter(available_units),
+        let waiter = match self.waiting_children.first() {
+            Some(&(.., key)) => self.update_child(key, |child| child.pop_waiter(available_units)),
             None => self.waiters.pop_front_if(|waiter| waiter.unit_count <= available_units),
         }?;
         self.waiting_count -= 1;
@@ -86,9 +108,7 @@ impl FlowNode {
     /// Removes the waiters at `path` whose futures were dropped, and returns their number.
     fn remove_cancelled(&mut self, path: &[u64]) -> usize {
         let removed_count = match path {
-            [key, path @ ..] => {
-                self.children.get_mut(key).map_or(0, |child| child.remove_cancelled(path))
-            }
+            [key, path @ ..] => self.update_child(*key, |child| child.remove_cancelled(path)),
             [] => {
                 self.waiters.retain(|waiter| !waiter.reply.is_closed());
                 self.waiting_count - self.waiters.len()
@@ -103,19 +123,19 @@ impl FlowNode {
         self.running_count -= 1;
         self.used_time += duration;
         if let [key, path @ ..] = path {
-            let active_count = self.children.values().filter(|child| child.is_active()).count();
-            self.virtual_time += duration / active_count as u32;
-            let child = self.children.get_mut(key).expect("an active child is retained");
-            child.charge_time(path, duration);
+            self.virtual_time += duration / self.active_child_count;
+            self.update_child(*key, |child| child.charge_time(path, duration));
             self.remove_idle_children();
         }
     }
 
     fn remove_idle_children(&mut self) {
-        let is_contended = self.is_active();
-        (self.children).retain(|_, child| {
-            child.is_active() || (is_contended && child.used_time > self.virtual_time)
-        });
+        while let Some(&(used_time, key)) = self.idle_children.first()
+            && (!self.is_active() || used_time <= self.virtual_time)
+        {
+            self.idle_children.pop_first();
+            self.children.remove(&key);
+        }
     }
 }
 
@@ -152,6 +172,9 @@ impl Scheduler {
     fn grant_permits(&self) {
         let pop_waiter = || {
             let state = &mut *self.lock_state();
+            if state.available_units == 0 {
+                return None;
+            }
             let waiter = state.root.pop_waiter(state.available_units)?;
             state.available_units -= waiter.unit_count;
             Some(waiter)

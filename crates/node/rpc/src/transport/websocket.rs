@@ -32,11 +32,14 @@ use super::{
     dispatch::{Dispatcher, create_error},
     fragment_limit::FragmentLimit,
     message::{ProtocolError, RequestId},
-    subscriptions::{SubscriptionContext, Subscriptions},
+    subscriptions::{OutgoingMessage, SubscriptionContext, Subscriptions},
 };
 
 /// Unsent messages, and running calls, per connection.
 const MAX_BUFFERED_MESSAGES: usize = 32;
+/// Every connection has these for its lifetime. Larger messages bypass them.
+const READ_BUFFER_BYTES: usize = 1024;
+const WRITE_BUFFER_BYTES: usize = 4096;
 /// A client that completes no message, not even a pong, for two intervals is disconnected.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 /// Lets a client read the error before a close with unread data resets its connection.
@@ -83,12 +86,12 @@ pub(super) async fn serve_websocket(connection: Arc<Connection>, stream: Upgrade
     let message = Arc::new(Mutex::new(PartialMessage { received_bytes: 0, reservation }));
     let (reader, writer) = tokio::io::split(TokioIo::new(stream));
     let reader = MeteredReader {
-        reader: BufReader::new(reader),
+        reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader),
         message: message.clone(),
         fragment_limit: FragmentLimit::default(),
     };
-    let mut builder =
-        Builder::new(tokio::io::join(reader, BufWriter::new(writer)).compat(), Mode::Server);
+    let writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, writer);
+    let mut builder = Builder::new(tokio::io::join(reader, writer).compat(), Mode::Server);
     builder.set_max_message_size(MAX_REQUEST_BYTES as usize);
     let (sender, receiver) = builder.finish();
     let (outgoing_messages, queue) = mpsc::channel(MAX_BUFFERED_MESSAGES);
@@ -103,17 +106,21 @@ pub(super) async fn serve_websocket(connection: Arc<Connection>, stream: Upgrade
 
 async fn send_messages(
     mut sender: Sender<Socket>,
-    mut queue: mpsc::Receiver<ChargedBuffer>,
+    mut queue: mpsc::Receiver<OutgoingMessage>,
 ) -> Result<(), Error> {
     let mut ping_timer = interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
         tokio::select! {
-            Some(message) = queue.recv() => sender.send_text(str::from_utf8(&message.bytes)?).await?,
+            Some((mut message, _permit)) = queue.recv() => {
+                sender.send_text(str::from_utf8(message.join_parts())?).await?;
+            }
             _ = ping_timer.tick() => {
                 sender.send_ping([].as_slice().try_into().expect("0 bytes fit in a ping")).await?;
             }
         }
-        sender.flush().await?;
+        if queue.is_empty() {
+            sender.flush().await?;
+        }
     }
 }
 
@@ -121,13 +128,13 @@ async fn receive_messages(
     connection: &Arc<Connection>,
     mut receiver: Receiver<Socket>,
     partial_message: &Mutex<PartialMessage>,
-    outgoing_messages: mpsc::Sender<ChargedBuffer>,
+    outgoing_messages: mpsc::Sender<OutgoingMessage>,
 ) -> Result<(), Error> {
     let subscriptions = Arc::new(Subscriptions::new(outgoing_messages.clone()));
     let mut calls = JoinSet::new();
     let refuse_request = async || {
         let error = create_error(connection, RequestId::default(), ProtocolError::OversizedRequest);
-        drop(outgoing_messages.send(error).await);
+        drop(outgoing_messages.send((error, None)).await);
     };
     loop {
         while calls.try_join_next().is_some() {}
@@ -169,15 +176,14 @@ async fn receive_messages(
 async fn answer_message(
     connection: Arc<Connection>,
     subscriptions: Arc<Subscriptions>,
-    ChargedBuffer { bytes, reservation }: ChargedBuffer,
-    outgoing_messages: mpsc::Sender<ChargedBuffer>,
+    ChargedBuffer { text, reservation: _reservation }: ChargedBuffer,
+    outgoing_messages: mpsc::Sender<OutgoingMessage>,
 ) {
-    let (request_reservation, response_queued) = (Arc::new(reservation), CancellationToken::new());
-    let context = SubscriptionContext { subscriptions, request_reservation, response_queued };
+    let context = SubscriptionContext { subscriptions, response_queued: CancellationToken::new() };
     let dispatcher = Dispatcher { connection: &connection, subscriptions: Some(&context) };
-    if let Some(response) = dispatcher.handle_message(bytes).await {
+    if let Some(response) = dispatcher.handle_message(text.bytes).await {
         // Fails only if the connection is closing.
-        drop(outgoing_messages.send(response).await);
+        drop(outgoing_messages.send((response, None)).await);
     }
     context.response_queued.cancel();
 }

@@ -38,7 +38,7 @@ async fn get_page(
     limit: usize,
 ) -> Result<DepositPage, ClientError> {
     let addresses = recipient.map(|byte| vec![Address([byte; 32]).into()]);
-    node.client.call(GetDeposits { cursor, addresses, limit: Some(limit) }).await
+    node.client.call(GetDeposits { cursor, addresses, limit: Some(limit), wait_ms: None }).await
 }
 
 fn list_receipts(page: &DepositPage) -> Vec<Receipt> {
@@ -94,8 +94,10 @@ async fn a_cursor_that_is_ahead_or_foreign_gets_an_error_and_no_page() {
     assert!(
         get_page(&lagging, cursor, None, 10).await.unwrap_err().has_code(ErrorCode::BehindCursor)
     );
-    let subscription =
-        lagging.client.subscribe(SubscribeDeposits { cursor, addresses: None }).await;
+    let subscription = lagging
+        .client
+        .subscribe(SubscribeDeposits { cursor, addresses: None, wait_ms: None })
+        .await;
     assert!(subscription.is_err_and(|error| error.has_code(ErrorCode::BehindCursor)));
     for (node, reason) in [(diverged, "does not match"), (other_chain, "another chain")] {
         let error = get_page(&node, cursor, None, 10).await.unwrap_err();
@@ -111,8 +113,11 @@ async fn subscriptions_resume_and_continue_without_a_gap() {
     let node = TestNode::start().await;
     let mut expected = finalize_transfers(&node, 0, &[3, 250]);
     let cursor = Some(get_page(&node, None, None, 2).await.unwrap().next_cursor);
-    let mut pages =
-        node.client.subscribe(SubscribeDeposits { cursor, addresses: None }).await.unwrap();
+    let mut pages = node
+        .client
+        .subscribe(SubscribeDeposits { cursor, addresses: None, wait_ms: None })
+        .await
+        .unwrap();
     let mut certificates =
         node.client.subscribe(SubscribeCertificates { height: Some(2) }).await.unwrap();
     let mut actual = expected[..2].to_vec();
@@ -163,6 +168,8 @@ async fn the_node_stops_reading_for_a_stalled_subscriber_and_then_leaves_no_gap(
     let node = TestNode::start().await;
     // Each subscription has 1.3 MB to send, and all of them far more than the socket buffers hold.
     let expected = finalize_transfers(&node, 0, &[100; 40]);
+    // After these, the node reads the deposits from its store for each subscription.
+    finalize_transfers(&node, 0, &[0; 130]);
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(1 << 16).unwrap();
     let stream = socket.connect(node.address).await.unwrap().compat();
@@ -203,7 +210,9 @@ async fn partitioned_node_serves_final_deposits_and_no_empty_page() {
     finalize_transfers(&node, 0, &[2]);
     node.simulate_partition();
     assert!(node.client.get_status().await.unwrap().is_partitioned);
-    let read_page = |cursor| node.client.call(GetDeposits { cursor, addresses: None, limit: None });
+    let read_page = |cursor| {
+        node.client.call(GetDeposits { cursor, addresses: None, limit: None, wait_ms: None })
+    };
     let page = read_page(None).await.unwrap();
     assert_eq!(page.deposits.len(), 2);
     let page_error = read_page(Some(page.next_cursor)).await.unwrap_err();

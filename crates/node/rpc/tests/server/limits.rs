@@ -33,7 +33,7 @@ async fn start_node(max_connections: u32) -> TestNode {
     node
 }
 
-async fn connect_socket(node: &TestNode) -> TcpStream {
+pub async fn connect_socket(node: &TestNode) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(1 << 16).unwrap();
     socket.connect(node.address).await.unwrap()
@@ -193,26 +193,23 @@ async fn websocket_frames_count_from_their_header() {
 }
 
 #[tokio::test]
-async fn running_calls_and_subscriptions_count_and_answered_calls_do_not() {
+async fn running_calls_count_and_answered_calls_do_not() {
     let node = start_node(8).await;
     let create_request = |method, parameters| {
         crate::transport::create_call(method, parameters).to_string() + &" ".repeat(UPLOAD_BYTES)
     };
     let long_poll =
         create_request("pawl_getCheckpoints", json!({ "height": 1, "wait_ms": 30_000 }));
-    for request in [long_poll, create_request("pawl_subscribeDeposits", json!({}))] {
-        let (mut sender, mut receiver) = connect_websocket(&node).await.unwrap();
-        for _ in 0..8 {
-            sender.send_text(create_request("pawl_getStatus", json!({}))).await.unwrap();
-            receiver.receive_data(&mut Vec::new()).await.unwrap();
-        }
-        for _ in 0..4 {
-            drop(sender.send_text(&request).await);
-        }
-        let read_until_closed =
-            async { while receiver.receive_data(&mut Vec::new()).await.is_ok() {} };
-        timeout(TIMEOUT, read_until_closed).await.expect("the connection is still open");
+    let (mut sender, mut receiver) = connect_websocket(&node).await.unwrap();
+    for _ in 0..8 {
+        sender.send_text(create_request("pawl_getStatus", json!({}))).await.unwrap();
+        receiver.receive_data(&mut Vec::new()).await.unwrap();
     }
+    for _ in 0..4 {
+        drop(sender.send_text(&long_poll).await);
+    }
+    let read_until_closed = async { while receiver.receive_data(&mut Vec::new()).await.is_ok() {} };
+    timeout(TIMEOUT, read_until_closed).await.expect("the connection is still open");
 }
 
 const PARTIAL_REQUEST: &str = "HEAD / HTTP/1.1\r\nhost: localhost\r\nx-padding: ";

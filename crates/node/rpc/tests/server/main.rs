@@ -8,6 +8,7 @@ mod node;
 mod proofs;
 mod protocol;
 mod queries;
+mod readers;
 mod snapshots;
 mod transport;
 mod unconfirmed;

@@ -77,13 +77,21 @@ async fn a_certificate_whose_block_is_missing_is_not_reported() {
 /// Asserts that the node, with one final checkpoint, serves it and answers `code` for anything newer.
 async fn check_absence_errors(node: &TestNode, code: ErrorCode) {
     let client = &node.client;
-    let page =
-        client.call(GetDeposits { cursor: None, addresses: None, limit: None }).await.unwrap();
+    let page = client
+        .call(GetDeposits { cursor: None, addresses: None, limit: None, wait_ms: None })
+        .await
+        .unwrap();
     client.get_deposit_proof(page.deposits[0].receipt.transaction_hash).await.unwrap();
     let cursor = Some(page.next_cursor);
-    assert_code(client.call(GetDeposits { cursor, addresses: None, limit: None }).await, code);
+    assert_code(
+        client.call(GetDeposits { cursor, addresses: None, limit: None, wait_ms: None }).await,
+        code,
+    );
     let addresses = Some(vec![Address::ZERO.into()]);
-    assert_code(client.call(GetDeposits { cursor: None, addresses, limit: None }).await, code);
+    assert_code(
+        client.call(GetDeposits { cursor: None, addresses, limit: None, wait_ms: None }).await,
+        code,
+    );
     assert_code(
         client
             .call(GetCheckpoints { height: 2, limit: None, include_committee: None, wait_ms: None })

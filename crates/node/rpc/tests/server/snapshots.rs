@@ -51,7 +51,10 @@ async fn proofs_and_pages_of_a_large_checkpoint_read_only_their_chunks() {
     }
     let get_hashes = async |index| {
         let cursor = Some(Cursor::new(&node.chain_id, 1, &certificate.checkpoint_hash, index));
-        let page = node.client.call(GetDeposits { cursor, addresses: None, limit: None }).await;
+        let page = node
+            .client
+            .call(GetDeposits { cursor, addresses: None, limit: None, wait_ms: None })
+            .await;
         let receipts = node.client.call(GetReceipts { height: 1, index: Some(index) }).await;
         let receipts = receipts.unwrap();
         assert!(page.unwrap().deposits.iter().map(|it| &it.receipt).eq(&receipts));
@@ -67,7 +70,7 @@ async fn proofs_and_pages_of_a_large_checkpoint_read_only_their_chunks() {
 async fn final_data_needs_no_event_loop_and_an_empty_page_does() {
     let node = TestNode::start().await;
     let transfers = [0, 1].map(|nonce| node.create_transfer(nonce, 1));
-    let get_page = |cursor| GetDeposits { cursor, addresses: None, limit: None };
+    let get_page = |cursor| GetDeposits { cursor, addresses: None, limit: None, wait_ms: None };
     // A page without a cursor could come from the snapshot before the second checkpoint.
     let mut cursor = None;
     for transfer in &transfers {
@@ -89,7 +92,10 @@ async fn deposit_cursor_passes_long_runs_of_empty_checkpoints() {
     let node = TestNode::start().await;
     (0..70).for_each(|_| drop(node.finalize_transactions(&[])));
     let get_page = async |cursor| {
-        node.client.call(GetDeposits { cursor, addresses: None, limit: None }).await.unwrap()
+        node.client
+            .call(GetDeposits { cursor, addresses: None, limit: None, wait_ms: None })
+            .await
+            .unwrap()
     };
     let cursor = get_page(None).await.next_cursor;
     assert_eq!(cursor.checkpoint_height, 64);
@@ -111,8 +117,10 @@ async fn missing_or_altered_row_stops_the_node_instead_of_being_served() {
             false => batch.put(table, &key, &vec![create_receipt(&node.create_transfer(0, 1))]),
         }
         node.store.write(batch).unwrap();
-        let result =
-            node.client.call(GetDeposits { cursor: None, addresses: None, limit: None }).await;
+        let result = node
+            .client
+            .call(GetDeposits { cursor: None, addresses: None, limit: None, wait_ms: None })
+            .await;
         assert!(result.unwrap_err().has_code(ErrorCode::Unavailable));
         let failure = node.event_loop.join_next().await.unwrap().unwrap_err().to_string();
         assert!(failure.contains("Corrupt"), "{failure}");

@@ -173,7 +173,7 @@ async fn unsubscribe_takes_its_parameter_by_name() {
 #[tokio::test]
 async fn idle_connections_at_the_limit_lock_nobody_out() {
     let node = TestNode::start_without_peer("test", Box::new(MemoryStore::default()), |config| {
-        config.max_connections = 2
+        (config.max_connections, config.reserved_connections) = (1, 1)
     })
     .await;
     let mut oldest = TcpStream::connect(node.address).await.unwrap();

@@ -89,7 +89,7 @@ fn mweb_transactions_are_relayed_and_only_a_peg_out_is_a_deposit() {
     wait_until("the peg-out is final", || {
         let page = call_pawl(
             &manifest.nodes[0].rpc_url,
-            GetDeposits { cursor: None, addresses: None, limit: None },
+            GetDeposits { cursor: None, addresses: None, limit: None, wait_ms: None },
         );
         deposits = page.map(|page| page.deposits).unwrap_or_default();
         deposits.iter().any(|deposit| deposit.receipt.recipient == recipient)
@@ -200,7 +200,8 @@ fn public_client_lists_a_deposit_only_once_it_is_final() {
     let (cursor, hashes) = list_deposits(exchange_url, &cursor);
     assert_eq!(hashes, []);
     let text = AddressText(address.as_str().unwrap().into());
-    let request = GetDeposits { cursor: None, addresses: Some(vec![text]), limit: None };
+    let request =
+        GetDeposits { cursor: None, addresses: Some(vec![text]), limit: None, wait_ms: None };
     let deposits = call_pawl(url, request).unwrap().deposits;
     assert_eq!(Vec::from_iter(deposits.iter().map(|it| it.receipt.transaction_hash)), [first_hash]);
     let request =
@@ -250,7 +251,10 @@ fn sweep_of_unlisted_change_is_no_credit() {
     call_node(exchange, "sendtoaddress", json!([hot_address, get_balance(), "", "", true]));
     let (recipient, mut sweep) = (pawl_bitcoin_types::parse_recipient(&hot_address).unwrap(), None);
     wait_until("the sweep is final", || {
-        let page = call_pawl(url, GetDeposits { cursor: None, addresses: None, limit: None });
+        let page = call_pawl(
+            url,
+            GetDeposits { cursor: None, addresses: None, limit: None, wait_ms: None },
+        );
         let mut deposits = page.into_iter().flat_map(|page| page.deposits);
         sweep = deposits.find(|deposit| deposit.receipt.recipient == recipient);
         sweep.is_some()
