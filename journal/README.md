@@ -95,6 +95,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [The finality lag counts blocks that a node lacks](lag-of-missing-blocks.md)
 - [The RPC server](rpc-server.md) (partly replaced by [Clients that cannot delay votes or each other](rpc-isolation.md))
 - [Clients that cannot delay votes or each other](rpc-isolation.md)
+- [Readers share each checkpoint](shared-readers.md)
 - [JSON-RPC 2.0 and a generated client](rpc-clients.md)
 - [Proofs, pages and crediting under load](reads-under-load.md)
 - [The node's page and report.html](node-page.md)
@@ -156,6 +157,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [A load generator that is not the limit](load-generator.md)
 - [What the simulator found](simulator-findings.md)
 - [Scenarios on real processes](testnet.md)
+- [A run that survives its hosts](lost-hosts.md)
 - [Other projects' incidents, as tests](incidents.md)
 - [Tests of bugs that had none](tests-of-open-defects.md)
 - [Checks that changed after they failed](changed-checks.md)

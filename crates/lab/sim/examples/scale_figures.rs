@@ -60,13 +60,13 @@ fn main() {
         let (first_messages, start_time) =
             (simulation.get_outcome().messages.clone(), simulation.get_time());
         sent_bytes.borrow_mut().fill(0);
-        let (mut link_counts, mut stale_counts) = (vec![0; node_count], Vec::new());
+        let (mut peer_counts, mut stale_counts) = (vec![0; node_count], Vec::new());
         for _ in 0..sample_count {
             simulation.run_for(SAMPLE_INTERVAL);
             let statuses =
                 (0..node_count).filter_map(|it| Some((it, simulation.query_status(it)?)));
             let current = statuses.filter(|(node, status)| {
-                link_counts[*node] = status.peer_count.max(link_counts[*node]);
+                peer_counts[*node] = status.peer_count.max(peer_counts[*node]);
                 status.is_current()
             });
             stale_counts.push(node_count - current.count());
@@ -93,8 +93,9 @@ fn main() {
                 format!("{p50:.1}; {max:.1}")
             };
             println!(
-                "  {role}, median; max: links {}, sent KiB/s {}, CPU ms/s {}",
-                format_values(&|it| link_counts[it] as f64),
+                "  {role}, median; max: links {}, relay peers {}, sent KiB/s {}, CPU ms/s {}",
+                format_values(&|it| simulation.list_connections(it).len() as f64),
+                format_values(&|it| peer_counts[it] as f64),
                 format_values(&|it| sent_bytes.borrow()[it] as f64 / 1024.0 / seconds),
                 format_values(&|it| (simulation.get_cpu_time(it) - cpu_times[it]).as_secs_f64()
                     * 1000.0

@@ -149,12 +149,13 @@ async fn receive_messages(
         match result.map_err(io::Error::from)? {
             Ok(Incoming::Data(_)) => {
                 let request = ChargedBuffer::new(bytes, connection.create_request_reservation());
-                calls.spawn(answer_message(
+                // Boxed, because a finished task keeps its size until the next message arrives.
+                calls.spawn(Box::pin(answer_message(
                     connection.clone(),
                     subscriptions.clone(),
                     request,
                     outgoing_messages.clone(),
-                ));
+                )));
             }
             Ok(Incoming::Pong(_)) => {}
             Ok(Incoming::Closed(_)) => return Ok(()),

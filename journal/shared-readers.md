@@ -1,0 +1,40 @@
+# Readers share each checkpoint
+
+Replaces the limits on connections and the subscriptions' own scans in [rpc-isolation.md](rpc-isolation.md).
+
+## Problem
+
+Each subscription read and verified every receipt itself, which limited subscribers times transfers a second to about 2 million per core. Each long poll serialized its own copy of a page.
+Both tables of connections had 512 entries and no setting, and 600 long polls evicted each other. The target is 10,000 connections with 100,000 address subscriptions at 3,000 transfers a second, with a p99 lag of 1 s.
+
+**Invariant.** A reader gets exactly the deposits of its filter after its cursor, in order, at any pace. It holds a position and no data. A seeded test compares readers that change between subscriptions, long polls and plain calls with the ledger.
+
+## Design
+
+| Option | Outcome |
+|---|---|
+| Push each checkpoint into a queue per subscriber | A slow one needs memory or loses items, and catching up needs a second path with a handover. |
+| A shared cache, and every subscriber wakes for each checkpoint | 130,000 wakeups a second for 3,000 deposits (calculated). |
+| **A shared cache, and an index from address to sleeping reader** | Built. A reader that is woken gets only a cursor, and reads from there like any other. |
+
+- The first reader that needs a height loads it. A cache that only the scanner filled would be empty when 100,000 subscriptions move to a fresh node, each with a cursor 30 s old.
+- A deposit is encoded at its first use, so one subscriber does not cost the encoding of all transfers. A call without `wait_ms` uses no cache, since it would load a whole checkpoint for one chunk.
+- A page of `pawl_getCheckpoints` is written from shared buffers, and the memory limit counts each once. Otherwise 200 long polls on slow links would reach that limit at 3,000 transfers a second.
+- A connection has two unsent notifications, and its other subscriptions wait without data. The kernel queues 64 KiB more, where its default is 4 MiB per socket.
+- Work on the connections' thread takes a turn in the workers' fair queue, so that many subscriptions of one address do not delay another.
+
+Three structures were linear in the connections for every call or accept, and so quadratic here: the fair queue, the table of connections and eviction by the memory limit. The first two now use ordered sets, and the third sorts once.
+
+### Long polls needed a filter
+
+`pawl_getCheckpoints` returns every receipt. For 10,000 callers at 3,000 transfers a second that is 8.7 GB/s, however cheap the encoding. So `pawl_getDeposits` got `wait_ms`.
+
+### Cursors of quiet addresses
+
+A subscription sent no empty page, so the cursor of an address that is seldom paid was hours old at a reconnect, and the node had to scan those hours for each such subscription. With `wait_ms` it sends empty pages.
+That is not the default, because existing clients were promised that no page is empty. An index by recipient on disk would remove the scan, at a write per transfer on every node; it was not built.
+
+### At the limit
+
+One pool of descriptors serves WebSockets and long polls, since two of 10,000 do not fit common limits on open files. 512 more are reserved for other calls, such as health checks.
+A new client displaces an old one only if that one's address holds more, or if it is an idle connection of the same address. Refusing without exception would let one address take everything.
