@@ -90,7 +90,9 @@ function createResult(isMet, text) {
 function createVerdict() {
   const verdict = report.passed ? "Passed" : "Failed";
   const facts = `${report.node_count} nodes on ${report.host_count === 1 ? "1 host" : `${report.host_count} hosts`} · confirmation delay ${formatNumber(series.confirmation_delay_s, "s")} · ${formatNumber(report.end_s, "s")} · seed ${seed}`;
-  const scope = report.lost_host_count ? ` on ${report.host_count - report.lost_host_count} of ${report.host_count} hosts` : "";
+  const scope = report.lost_host_count
+    ? ` on ${report.host_count - report.lost_host_count} of ${report.host_count} hosts`
+    : "";
   const title = report.passed ? `Passed${scope}: every promise and expectation held` : verdict;
   const section = createSection("verdict", title, [
     createNode("p", {}, [report.description]),
@@ -101,7 +103,9 @@ function createVerdict() {
       `Checks that lack an event because of a kill, power loss or lost host: ${formatNumber(report.unverified_count)}`,
     );
   if (report.lost_host_count)
-    section.append(createList(report.lost_hosts.map((host) => `No claim about lost host ${host.host_index}: ${host.reason}`)));
+    section.append(
+      createList(report.lost_hosts.map((host) => `No claim about lost host ${host.host_index}: ${host.reason}`)),
+    );
   if (!report.passed) section.append(createList(report.violations.map(formatViolation)));
   section.className = verdict.toLowerCase();
   document.title = `${verdict} · ${document.title}`;
