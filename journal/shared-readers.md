@@ -38,3 +38,5 @@ That is not the default, because existing clients were promised that no page is 
 
 One pool of descriptors serves WebSockets and long polls, since two of 10,000 do not fit common limits on open files. 512 more are reserved for other calls, such as health checks.
 A new client displaces an old one only if that one's address holds more, or if it is an idle connection of the same address. Refusing without exception would let one address take everything.
+
+**Wrong guess:** I first protected every connection for 5 s after a response. Refused WebSockets then kept the reserve, and `pawl status` got HTTP 429 just when the node was full. An existing test of descriptors found that. Now only readers and running calls are protected.

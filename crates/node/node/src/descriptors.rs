@@ -1,7 +1,7 @@
 //! Divides the process's file descriptors, so that sockets never take those that the store needs.
 
 use anyhow::{Result, ensure};
-use tracing::{info, warn};
+use tracing::warn;
 
 use crate::config::RpcConfig;
 
@@ -60,13 +60,6 @@ impl SocketLimits {
                 max_rpc_connections = limits.reader_count,
                 max_links = limits.link_count,
                 "the hard limit on open files is low, which reduces the limits on connections"
-            );
-        } else if limits.reader_count < reader_count {
-            info!(
-                open_file_limit,
-                expected = preferred_limit,
-                max_rpc_connections = limits.reader_count,
-                "the hard limit on open files reduces the default of rpc.max_connections"
             );
         }
         Ok(limits)

@@ -1,11 +1,6 @@
 //! One HTTP connection.
 
-use std::{
-    convert::Infallible,
-    future::poll_fn,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, future::poll_fn, sync::Arc};
 
 use http::{HeaderValue, Method, StatusCode, header};
 use http_body_util::BodyExt;
@@ -31,8 +26,6 @@ use super::{
 
 /// The read buffer, which must hold a request's headers.
 const MAX_BUFFER_BYTES: usize = 32 << 10;
-/// At the limit, a connection yields to a new one of its address once it has had no request for this long.
-const IDLE_DELAY: Duration = Duration::from_secs(5);
 const JSON_TYPE: &str = "application/json; charset=utf-8";
 
 type HttpRequest = http::Request<Incoming>;
@@ -61,11 +54,10 @@ pub(super) async fn serve_http(connection: Arc<Connection>, stream: TcpStream) {
     let service = service_fn(|request| {
         let connection = connection.clone();
         async move {
-            connection.slot.set_idle_time(None);
+            connection.slot.set_idle(false);
             let response = handle_request(&connection, request, is_loopback).await;
-            if connection.reader_slot.get().is_none() {
-                connection.slot.set_idle_time(Some(Instant::now() + IDLE_DELAY));
-            }
+            // A long poll is repeated at once, and a WebSocket stays in use.
+            connection.slot.set_idle(connection.reader_slot.get().is_none());
             Ok::<_, Infallible>(response)
         }
     });

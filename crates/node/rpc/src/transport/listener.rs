@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     sync::{Arc, OnceLock},
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures::future::BoxFuture;
@@ -182,7 +182,7 @@ async fn accept_connections(
         let (client, cancellation) = (ClientId::new(address.ip()), CancellationToken::new());
         if let Some(slot) = connections.add_entry(client, 1, &cancellation) {
             // Connections without a request must not lock out the other clients of a proxy.
-            slot.set_idle_time(Some(Instant::now()));
+            slot.set_idle(true);
             let (server, reader_slot) = (server.clone(), OnceLock::new());
             let connection = Connection { server, id, client, cancellation, slot, reader_slot };
             tokio::spawn(serve_http(Arc::new(connection), stream));

@@ -16,7 +16,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// The order in which a client's entries are displaced.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
-    /// From this time on, a new entry of its own client may displace it too.
+    /// Since this time. A new entry of its own client may displace it too.
     Idle(Instant),
     /// The newest is displaced first.
     Busy(Reverse<u64>),
@@ -91,7 +91,7 @@ impl TableState {
             return self.shares[&largest_client].entries.first().map(|(_, id)| *id);
         }
         let &(rank, id) = own_share?.entries.first()?;
-        (rank <= Rank::Idle(Instant::now())).then_some(id)
+        matches!(rank, Rank::Idle(_)).then_some(id)
     }
 }
 
@@ -135,11 +135,11 @@ pub(super) struct Slot {
 }
 
 impl Slot {
-    /// Sets the time from which the entry is idle. With `None` it is busy.
-    pub fn set_idle_time(&self, idle_time: Option<Instant>) {
+    pub fn set_idle(&self, is_idle: bool) {
         let state = &mut *self.table.lock_state();
         if let Some(entry) = state.remove_entry(self.id) {
-            let rank = idle_time.map_or(Rank::Busy(Reverse(self.id)), Rank::Idle);
+            let rank =
+                if is_idle { Rank::Idle(Instant::now()) } else { Rank::Busy(Reverse(self.id)) };
             state.insert_entry(self.id, Entry { rank, ..entry });
         }
     }
@@ -182,10 +182,11 @@ mod tests {
 
     #[test]
     fn own_entry_is_displaced_only_once_it_is_idle() {
-        let (table, now) = (ShareTable::new("test", 3), Instant::now());
+        let table = ShareTable::new("test", 3);
         let mut entries = Vec::from([1; 3].map(|it| add_entry(&table, it, 1)));
-        entries[0].0.as_ref().unwrap().set_idle_time(Some(now + Duration::from_secs(3600)));
-        entries[1].0.as_ref().unwrap().set_idle_time(Some(now));
+        for (index, is_idle) in [(0, true), (1, true), (0, false)] {
+            entries[index].0.as_ref().unwrap().set_idle(is_idle);
+        }
         entries.extend([1; 2].map(|it| add_entry(&table, it, 1)));
         assert_eq!(list_open(&entries), [0, 2, 3]);
     }
