@@ -140,9 +140,10 @@ impl DagBackend {
     }
 
     /// As [`Self::update_latest`], but at a high rate only twice a second, in a bounded step, and not while
-    /// jobs do it.
+    /// jobs do it or the node catches up.
     pub fn update_latest_for_status(&mut self, context: &mut Context) -> StoreResult<()> {
         if self.mirror.state.get_local().is_none()
+            || self.mirror.is_catching_up
             || self.transactions.is_latest_recent(context.now, &self.mirror)
         {
             return Ok(());

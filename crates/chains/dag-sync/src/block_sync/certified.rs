@@ -75,6 +75,12 @@ impl BlockSync {
         let is_known = self.bodies.blocks.contains(&hash);
         if is_known {
             self.bodies.blocks.raise_need(hash, true);
+            // Bodies are fetched several checkpoints ahead, and would be verified if an offer named them first.
+            let certified_height = context.checkpoints.get_certified_height();
+            let certificates = context.checkpoints.get_certificates();
+            if let Some(newest) = certificates.get_certificate(certified_height)? {
+                self.bodies.blocks.raise_need(newest.checkpoint.pivot_hash, true);
+            }
             for (connection, peer) in context.peers.iter().filter(|it| it.1.carries_blocks()) {
                 let targets = last_target.into_iter().chain([(height, hash)]);
                 let may_retry =

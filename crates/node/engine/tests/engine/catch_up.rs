@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pawl_certificate::{Checkpoint, Hash};
-use pawl_chain::mempool::TransactionState;
+use pawl_chain::{Block, mempool::TransactionState};
 use pawl_engine::*;
 use pawl_status::FinalityState;
 
@@ -178,4 +178,54 @@ fn forged_certificate_in_a_batch_is_never_stored_and_costs_the_link() {
         let stored = network.engines[index].get_certificates().scan_certificates(1, valid.len());
         assert_eq!(stored.unwrap(), valid);
     }
+}
+
+/// Returns the blocks of the pivot chain of node 0 up to `height`. It is the only miner, so it has no others.
+fn load_blocks(network: &Network, height: u64) -> Vec<Block> {
+    let dag = network.engines[0].get_dag();
+    let load_block = |height| {
+        let hash = dag.get_pivot_hash(height).unwrap().unwrap();
+        let header = dag.get_summary(&hash).unwrap().unwrap().header;
+        Block { header, transactions: dag.get_transactions(&hash).unwrap().unwrap() }
+    };
+    (1..=height).map(load_block).collect()
+}
+
+#[test]
+fn bodies_that_are_certified_after_their_request_are_not_verified() {
+    let mut network = Network::new(1);
+    network.partition_index = 1;
+    network.add_node(|config| config.hash_rate = 0.0);
+    for nonce in 0..600 {
+        let transfer = [network.create_transfer(nonce, 1)];
+        network.engines[0].submit_transactions(network.now, &transfer).unwrap();
+        network.run_for(0.02);
+    }
+    let load_certificate = |height| network.engines[0].get_certificates().get_certificate(height);
+    let certificates = [1, 2, 3].map(|height| load_certificate(height).unwrap().unwrap());
+    let blocks = load_blocks(&network, certificates[2].checkpoint.pivot_height);
+    let later_blocks = &blocks[certificates[0].checkpoint.pivot_height as usize..];
+    assert!(later_blocks.iter().any(|block| !block.transactions.is_empty()));
+
+    network.attach_peer(1, network.create_hello());
+    network.engines[1]
+        .defer_jobs(|job| matches!(job, Job::Verify(it) if it.priority == Priority::Chain));
+    network.send_message(1, create_announcement(blocks.last().unwrap()));
+    network.answer_request(1, Response::Headers(blocks.iter().map(Into::into).collect()));
+    for certificate in certificates {
+        network.send_message(1, Message::Certificate(Arc::new(certificate)));
+    }
+    for _ in 0..10 {
+        for (id, request) in network.take_requests() {
+            let Request::Bodies { hashes } = request else { continue };
+            let find_body =
+                |hash: &Hash| blocks.iter().find(|it| it.header.compute_hash() == *hash);
+            let bodies = hashes.iter().map(|it| find_body(it).unwrap().transactions.clone());
+            let response = Response::Bodies(bodies.collect());
+            network.send_message(1, DagMessage::Response { id, response }.into());
+        }
+        network.run_for(0.1);
+    }
+    assert_eq!(network.engines[1].count_deferred_jobs(), 0);
+    assert!(network.get_status(1).checkpoint_height >= 2);
 }
