@@ -43,6 +43,16 @@ So no answer depends on when a job runs, and the voter, the inclusion monitor, t
 - **Blocks of 3 MiB.** Ten blocks of 2 MiB a second hold 115,000 at 1.2 copies, which explains the wait of 7.9 s. A scenario with large checkpoints now gets the largest blocks. A new chain's default stays, since the inclusion rules' figures rest on it.
 - **Frames** of 16 KiB are decoded on other threads, which was 13% of the voter's thread after the job. Evicted bodies are freed there too (8%), and announced ids are checked in batches (21% before).
 
+On an idle machine with 32 cores and real signatures, three runs each, alternating. fb9802b5 is the branch with all of these steps, and with jobs from 4,000 transfers a second.
+
+| Build | Offered per second | Final per second | Wait, p99 | Voter's thread, cores |
+|---|---:|---|---|---|
+| b94fd333 | 100,000 | 36,002; 38,416; 42,624 | | |
+| fb9802b5 | 100,000 | 90,781; 94,786; 90,572 | 6.4; 7.4; 6.7 s | 0.32 to 0.41 |
+| fb9802b5 | 150,000 | 73,044; 85,281; 86,897 | | 0.28 to 0.44 |
+
+At 100,000, a height took 0.63 s, and the second run ended with 23,437 transfers not final. At 150,000, nodes accepted 111,000 to 135,000 a second, and a height took 0.85 s. Half of the cores were idle.
+
 ## What failed
 
 - **Admission before blocks.** My first slice admitted up to 4,096 transfers before it stored a block. The old order, blocks first and one batch at a time, is back for nodes that are not busy.
@@ -56,7 +66,8 @@ A follower was paused for 60 s, at 40,000 final transfers a second on a saturate
 For each old block it asked for the layout, then for the transactions by short id, and only then for the body. Peers keep 400,000 transactions by short id, a few seconds' worth, so the second step delivered nothing, and the links' windows shrank.
 It was five times as fast once its rate had been low for 30 s, which turns layouts off. Then gossip resumed, and with it the layouts. That fits the nodes that stayed behind in [engine-cost.md](engine-cost.md#sixteen-machines-and-the-node-that-stays-behind), whose logs are lost.
 
-A body is now fetched whole if the node holds almost none of it, and most layouts are skipped until one is useful again.
+A body is now fetched whole if the node holds almost none of it, and most layouts are skipped until one is useful again. Under the same load the follower was then current after 54 s.
+That run showed two further costs. A node that trails learns the headers from offers, so it verified the bodies that later certificates covered, and put them into its mempool. And each status executed the blocks that were about to be final. Both are gone.
 
 ## Distance from the roofline
 
