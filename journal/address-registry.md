@@ -75,3 +75,16 @@ which I estimate at 2 µs for the system call and the copy. The scan of foreign 
 
 Not tried: `mmap`, with which a backup that is copied over the file could raise SIGBUS; lookups on a second connection during the previous insert; WAL checkpoints on another thread. An exact set in memory would close the gap, at 32 bytes an address.
 The filter and the retry added about 180 lines, so the code is now only 14 lines smaller than in b94fd333.
+
+## Lookups on several threads
+
+While an exclusive SQLite transaction has changed nothing, other connections read what it reads. So I split each batch of lookups among four threads and connections. Measured on processes, with 10 million addresses,
+on 16 cores of a shared machine with a load of 70 to 120. Each cell is three consecutive batches of 300,000 credits, in two runs. The builds did not alternate, because the disk held one database at a time.
+
+| Build | Credits a second | CPU time of the worker thread per credit, µs |
+|---|---|---|
+| b94fd333 | 53,500, 42,200, 37,200; 49,000, 43,500, 38,300 | 15, 19, 21; 15, 18, 21 |
+| With four threads, and the columns for labels and blocks | 47,000, 35,900, 33,300; 45,100, 38,700, 33,900 | 17, 22, 25; 19, 22, 25 |
+
+That is still 13% slower than b94fd333 at the median, with a third more CPU time in all. I had expected parity. A profile of the worker is flat: its largest entries are SQLite's index search with 8% and its page cache with 5%.
+Rows have become wider since the figures above, and I did not measure the same build with one thread, so the gain of the threads by themselves is unknown. The change is therefore not in the code.
