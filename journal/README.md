@@ -190,6 +190,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Sixth protocol review](sixth-protocol-review.md)
 - [Independent review of the inclusion rules](inclusion-review.md)
 - [Undoing the first deep reorg, and contests as evidence](first-reorg.md)
+- [Disputes as evidence, and an attack on the defense rules](disputes.md)
 - [An eighth of each block for the oldest transfers](oldest-transfers.md)
 - [The documents contradicted each other in 14 places](contradictory-promises.md)
 - [Nine places where pawl promises less than its requirements](limits-against-the-requirements.md)
