@@ -88,7 +88,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Status and the RPC
 
-- [One round of lease signatures every 2 s](lease-schedule.md)
+- [The congestion collapse of lease rounds](lease-collapse.md)
+- [One round of lease signatures every 2 s](lease-schedule.md) (partly replaced by [The congestion collapse of lease rounds](lease-collapse.md))
 - [Signed leases](signed-leases.md)
 - [Leases](leases.md) (partly replaced by [Signed leases](signed-leases.md))
 - [When a node may say "nothing new"](staleness.md) (replaced by [Leases](leases.md))

@@ -89,7 +89,7 @@ Not reproduced. With 34 signers at peak they used 28.5 and 28.0 ms/s, and with 7
 | | **22.1** | 3.7 / 13.2 / 14.9 / 23.4 | 33.6 | 11.9 | 4,881 |
 
 Signed leases without the schedule had 43 ms/s and 14.5 to 21.2 s, on another day. **So the guess that the median signer's CPU time explains the wait was wrong, or incomplete:** it fell by a fifth, and the wait rose.
-The calm window is near b94fd333's in two runs of three, and every window with faults is over twice as long in most. No small run had shown this. The candidates, none of them tested:
+The calm window is near b94fd333's in two runs of three, and every window with faults is over twice as long in most. No small run had shown this. The first of these candidates [was the cause](lease-collapse.md):
 
 - Requests for lease proofs are retried when their collector is dead or malicious, and the aligned rounds put all nodes' pairings into the same second.
 - A proposal now has a seed proof at 300 heights of a term instead of 32 ([scored-seed.md](scored-seed.md)), which covers this whole run.
