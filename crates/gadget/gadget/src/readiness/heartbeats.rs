@@ -7,7 +7,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use pawl_certificate::{Committee, PublicKey, Seats};
+use pawl_certificate::{Committee, PublicKey, Seats, hash_value};
 use pawl_peers::{ConnectionId, Peers, WireMessage};
 
 use crate::{CheckpointChain, Context, Message, lag::TOLERATED_LAG_HEIGHTS};
@@ -91,7 +91,7 @@ impl Heartbeats {
         let is_broadcast = self.sent_state.replace(kind) != Some(kind)
             || self.broadcast_at.is_none_or(|time| context.now >= time);
         if is_broadcast {
-            self.broadcast_at = Some(schedule_broadcast(context, interval));
+            self.broadcast_at = Some(schedule_broadcast(context, own_key, interval));
         }
         let Context { lease_time, checkpoints, peers, .. } = context;
         let recipients = Vec::from_iter(peers.iter().filter_map(|(connection, peer)| {
@@ -227,11 +227,14 @@ impl Heartbeats {
     }
 }
 
-/// Returns the last common phase within `interval`. Heartbeats that arrive together share a wakeup.
-fn schedule_broadcast<M>(context: &Context<M>, interval: Duration) -> Duration {
-    let period = Duration::from_secs(2 - interval.as_secs() % 2);
-    let start = context.now + interval - period + Duration::from_nanos(1);
-    context.find_next_phase(start, period, HEARTBEAT_PHASE)
+/// Returns the next slot of `key`, which is within `interval`. Heartbeats of one slot share a wakeup, and
+/// members that became ready together still use all slots.
+fn schedule_broadcast<M>(context: &Context<M>, key: &PublicKey, interval: Duration) -> Duration {
+    let slot_length_s = 2 - interval.as_secs() % 2;
+    let slot = u64::from(hash_value("pawl/heartbeat-slot", key).0[0])
+        % (interval.as_secs() / slot_length_s);
+    let phase = HEARTBEAT_PHASE + Duration::from_secs(slot * slot_length_s);
+    context.find_next_phase(context.now + Duration::from_nanos(1), interval, phase)
 }
 
 /// Returns `None` if `key` has no seat in the current or the next committee. The interval is in whole seconds.

@@ -59,6 +59,24 @@ fn measure_restart(seed: u64) -> RestartWork {
 }
 
 #[test]
+fn members_that_start_together_spread_their_heartbeats_over_the_interval() {
+    let mut simulation =
+        Simulation::new(Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(2)));
+    simulation.run_for(Duration::from_secs(12));
+    // With 3 seats each, the interval has two slots of 2 s.
+    let counts = Arc::new(Mutex::new([0; 2]));
+    let sent_counts = counts.clone();
+    simulation.set_frame_filter(Some(Box::new(move |now, _, _, message| {
+        sent_counts.lock().unwrap()[now.as_secs() as usize / 2 % 2] +=
+            usize::from(matches!(message, Message::Heartbeat(_)));
+        Some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(4));
+    let [first, second] = *counts.lock().unwrap();
+    assert!(first < 2 * second && second < 2 * first, "{first} and {second} heartbeats");
+}
+
+#[test]
 fn restart_of_a_third_of_the_signers_is_spread_over_several_seconds() {
     for seed in 0..2 {
         let work = measure_restart(seed);
