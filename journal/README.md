@@ -105,6 +105,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 ## Peers
 
 - [Relay from the members](member-relay.md)
+- [Whether a node's cost grows with the network](growth-with-nodes.md)
 - [Reserved handshakes, links and buffers](reserved-links.md)
 - [Relay: push against announce, and batch delay against wait](relay.md)
 - [Which peers a node relies on](peer-trust.md)

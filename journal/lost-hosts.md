@@ -48,3 +48,12 @@ Synthetic records of 10,000 nodes on 1,000 hosts over 780 s, with a sample every
 | `check` of all; without ten hosts | 10.6 s; 8.8 s |
 
 The check parses each output twice, so that a damaged one is found before any of it reaches the checkers.
+
+## Rehearsals
+
+The large scenarios ran at their full length with few nodes, on loopback hosts that shared two cores of a machine at a load of 100 to 500. So their waits say little, and both missed limits. Every deposit was credited once, and no promise was violated.
+
+| Scenario | Hosts; nodes | Missed, besides counts that need the full size |
+|---|---|---|
+| `thousand-machines`, with two hosts killed and resumed, and the runner's own partition | 12; 40 | p99 5.4 s while calm, and 10.7 s during the fork. Relays had 38 to 40 MiB, against a limit of 32, in a build without link-time optimization. |
+| `site-outage` | 4; 27 | p99 10.45 s, from deposits submitted in the 20 s after the site's restart. A repeat with a 20 s delay, at a lower load, had 6.0 s there. |

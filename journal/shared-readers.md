@@ -40,3 +40,21 @@ One pool of descriptors serves WebSockets and long polls, since two of 10,000 do
 A new client displaces an old one only if that one's address holds more, or if it is an idle connection of the same address. Refusing without exception would let one address take everything.
 
 **Wrong guess:** I first protected every connection for 5 s after a response. Refused WebSockets then kept the reserve, and `pawl status` got HTTP 429 just when the node was full. An existing test of descriptors found that. Now only readers and running calls are protected.
+
+## Results
+
+`docs/performance.md` has the table: on processes, one run each, on 16 reserved cores of a shared machine. Against b94fd333, which has link-time optimization where the new build had none:
+
+| Load, at 3,000 transfers a second | b94fd333 | Now |
+|---|---|---|
+| Subscriptions of one address | 8,000 took 1.81 cores, and 11,423 of 13,285 deposits had not arrived at the end | 100,000 take 0.28 cores, with a p99 lag of 0.115 s |
+| 500 long polls for checkpoints | p99 5.5 s, 1.74 cores | 0.48 s, 0.33 cores |
+
+The node without readers takes 0.21 cores, so a delivered deposit costs about 25 µs. Its floor is one write to a socket, about 10 µs on loopback (estimated).
+The cache, the index and the ordered sets were not measured separately: the long polls' gain is that of the shared encoding alone, since they use no index.
+
+Memory was 6 KB per subscription with its share of a connection. Finished tasks of a WebSocket kept their whole future until its next message, so that future is now boxed.
+After that, 100,000 subscriptions took 426 MiB, but in a development build and at 100 transfers a second, so the gain is not isolated.
+With 1,000 further connections that subscribe to everything 16 times and never read, at 1,000 transfers a second on one core, the node peaked at 234 MiB and the others' p99 lag was 0.16 s.
+
+Opening takes 115 µs per subscription, probably because each waits for views from the event loop. All connections share one thread, which was not the limit in any of these runs.
