@@ -191,7 +191,7 @@ impl Bench {
 
     fn submit_transfers(&mut self, transfers: &[Transaction]) {
         let submission = self.measure("prepare", |Self { ledger, mempool, .. }| {
-            mempool.prepare_submission(ledger, transfers, Origin::Peer, |_, _| Ok(Ok(())))
+            mempool.prepare_submission(ledger, transfers, Origin::Peer, None)
         });
         let verified = self.measure("signatures", |it| submission.unwrap().verify(&it.verifier));
         self.measure("complete", |it| {

@@ -4,10 +4,10 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use pawl_chain::{
-    Transaction, TransactionBody, TransactionError,
-    ledger::StateView,
+    Transaction, TransactionError,
     mempool::{
-        Admission, AdmissionResult, NEW_TRANSFER_COST, Origin, Submission, VerifiedSubmission,
+        Admission, AdmissionResult, ClientLoad, NEW_TRANSFER_COST, Origin, Submission,
+        VerifiedSubmission,
     },
 };
 use pawl_gadget::{Priority, SyncTicket, Verification};
@@ -15,7 +15,7 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 
 use crate::{
-    ChainState, Context, DagMessage, Mirror, client_limit::Backlog, peer_error::PeerError,
+    ChainState, Context, DagMessage, Mirror, peer_error::PeerError,
     transaction_relay::TransactionRelay,
 };
 
@@ -68,10 +68,6 @@ pub(crate) struct AdmissionWork {
     verified: Vec<(VerifiedSubmission, usize)>,
     unchecked: Vec<(Source, Vec<Transaction>)>,
     now: Duration,
-    /// The transactions of earlier batches that are checked, and that this work does not admit.
-    queued_count: usize,
-    /// The blocked transactions that count as backlog.
-    blocked_count: usize,
     backlog_limit: usize,
 }
 
@@ -93,33 +89,15 @@ impl AdmissionWork {
     }
 
     fn check_batch(
-        &mut self,
-        ChainState { ledger, mempool, client_limit, .. }: &mut ChainState,
+        &self,
+        ChainState { ledger, mempool, .. }: &mut ChainState,
         source: Source,
         transactions: &[Transaction],
     ) -> StoreResult<Submission> {
-        let Self { now, blocked_count, backlog_limit: limit, .. } = *self;
         let origin = if matches!(source, Source::Peer(_)) { Origin::Peer } else { Origin::Client };
-        let mut ready_count = mempool.count_ready_transactions() + self.queued_count;
-        if source == Source::Client {
-            client_limit.record_submission(now, transactions.len());
-        }
-        let check_load = |body: &TransactionBody, is_blocked| {
-            // Blocked transactions must not count against those that would unblock them.
-            let backlog =
-                Backlog { count: ready_count + if is_blocked { blocked_count } else { 0 }, limit };
-            let mut result = Ok(());
-            if source == Source::Client && !backlog.is_short() {
-                let final_nonce = ledger.get_account(&body.sender, StateView::Final)?.nonce;
-                let unfinalized_count = body.nonce.saturating_sub(final_nonce);
-                result = client_limit.check_transaction(now, backlog, unfinalized_count);
-            }
-            ready_count += usize::from(result.is_ok());
-            Ok(result)
-        };
-        let submission = mempool.prepare_submission(ledger, transactions, origin, check_load)?;
-        self.queued_count += submission.count_unverified();
-        Ok(submission)
+        let load = ClientLoad { now: self.now, backlog_limit: self.backlog_limit };
+        let load = (source == Source::Client).then_some(load);
+        mempool.prepare_submission(ledger, transactions, origin, load)
     }
 }
 
@@ -189,12 +167,9 @@ impl AdmissionQueue {
         mirror: &Mirror,
         max_admitted_batches: usize,
     ) -> AdmissionWork {
-        let Mirror { state, load, flow_control, checkpoint_capacity, .. } = mirror;
-        let counts = state.get_counts();
+        let Mirror { load, flow_control, checkpoint_capacity, .. } = mirror;
         let mut work = AdmissionWork {
             now,
-            blocked_count: flow_control
-                .count_excess_blocked(counts.pending_count - counts.ready_count),
             backlog_limit: load
                 .compute_backlog_limit()
                 .min(flow_control.compute_backlog_limit())
@@ -216,11 +191,7 @@ impl AdmissionQueue {
                     work.unchecked.push((batch.source, transactions));
                     Stage::Checking
                 }
-                stage @ Stage::Unchecked(_) => stage,
-                stage => {
-                    work.queued_count += batch.unverified_count;
-                    stage
-                }
+                stage => stage,
             };
         }
         work

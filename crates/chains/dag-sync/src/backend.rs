@@ -126,6 +126,11 @@ impl DagBackend {
         self.check_batches(context).map(|()| id)
     }
 
+    /// Takes the time for which the next submission has waited in the RPC server (rule S11).
+    pub fn record_client_delay(&mut self, delay: Duration) {
+        self.mirror.load.record_client_delay(delay);
+    }
+
     /// Returns the oldest submission's results, once its accepted transactions are durable.
     pub fn poll_submission(
         &mut self,
@@ -181,6 +186,9 @@ impl DagBackend {
             execution_count: counts.execution_count,
             ready_count: counts.ready_count,
         });
+        if flow_control.is_congested() {
+            load.record_overload();
+        }
         checkpoint_capacity.record_executions(now, counts.execution_count);
         if state.get_local().is_some() {
             let limits = load.compute_selection_limits(parameters.get_block_interval());

@@ -6,7 +6,6 @@ mod admission;
 mod backend;
 mod block_sync;
 mod checkpoint_capacity;
-mod client_limit;
 mod config;
 mod fetch;
 mod flow_control;

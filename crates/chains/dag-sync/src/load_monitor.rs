@@ -27,6 +27,15 @@ const BACKLOG_TIME: Duration = Duration::from_secs(2);
 const MAX_SPREAD_TIME: Duration = Duration::from_secs(4);
 /// The time of work that the outstanding requests for transactions may hold. It exceeds a round trip.
 const REQUEST_TIME: Duration = Duration::from_millis(400);
+/// Clients' calls wait in the RPC server while the engine verifies earlier ones, which hides an overload
+/// from the queue delay. A longer wait than this shows it.
+const MAX_CLIENT_DELAY: Duration = Duration::from_millis(250);
+/// The backlog stays bounded by the present rate for this long after an overload. Refusals end the signs
+/// of an overload at once, but not its cause.
+const OVERLOAD_TIME: Duration = Duration::from_secs(10);
+/// That bound. It exceeds the time that a transaction spends in the backlog, so the rate can grow.
+const OVERLOAD_BACKLOG_TIME: Duration = Duration::from_secs(4);
+const MIN_OVERLOAD_LIMIT: usize = 16_384;
 /// No limit is lower than this many transactions.
 const MIN_LIMIT: usize = 16;
 /// About this many queues lie between an entry node and the last node.
@@ -56,12 +65,19 @@ pub(crate) struct LoadMonitor {
     delay_s: f64,
     transaction_rate: f64,
     execution_rate: f64,
+    overloaded_until: Duration,
 }
 
 impl LoadMonitor {
     pub fn new(time: Duration) -> Self {
         let last_sample = LoadSample { time, ..LoadSample::default() };
-        Self { last_sample, delay_s: 0.0, transaction_rate: 0.0, execution_rate: 0.0 }
+        Self {
+            last_sample,
+            delay_s: 0.0,
+            transaction_rate: 0.0,
+            execution_rate: 0.0,
+            overloaded_until: Duration::ZERO,
+        }
     }
 
     pub fn record_sample(&mut self, sample: LoadSample) {
@@ -81,6 +97,18 @@ impl LoadMonitor {
         update_average(&mut self.transaction_rate, insertion_count, RATE_AVERAGING_TIME);
         let execution_count = (sample.execution_count - previous.execution_count) as f64;
         update_average(&mut self.execution_rate, execution_count, RATE_AVERAGING_TIME);
+    }
+
+    /// Takes the time that clients' transactions have waited before they reached the engine.
+    pub fn record_client_delay(&mut self, delay: Duration) {
+        if delay > MAX_CLIENT_DELAY {
+            self.record_overload();
+        }
+    }
+
+    /// Notes that the present rate is the capacity, whatever this node's queue delay implies.
+    pub fn record_overload(&mut self) {
+        self.overloaded_until = self.last_sample.time + OVERLOAD_TIME;
     }
 
     pub fn is_saturated(&self) -> bool {
@@ -115,7 +143,12 @@ impl LoadMonitor {
         let BlockRates { blocks_per_second, concurrent_block_count } = self.last_sample.block_rates;
         let spread_time_s =
             (concurrent_block_count / blocks_per_second).min(MAX_SPREAD_TIME.as_secs_f64());
-        self.compute_limit(BACKLOG_TIME.as_secs_f64() + 2.0 * spread_time_s)
+        let limit = self.compute_limit(BACKLOG_TIME.as_secs_f64() + 2.0 * spread_time_s);
+        if self.last_sample.time >= self.overloaded_until {
+            return limit;
+        }
+        let time_s = OVERLOAD_BACKLOG_TIME.as_secs_f64() + 2.0 * spread_time_s;
+        limit.min(((self.get_rate() * time_s) as usize).max(MIN_OVERLOAD_LIMIT))
     }
 
     /// A block takes the work of one `block_interval`, or of the measured one if that is shorter. It
@@ -163,6 +196,18 @@ mod tests {
         assert_eq!(monitor.compute_backlog_limit() / 100, 40);
         let limits = monitor.compute_selection_limits(BLOCK_INTERVAL);
         assert_eq!((limits.max_count, limits.min_age.as_secs()), (100, 2));
+    }
+
+    #[test]
+    fn wait_of_clients_bounds_the_backlog_by_the_rate_for_ten_seconds() {
+        let mut monitor = create_monitor(50_000, Duration::ZERO);
+        monitor.record_client_delay(MAX_CLIENT_DELAY);
+        assert_eq!(monitor.compute_backlog_limit(), usize::MAX);
+        monitor.record_client_delay(2 * MAX_CLIENT_DELAY);
+        assert_eq!(monitor.compute_backlog_limit().div_ceil(1000), 200);
+        let time = monitor.last_sample.time + OVERLOAD_TIME;
+        monitor.record_sample(LoadSample { time, ..monitor.last_sample });
+        assert_eq!(monitor.compute_backlog_limit(), usize::MAX);
     }
 
     #[test]

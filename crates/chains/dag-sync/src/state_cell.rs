@@ -12,15 +12,11 @@ use pawl_chain::{dag::BlockReader, ledger::Ledger, mempool::Mempool};
 use pawl_gadget::{Priority, Verification};
 use pawl_store::StoreResult;
 
-use crate::{
-    client_limit::ClientLimit,
-    state_work::{StateWork, WorkResult},
-};
+use crate::state_work::{StateWork, WorkResult};
 
 pub struct ChainState {
     pub ledger: Ledger,
     pub mempool: Mempool,
-    pub(crate) client_limit: ClientLimit,
     /// That of the last work, until the engine takes it.
     result: Option<StoreResult<WorkResult>>,
 }
@@ -63,8 +59,7 @@ pub struct StateCell {
 
 impl StateCell {
     pub(crate) fn new(ledger: Ledger, mempool: Mempool) -> Self {
-        let state =
-            ChainState { ledger, mempool, client_limit: ClientLimit::default(), result: None };
+        let state = ChainState { ledger, mempool, result: None };
         Self { local: Box::new(state).into(), loan: Arc::default(), counts: Default::default() }
     }
 

@@ -73,7 +73,6 @@ impl SustainedFlood {
         config.parameters.block_interval_ms = 100;
         config.traffic.account_count = self.sender_count + LIGHT_SENDER_COUNT;
         config.traffic.deposits_per_second = 0.0;
-        config.traffic.consumer_nodes = vec![SIGNER_COUNT];
         config
     }
 
@@ -82,7 +81,8 @@ impl SustainedFlood {
         let entry_nodes = Vec::from_iter(0..SIGNER_COUNT);
         let start = FLOOD_START + CONFIRMATION_DELAY + WARMUP;
         let end = start + self.duration;
-        simulation.set_entry_nodes(&entry_nodes);
+        // A light sender repeats nothing that a node has accepted, so it would wait for the restart.
+        simulation.set_entry_nodes(&entry_nodes[..SIGNER_COUNT - usize::from(self.has_outage)]);
         if self.has_outage {
             let node = SIGNER_COUNT - 1;
             simulation.schedule_action(start, Action::Kill { node });

@@ -1,7 +1,8 @@
 //! Holds back the transactions of senders that an overloaded node has refused.
 //!
-//! After the node's retry hint, a sender repeats its lowest nonce. Each answer other than a further
-//! refusal releases two more, so that a backlog drains quickly and is never repeated as a whole.
+//! After the retry hint for its lowest refused nonce, a sender repeats as many as were accepted since its
+//! previous wait, and at least one. Each answer other than a further refusal releases two more, so that
+//! a backlog drains quickly and is never repeated as a whole.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -17,6 +18,8 @@ struct SenderQueue<T> {
     items: VecDeque<T>,
     /// Whether `resume_times` has an entry for this sender.
     is_suspended: bool,
+    /// The answers since the sender last resumed.
+    answer_count: usize,
 }
 
 /// Holds at most the transactions of the trace. The order of `T` is that of one sender's nonces.
@@ -27,11 +30,13 @@ pub struct Backoff<T> {
 }
 
 impl<T: Ord> SenderQueue<T> {
-    fn insert_item(&mut self, item: T) {
+    /// Returns the index of `item`.
+    fn insert_item(&mut self, item: T) -> usize {
         let is_last = self.items.back().is_none_or(|last| *last < item);
         let index =
             if is_last { self.items.len() } else { self.items.partition_point(|it| *it < item) };
         self.items.insert(index, item);
+        index
     }
 }
 
@@ -43,23 +48,24 @@ impl<T: Ord> Backoff<T> {
     /// Releases a new transaction at once, unless earlier ones of `sender` are held.
     pub fn add_item(&mut self, sender: u64, item: T) {
         match self.queues.get_mut(&sender) {
-            Some(queue) => queue.insert_item(item),
+            Some(queue) => _ = queue.insert_item(item),
             None => self.released.push(item),
         }
     }
 
-    /// Holds a refused transaction, and all later ones of `sender`, until `resume_time`.
+    /// Holds a refused transaction, and all later ones of `sender`, until `resume_time`. A nonce above a
+    /// held one suspends nothing, since a sender that keeps sending those would never fill its gap.
     pub fn defer_item(&mut self, sender: u64, item: T, resume_time: Duration) {
-        let empty = SenderQueue { items: VecDeque::new(), is_suspended: false };
+        let empty = SenderQueue { items: VecDeque::new(), is_suspended: false, answer_count: 0 };
         let queue = self.queues.entry(sender).or_insert(empty);
-        queue.insert_item(item);
-        if !std::mem::replace(&mut queue.is_suspended, true) {
+        if queue.insert_item(item) == 0 && !std::mem::replace(&mut queue.is_suspended, true) {
             self.resume_times.insert((resume_time, sender));
         }
     }
 
     /// Notes that a transaction of `sender` was accepted or has failed for good.
     pub fn record_answer(&mut self, sender: u64) {
+        self.queues.entry(sender).and_modify(|queue| queue.answer_count += 1);
         (0..RELEASE_COUNT_PER_ANSWER).for_each(|_| self.release_item(sender));
     }
 
@@ -68,8 +74,10 @@ impl<T: Ord> Backoff<T> {
         while let Some(&(time, sender)) = self.resume_times.first().filter(|(time, _)| *time <= now)
         {
             self.resume_times.remove(&(time, sender));
-            self.queues.entry(sender).and_modify(|queue| queue.is_suspended = false);
-            self.release_item(sender);
+            let queue = self.queues.get_mut(&sender).expect("a suspended sender has a queue");
+            queue.is_suspended = false;
+            let release_count = std::mem::take(&mut queue.answer_count).max(1);
+            (0..release_count).for_each(|_| self.release_item(sender));
         }
         std::mem::take(&mut self.released)
     }
@@ -93,6 +101,19 @@ impl<T: Ord> Backoff<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refusals_of_new_nonces_do_not_stop_the_retries_of_lower_ones() {
+        let (sender, hint) = (1, Duration::from_secs(1));
+        let mut backoff = Backoff::new();
+        (0..8).for_each(|nonce| backoff.defer_item(sender, nonce, hint));
+        assert_eq!(backoff.take_released(hint), [0]);
+        backoff.defer_item(sender, 8, 2 * hint);
+        (0..2).for_each(|_| backoff.record_answer(sender));
+        assert_eq!(backoff.take_released(hint), [1, 2, 3, 4]);
+        backoff.defer_item(sender, 2, 2 * hint);
+        assert_eq!(backoff.take_released(2 * hint), [2, 5]);
+    }
 
     #[test]
     fn refused_sender_waits_for_the_hint_and_resumes_in_nonce_order() {

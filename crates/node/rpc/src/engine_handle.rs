@@ -266,7 +266,7 @@ impl EngineHandle {
 
     pub async fn submit_transactions(
         &self,
-        transactions: Vec<Transaction>,
+        transactions: &[Transaction],
     ) -> Result<SubmissionResults, RpcError> {
         self.client.submitter.submit_transactions(&self.caller, transactions).await
     }

@@ -17,7 +17,7 @@ pub(crate) async fn submit_transactions(
     handle: &EngineHandle,
     transactions: Vec<Transaction>,
 ) -> Result<SubmissionResults, RpcError> {
-    let results = handle.submit_transactions(transactions.clone()).await?;
+    let results = handle.submit_transactions(&transactions).await?;
     if !results.iter().any(|result| result.as_ref().is_err_and(needs_final_state)) {
         return Ok(results);
     }

@@ -1,13 +1,13 @@
 //! Carries clients' transactions to the engine, in groups that share one sync.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use pawl_api::{ErrorCode, RpcError};
-use pawl_chain::{Transaction, TransactionError};
-use pawl_engine::{Engine, EngineError, SubmissionId};
+use pawl_chain::{Transaction, TransactionError, mempool::RefusalCache};
+use pawl_engine::{Engine, EngineError, SubmissionId, SubmissionResults as EngineResults};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
@@ -27,40 +27,98 @@ const MAX_OUTSTANDING_GROUPS: usize = 8;
 const MAX_OUTSTANDING_TRANSACTIONS: u32 = 8192;
 /// A call that has waited this long in the scheduler is refused, with this delay as its retry hint.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The answers of all calls together report one overload error per this time, which is ten times its cost.
+const REFUSAL_INTERVAL: Duration = Duration::from_micros(20);
+/// An answer with fewer overload errors is not delayed.
+const MIN_DELAYED_REFUSALS: u32 = 64;
 
 pub(crate) type SubmissionResults = Vec<Result<(), RpcError>>;
 
 /// The transactions of one call, or of one group.
 pub(crate) struct Submission {
     transactions: Vec<Transaction>,
-    reply: oneshot::Sender<SubmissionResults>,
+    /// The longest wait of a call for its permit.
+    delay: Duration,
+    reply: oneshot::Sender<EngineResults>,
 }
 
 /// The RPC thread's side.
 pub(crate) struct Submitter {
     scheduler: Scheduler,
     calls: mpsc::Sender<(Submission, Permit)>,
+    refusal_cache: Mutex<RefusalCache>,
+    /// Orders the answers that wait for [`REFUSAL_INTERVAL`].
+    refusal_scheduler: Scheduler,
+    start_time: Instant,
 }
 
 impl Submitter {
     pub fn start(groups: mpsc::Sender<Submission>) -> Self {
         let (calls, queue) = mpsc::channel(MAX_OUTSTANDING_TRANSACTIONS as usize);
         tokio::spawn(merge_calls(queue, groups));
-        Self { scheduler: Scheduler::new(MAX_OUTSTANDING_TRANSACTIONS), calls }
+        Self {
+            scheduler: Scheduler::new(MAX_OUTSTANDING_TRANSACTIONS),
+            calls,
+            refusal_cache: Mutex::default(),
+            refusal_scheduler: Scheduler::new(1),
+            start_time: Instant::now(),
+        }
+    }
+
+    fn use_refusal_cache<T>(&self, call: impl FnOnce(&mut RefusalCache, Duration) -> T) -> T {
+        let mut cache = self.refusal_cache.lock().expect("the cache does not panic");
+        call(&mut cache, self.start_time.elapsed())
     }
 
     pub async fn submit_transactions(
         &self,
         caller: &Caller,
-        transactions: Vec<Transaction>,
+        transactions: &[Transaction],
     ) -> Result<SubmissionResults, RpcError> {
-        let request = self.scheduler.acquire_permit(caller.flow, transactions.len().max(1) as u32);
+        let mut results = self.use_refusal_cache(|cache, now| {
+            Vec::from_iter(transactions.iter().map(|it| cache.check_transaction(now, it)))
+        });
+        let indexes = Vec::from_iter((0..results.len()).filter(|index| results[*index].is_ok()));
+        if !indexes.is_empty() {
+            let unchecked = indexes.iter().map(|index| transactions[*index].clone()).collect();
+            let engine_results = self.send_to_engine(caller, unchecked).await?;
+            self.use_refusal_cache(|cache, now| {
+                for (index, result) in indexes.into_iter().zip(engine_results) {
+                    results[index] =
+                        result.inspect_err(|it| cache.record_error(now, &transactions[index], it));
+                }
+            });
+        }
+        self.delay_refusals(caller, &results).await;
+        Ok(results.into_iter().map(|result| result.map_err(convert_error)).collect())
+    }
+
+    async fn send_to_engine(
+        &self,
+        caller: &Caller,
+        transactions: Vec<Transaction>,
+    ) -> Result<EngineResults, RpcError> {
+        let start_time = Instant::now();
+        let request = self.scheduler.acquire_permit(caller.flow, transactions.len() as u32);
         let Ok(permit) = timeout(QUEUE_TIMEOUT, request).await else {
-            let error =
-                RpcError::for_overload("the node is overloaded; retry later", QUEUE_TIMEOUT);
+            let error = TransactionError::Overloaded { retry_after: QUEUE_TIMEOUT };
             return Ok(vec![Err(error); transactions.len()]);
         };
-        send_request(&self.calls, |reply| (Submission { transactions, reply }, permit)).await
+        let delay = start_time.elapsed();
+        send_request(&self.calls, |reply| (Submission { transactions, delay, reply }, permit)).await
+    }
+
+    /// Slows a client that keeps sending after a refusal, so that its requests leave the CPU to others.
+    async fn delay_refusals(&self, caller: &Caller, results: &EngineResults) {
+        let errors = results.iter().filter_map(|result| result.as_ref().err());
+        let refusal_count = errors.filter_map(TransactionError::get_retry_after).count() as u32;
+        if refusal_count >= MIN_DELAYED_REFUSALS {
+            let wait_for_turn = async {
+                let _permit = self.refusal_scheduler.acquire_permit(caller.flow, 1).await;
+                sleep(REFUSAL_INTERVAL * refusal_count).await;
+            };
+            drop(timeout(QUEUE_TIMEOUT, wait_for_turn).await);
+        }
     }
 }
 
@@ -82,10 +140,11 @@ async fn merge_calls<P: Send + 'static>(
     {
         // Lets every connection with a readable request join the group.
         tokio::task::yield_now().await;
-        let (mut transactions, mut members) = (Vec::new(), Vec::new());
+        let (mut transactions, mut members, mut delay) = (Vec::new(), Vec::new(), Duration::ZERO);
         while let Some((call, permit)) = next_call {
             members.push((call.transactions.len(), call.reply, permit));
             transactions.extend(call.transactions);
+            delay = delay.max(call.delay);
             next_call = (transactions.len() < MAX_GROUP_TRANSACTIONS)
                 .then(|| calls.try_recv().ok())
                 .flatten();
@@ -96,7 +155,7 @@ async fn merge_calls<P: Send + 'static>(
         }
         deadline = Instant::now() + compute_group_interval(transactions.len());
         let (reply, results) = oneshot::channel();
-        slot.send(Submission { transactions, reply });
+        slot.send(Submission { transactions, delay, reply });
         tokio::spawn(async move {
             let Ok(mut results) = results.await.map(Vec::into_iter) else { return };
             for (transaction_count, reply, _permit) in members {
@@ -110,7 +169,7 @@ async fn merge_calls<P: Send + 'static>(
 pub(crate) struct SubmissionQueue {
     receiver: mpsc::Receiver<Submission>,
     received_group: Option<Submission>,
-    outstanding_groups: BTreeMap<SubmissionId, oneshot::Sender<SubmissionResults>>,
+    outstanding_groups: BTreeMap<SubmissionId, oneshot::Sender<EngineResults>>,
 }
 
 impl SubmissionQueue {
@@ -130,9 +189,10 @@ impl SubmissionQueue {
     }
 
     pub fn submit_group(&mut self, engine: &mut Engine, now: Duration) -> Result<(), EngineError> {
-        let Some(Submission { transactions, reply }) = self.received_group.take() else {
+        let Some(Submission { transactions, delay, reply }) = self.received_group.take() else {
             return Ok(());
         };
+        engine.get_backend_mut().record_client_delay(delay);
         let id = engine.submit_transactions(now, &transactions)?;
         self.outstanding_groups.insert(id, reply);
         Ok(())
@@ -141,8 +201,7 @@ impl SubmissionQueue {
     pub fn answer_groups(&mut self, engine: &mut Engine) {
         while let Some((id, results)) = engine.poll_submission() {
             if let Some(reply) = self.outstanding_groups.remove(&id) {
-                let convert_result = |result: Result<_, _>| result.map_err(convert_error);
-                drop(reply.send(results.into_iter().map(convert_result).collect()));
+                drop(reply.send(results));
             }
         }
     }
@@ -182,7 +241,10 @@ mod tests {
         for transaction_count in [MIN_IMMEDIATE_GROUP_TRANSACTIONS, 1] {
             let transactions = vec![transaction.clone(); transaction_count];
             calls
-                .send((Submission { transactions, reply: oneshot::channel().0 }, ()))
+                .send((
+                    Submission { transactions, delay: Duration::ZERO, reply: oneshot::channel().0 },
+                    (),
+                ))
                 .await
                 .unwrap();
             assert_eq!(groups.recv().await.unwrap().transactions.len(), transaction_count);

@@ -2,6 +2,7 @@
 
 mod admission;
 mod age_priority;
+mod client_limit;
 mod client_queue;
 mod eviction;
 mod exclusion;
@@ -9,7 +10,6 @@ mod expiry;
 mod gap_buffer;
 mod index;
 mod listing;
-mod nonce_gaps;
 mod overflow_table;
 mod pending_set;
 mod pool;
@@ -17,6 +17,7 @@ mod query;
 mod rebroadcast;
 mod recipient_index;
 mod recovery_queue;
+mod refusal_cache;
 mod reservation;
 mod selection;
 mod sender_queue;
@@ -27,9 +28,11 @@ mod transfer_search;
 
 use std::{mem, sync::Arc, time::Duration};
 
+pub use client_limit::ClientLoad;
 pub use index::TransactionIndex;
 use pawl_certificate::Hash;
 use pawl_store::{Batch, Store, StoreResult};
+pub use refusal_cache::RefusalCache;
 pub use selection::BlockPlan;
 pub use sharding::{MinerIdentity, SelectionLimits};
 pub use submission::{AdmissionResult, NEW_TRANSFER_COST, Submission, VerifiedSubmission};
@@ -40,7 +43,7 @@ use self::{
     recovery_queue::RecoveryQueue, sharding::Sharding, submission::SubmissionTracker,
 };
 use crate::{
-    Transaction, TransactionBody,
+    Transaction,
     dag::{BlockReader, Dag, DagExcerpt},
     ledger::{LatestChanges, Ledger},
     verifier::VerifiedBody,
@@ -242,23 +245,16 @@ impl Mempool {
 
     /// Makes every check except those of signatures, so that a refused transaction costs none. Rule L14.
     ///
-    /// `check_load` gets each transaction that uses a nonce and is not pending, and whether it is a
-    /// client's that follows a gap among its sender's pending nonces. If it returns a retry hint, the
-    /// transaction is refused unless it has taken effect.
+    /// With `load`, a new transaction is refused if its sender has used its share of the backlog. Rule S11.
     pub fn prepare_submission(
         &mut self,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        check_load: impl FnMut(&TransactionBody, bool) -> StoreResult<Result<(), Duration>>,
+        load: Option<ClientLoad>,
     ) -> StoreResult<Submission> {
-        self.submissions.prepare_submission(
-            &mut self.pool,
-            ledger,
-            transactions,
-            origin,
-            check_load,
-        )
+        let load = load.map(|load| (load, self.sharding.find_overdue_sequence(load.now)));
+        self.submissions.prepare_submission(&mut self.pool, ledger, transactions, origin, load)
     }
 
     /// Admits the valid transactions that are still admissible. Returns one result for each

@@ -261,6 +261,11 @@ impl PendingSet {
         self.reservations.is_winner(transfer, self.get_max_entry_count())
     }
 
+    /// As [`Reservations::count_won_halvings`].
+    pub fn count_won_halvings(&self, transfer: &Transaction) -> u32 {
+        self.reservations.count_won_halvings(transfer)
+    }
+
     /// Starts the draw of reservations for the pivot tip `tip_hash`.
     pub fn start_draw(&mut self, tip_hash: &Hash) {
         self.reservations.start_draw(tip_hash);

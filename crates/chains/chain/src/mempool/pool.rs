@@ -32,6 +32,9 @@ const DRAIN_STEP: usize = 16_384;
 /// Rows of the overflow table that one call reads and leaves there: about one per sender.
 const MAX_SKIPPED_SENDERS: usize = 256;
 
+/// Blocked rows that one call moves to a half full mempool, which is likely to evict them again.
+const MAX_RESTORED_BLOCKED_ROWS: usize = 1024;
+
 /// What becomes of a verified transaction that is offered to the mempool again.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Recovery {
@@ -438,9 +441,10 @@ impl Pool {
     /// Continues the rotation over the senders of the overflow table, and moves the lowest nonces of
     /// each to the mempool while they fit. A row that stays is read at most, never written.
     fn drain_overflow_table(&mut self, ledger: &Ledger) -> StoreResult<()> {
-        let (mut read_count, mut skipped_count) = (0, 0);
+        let (mut read_count, mut skipped_count, mut blocked_count) = (0, 0, 0);
         while read_count < DRAIN_STEP
             && skipped_count < MAX_SKIPPED_SENDERS
+            && blocked_count < MAX_RESTORED_BLOCKED_ROWS
             && let Some(waiting) = self.overflow_table.read_next(&mut self.overflow_cursor)?
         {
             read_count += 1;
@@ -456,7 +460,12 @@ impl Pool {
                     skipped_count += 1;
                 }
             }
-            if read_count == DRAIN_STEP {
+            if recovery == Recovery::Inserted && self.pending.is_half_full() {
+                let queue = self.pending.get_queue(&waiting.transaction.get_sender());
+                let nonce = waiting.transaction.get_body().nonce;
+                blocked_count += usize::from(queue.is_some_and(|it| nonce > it.next_nonce));
+            }
+            if read_count == DRAIN_STEP || blocked_count == MAX_RESTORED_BLOCKED_ROWS {
                 self.overflow_cursor.skip_sender();
             }
             if recovery == Recovery::Inserted && self.restored_transactions.len() < DRAIN_STEP {

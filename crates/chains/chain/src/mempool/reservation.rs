@@ -39,14 +39,18 @@ impl Reservations {
         self.seed = u64::from_le_bytes(bytes) | 1;
     }
 
+    /// Returns how often the chance may halve before the sender of `transfer` loses the present draw.
+    pub fn count_won_halvings(&self, transfer: &Transaction) -> u32 {
+        (read_prefix(&transfer.get_body().sender.0) | 1).wrapping_mul(self.seed).leading_zeros()
+    }
+
     /// Returns whether `transfer` wins the present draw of a mempool for `max_entry_count` transactions.
     pub fn is_winner(&self, transfer: &Transaction, max_entry_count: u64) -> bool {
         let free_count = max_entry_count.div_ceil(FREE_SHARE_DIVISOR).max(1);
         let halving_count =
             (self.count + 1).saturating_sub(free_count) * HALVING_COUNT / free_count;
-        let ticket = (read_prefix(&transfer.get_body().sender.0) | 1).wrapping_mul(self.seed);
         let short_id = transfer.get_short_id();
-        u64::from(ticket.leading_zeros()) >= halving_count
+        u64::from(self.count_won_halvings(transfer)) >= halving_count
             || self.winners.contains(&short_id)
             || self.previous_winners.contains(&short_id)
     }

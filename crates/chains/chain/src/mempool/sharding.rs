@@ -23,8 +23,6 @@ const MIN_BODY_RATE: f64 = 512.0;
 const MAX_MEAN_WAIT: Duration = Duration::from_secs(1);
 /// Blocks count as rare up to the first of these blocks per second, and as frequent from the second.
 const FREQUENT_BLOCK_RATES: (f64, f64) = (2.0, 6.0);
-/// Frequent blocks take this part of their limit, since each long one delays many others.
-const FREQUENT_BLOCK_FRACTION: f64 = 0.5;
 /// Every block takes a transaction that has waited this long beyond the minimum age. That bounds the
 /// wait also if a miner ignores its range, or forks on purpose.
 const MAX_WAIT: Duration = Duration::from_secs(4);
@@ -161,9 +159,8 @@ impl Sharding {
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
         let SelectionLimits { max_count, min_age } = self.limits;
         let copy_count = 1.0 + rates.concurrent_block_count / shard_count;
-        let fraction = 1.0 - (1.0 - FREQUENT_BLOCK_FRACTION) * compute_frequency_weight(rates);
         ShardFilter {
-            max_count: plan.max_count.min((max_count as f64 * copy_count * fraction) as usize),
+            max_count: plan.max_count.min((max_count as f64 * copy_count) as usize),
             start: center.wrapping_sub(width / 2),
             width,
             multiplier: plan.seed | 1,

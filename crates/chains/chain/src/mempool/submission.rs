@@ -8,12 +8,12 @@ use pawl_store::{Batch, StoreResult};
 use super::{
     Admission, MAX_PENDING_TRANSACTION_BYTES, Origin,
     admission::{Decision, Projection, Projections, check_admission},
+    client_limit::{ClientLimit, ClientLoad},
     index::SharedSet,
-    nonce_gaps::NonceGaps,
     pool::Pool,
 };
 use crate::{
-    Transaction, TransactionBody, TransactionError,
+    Transaction, TransactionError,
     ledger::{Account, Ledger, execution::State},
     probe_table::PREFETCH_COUNT,
     transaction::prefetch_transactions,
@@ -98,19 +98,24 @@ impl Submission {
 #[derive(Default)]
 pub(super) struct SubmissionTracker {
     pub verifying: SharedSet,
+    client_limit: ClientLimit,
 }
 
 impl SubmissionTracker {
+    /// `load` comes with the sequence number from which a pending transaction is recent.
     pub fn prepare_submission(
         &mut self,
         pool: &mut Pool,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        mut check_load: impl FnMut(&TransactionBody, bool) -> StoreResult<Result<(), Duration>>,
+        load: Option<(ClientLoad, u64)>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
-        let (mut checker, mut gaps) = (BatchChecker::default(), NonceGaps::default());
+        let mut checker = BatchChecker::default();
+        if let Some(load) = load {
+            self.client_limit.start_submission(pool.get_pending(), load, transactions.len());
+        }
         let (mut slots, mut batch) = (Vec::with_capacity(transactions.len()), Batch::default());
         let (mut first_indexes, mut check_count) = (TransactionMap::default(), 0);
         for (index, transaction) in transactions.iter().enumerate() {
@@ -123,18 +128,20 @@ impl SubmissionTracker {
                 }
                 first_indexes.insert(transaction, index);
             }
-            let mut check_load = |body: &TransactionBody| match body.action.uses_nonce() {
-                false => Ok(Ok(())),
-                _ if self.verifying.lock().count_transactions() >= MAX_VERIFYING_TRANSACTIONS => {
-                    Ok(Err(RETRY_DELAY))
+            let verifying_count = self.verifying.lock().count_transactions();
+            let mut check_load = || match transaction.get_body().action.uses_nonce() {
+                true if verifying_count >= MAX_VERIFYING_TRANSACTIONS => Ok(Err(RETRY_DELAY)),
+                true if load.is_some() => {
+                    let state = (pool.get_pending(), ledger);
+                    self.client_limit.check_transaction(state, verifying_count, transaction)
                 }
-                _ => check_load(body, is_client && gaps.is_blocked(pool.get_pending(), body)),
+                _ => Ok(Ok(())),
             };
             let decision = if pool.get_pending().contains(transaction)
                 || (!is_client && self.verifying.lock().contains(transaction))
             {
                 Decision::Known
-            } else if let Err(retry_after) = check_load(transaction.get_body())? {
+            } else if let Err(retry_after) = check_load()? {
                 match ledger.is_effective(transaction)? {
                     true => Decision::Known,
                     false => Decision::Refuse(TransactionError::Overloaded { retry_after }),
@@ -151,6 +158,7 @@ impl SubmissionTracker {
                     if !may_be_skipped {
                         self.verifying.lock().insert(transaction, ());
                     }
+                    self.client_limit.verifying_count += usize::from(is_client);
                     checker.accepted.push((transaction.clone(), placement.account));
                     Slot::Unverified
                 }
@@ -182,6 +190,9 @@ impl SubmissionTracker {
         VerifiedSubmission { submission, verdicts }: VerifiedSubmission,
     ) -> StoreResult<Vec<AdmissionResult>> {
         let Submission { origin, slots, unverified, accounts, ledger_revision, .. } = submission;
+        if origin == Origin::Client {
+            self.client_limit.verifying_count -= unverified.len();
+        }
         let is_current = ledger_revision == ledger.get_revision();
         let (mut transactions, mut verdicts) =
             (unverified.iter().enumerate(), verdicts.into_iter());

@@ -4,6 +4,7 @@ mod acknowledged;
 mod acknowledged_model;
 mod age_priority;
 mod checkpoint_job;
+mod client_limit;
 mod congestion;
 mod duplicates;
 mod epoch_quota;

@@ -227,9 +227,7 @@ impl Node {
         transactions: &[Transaction],
         origin: Origin,
     ) -> Submission {
-        self.mempool
-            .prepare_submission(&self.ledger, transactions, origin, |_, _| Ok(Ok(())))
-            .unwrap()
+        self.mempool.prepare_submission(&self.ledger, transactions, origin, None).unwrap()
     }
 
     pub fn complete_submission(&mut self, submission: Submission) -> Vec<AdmissionResult> {

@@ -5,28 +5,13 @@ use std::time::Duration;
 use pawl_chain::{mempool::*, *};
 use pawl_store::Table;
 
-use crate::{mempool::assert_refused, node::*};
+use crate::{client_limit::LimitedNode, mempool::assert_refused, node::*};
 
-const RETRY_AFTER: Duration = Duration::from_millis(700);
-const OVERLOADED: AdmissionResult = Err(TransactionError::Overloaded { retry_after: RETRY_AFTER });
 const ADDED: AdmissionResult = Ok(Admission::Added);
 const KNOWN: AdmissionResult = Ok(Admission::Known);
 
 fn forge_signature(transaction: &Transaction) -> Transaction {
     Transaction::new(transaction.get_body().clone(), [0; 64])
-}
-
-/// Submits `transactions` from a client to a node that has time for `transaction_count` new ones.
-fn submit_limited(
-    node: &mut Node,
-    transactions: &[Transaction],
-    transaction_count: usize,
-) -> Vec<AdmissionResult> {
-    let mut tokens = 0..transaction_count;
-    let check_load = |_: &_, _| Ok(tokens.next().map(drop).ok_or(RETRY_AFTER));
-    let submission =
-        node.mempool.prepare_submission(&node.ledger, transactions, Origin::Client, check_load);
-    node.complete_submission(submission.unwrap())
 }
 
 #[test]
@@ -110,14 +95,21 @@ fn forged_transaction_neither_funds_nor_blocks_another_of_its_submission() {
 
 #[test]
 fn overloaded_node_refuses_only_new_transactions_and_verifies_none_of_them() {
-    let mut node = Node::new(Limits::default());
+    let mut limited = LimitedNode::new(1);
+    let node = &mut limited.node;
     let transfers = Vec::from_iter((0..4).map(|nonce| node.sign_transfer(1, nonce, 2, 1)));
     node.extend(node.chain_id, 1, &transfers[..1]);
-    assert_eq!(submit_limited(&mut node, &transfers, 2), [KNOWN, ADDED, OVERLOADED, OVERLOADED]);
-    assert_eq!(submit_limited(&mut node, &transfers, 0), [KNOWN, KNOWN, OVERLOADED, OVERLOADED]);
-    assert_eq!(submit_limited(&mut node, &[forge_signature(&transfers[2])], 0), [OVERLOADED]);
     let evidence = node.sign(99, 0, node.create_evidence(0, 1));
-    assert_eq!(submit_limited(&mut node, &[evidence], 0), [ADDED]);
+    let mut submit = |transactions: &[Transaction]| {
+        let is_overload = |error| matches!(error, TransactionError::Overloaded { .. });
+        let results = limited.submit_batch(transactions).into_iter();
+        Vec::from_iter(results.map(|result| result.map_err(is_overload)))
+    };
+    let (known, added, overloaded) = (Ok(Admission::Known), Ok(Admission::Added), Err(true));
+    assert_eq!(submit(&transfers), [known, added, overloaded, overloaded]);
+    assert_eq!(submit(&transfers), [known, known, overloaded, overloaded]);
+    assert_eq!(submit(&[forge_signature(&transfers[2])]), [overloaded]);
+    assert_eq!(submit(&[evidence]), [added]);
 }
 
 #[test]

@@ -23,8 +23,6 @@ use crate::{Context, DagMessage, MAX_ACKNOWLEDGED_BLOCKS};
 /// Small blocks carry up to this many transactions per second. They are neither limited nor acknowledged.
 const SMALL_BLOCK_RATE: f64 = 512.0;
 const MIN_SMALL_BLOCK_LENGTH: usize = 16;
-/// This many blocked transactions are no backlog. Clients that retry in any order need them to recover.
-const FREE_BLOCKED_COUNT: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct FlowControl {
@@ -111,14 +109,9 @@ impl FlowControl {
         self.window.compute_free_space(dependencies).max(compute_small_length(parameters))
     }
 
-    /// Returns how many of `blocked_count` transactions are backlog for a further blocked one. Otherwise
-    /// clients that continue after a refusal would keep the links full.
-    pub fn count_excess_blocked(&self, blocked_count: usize) -> usize {
-        if self.window.is_congested() {
-            blocked_count.saturating_sub(FREE_BLOCKED_COUNT)
-        } else {
-            0
-        }
+    /// Returns whether a block was recently overdue.
+    pub fn is_congested(&self) -> bool {
+        self.window.is_congested()
     }
 
     /// Returns the backlog from which clients are refused.

@@ -244,6 +244,9 @@ impl Simulation {
                         .coverage
                         .add_count("overload_refusals_by_idle_nodes", is_idle.into());
                 }
+                if let Err(error) = &result {
+                    self.chain.flood.record_error(self.now, node, index, error);
+                }
                 self.finish_request(index, node, result.map_err(|error| error.get_retry_after()));
             }
         }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use pawl_certificate::{Address, Amount, hash_value};
-use pawl_chain::{Action, Transaction};
+use pawl_chain::{Action, Transaction, TransactionError, mempool::RefusalCache};
 use pawl_history::Event;
 use pawl_observer::describe_transfer;
 use rand::seq::IndexedRandom;
@@ -66,6 +66,8 @@ pub(super) struct FloodState {
     due_count: f64,
     attempts: HashMap<usize, Attempt>,
     attempt_count: usize,
+    /// Those of the nodes' RPC servers.
+    refusal_caches: BTreeMap<usize, RefusalCache>,
     /// The time, node, sender and nonce of the acceptances within [`RELAY_TIME`].
     unrelayed: VecDeque<(Duration, usize, u64, u64)>,
 }
@@ -83,6 +85,23 @@ impl Sender {
 impl FloodState {
     pub fn get_transaction(&self, request: usize) -> Transaction {
         self.attempts[&request].transaction.clone()
+    }
+
+    /// Takes the `error` of the engine of `node` for any client's `request`.
+    pub fn record_error(
+        &mut self,
+        now: Duration,
+        node: usize,
+        request: usize,
+        error: &TransactionError,
+    ) {
+        if let Some(attempt) = self.attempts.get(&request) {
+            self.refusal_caches.entry(node).or_default().record_error(
+                now,
+                &attempt.transaction,
+                error,
+            );
+        }
     }
 
     /// Makes the senders repeat what `node`, which has stopped, may not have relayed.
@@ -138,8 +157,17 @@ impl Simulation {
             let call = calls.entry(*node.expect("an entry node of the flood runs")).or_default();
             call.extend(nonces.into_iter().map(|it| self.create_attempt(sender, it, is_retry)));
         }
-        for (node, requests) in calls {
+        for (node, mut requests) in calls {
             self.nodes[node].meter.add_cost(cost::BATCHED_SUBMISSION, requests.len());
+            requests.retain(|request| {
+                let FloodState { attempts, refusal_caches, .. } = &mut self.chain.flood;
+                let cache = refusal_caches.entry(node).or_default();
+                let result = cache.check_transaction(now, &attempts[request].transaction);
+                let refuse = |error: TransactionError| {
+                    self.finish_flood_request(*request, node, Err(error.get_retry_after()))
+                };
+                result.map_err(refuse).is_ok()
+            });
             self.request_turn(node, Turn::Submissions(requests));
         }
         self.schedule_task(now + TICK, Task::ContinueFlood);

@@ -1,8 +1,8 @@
-//! A burst beyond the CPU capacity does not outlast its backlog.
+//! A burst beyond the CPU capacity does not outlast its backlog, and a flood leaves the capacity usable.
 
 use std::time::Duration;
 
-use pawl_sim::{Action, Config, Hardware, NodeConfig, Overload, Simulation};
+use pawl_sim::{Action, Config, Hardware, NodeConfig, Overload, Simulation, SustainedFlood};
 
 #[test]
 fn finality_continues_through_a_burst_and_recovers_from_it() {
@@ -37,4 +37,34 @@ fn saturated_node_admits_its_only_client() {
     let refusal_count = simulation.get_outcome().coverage.get_count("overload_refusals");
     assert!(saturated_count > 50, "the node was saturated in {saturated_count} of 100 samples");
     assert_eq!(refusal_count, 0);
+}
+
+/// The rate that the network of [`SustainedFlood`] holds without a refusal.
+const CAPACITY: f64 = 3500.0;
+
+fn expect_progress(flood: SustainedFlood, min_share: f64) {
+    let result = flood.run();
+    assert_eq!(result.outcome.list_failures(), Vec::<String>::new());
+    let (final_rate, accepted_rate) = (result.final_per_second, result.accepted_per_second);
+    assert!(final_rate >= min_share * CAPACITY, "{final_rate} transfers a second are final");
+    assert!(accepted_rate < 1.2 * CAPACITY, "{accepted_rate} transfers a second are accepted");
+    assert!(result.light_wait_p99_s <= 10.0, "light senders wait {} s", result.light_wait_p99_s);
+}
+
+#[test]
+fn flood_that_continues_after_refusals_leaves_the_capacity_usable_while_a_signer_is_killed() {
+    let transfers_per_second = 3.0 * CAPACITY;
+    expect_progress(
+        SustainedFlood { transfers_per_second, has_outage: true, ..SustainedFlood::default() },
+        0.9,
+    );
+}
+
+#[test]
+fn hot_sender_that_spreads_its_nonces_delays_no_other_sender() {
+    let transfers_per_second = 3.0 * CAPACITY;
+    expect_progress(
+        SustainedFlood { transfers_per_second, sender_count: 1, ..SustainedFlood::default() },
+        0.5,
+    );
 }
