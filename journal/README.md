@@ -117,6 +117,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [One queue of missing data, with a window per link](fetch-queue.md)
 - [Batches on the wire: built, and worse under overload](batches.md)
 - [The RPC under overload: a profile, and a rejected design](rpc-under-overload.md)
+- [The vector verifier is a build feature](vector-verifier.md)
 - [Sync of a day of history](bulk-sync.md)
 - [What a peer's message may cost](message-cost.md)
 

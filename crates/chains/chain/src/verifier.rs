@@ -208,13 +208,40 @@ fn create_item(transaction: &Transaction, chain_id: &Hash) -> batch::Item {
 /// The coefficients derive from every key, message and signature of the batch, so that a forger
 /// cannot choose signatures after them and no randomness of the host is needed.
 fn verify_batch(transactions: &[Transaction], chain_id: &Hash) -> bool {
+    let hashes: Vec<_> = transactions.iter().map(|transaction| transaction.get_hash()).collect();
+    let mut rng = ChaCha20Rng::from_seed(hash_value("pawl/signature-batch", &(chain_id, hashes)).0);
+    #[cfg(feature = "vector-verifier")]
+    if let Some(is_valid) = verify_vector_batch(transactions, chain_id, &mut rng) {
+        return is_valid;
+    }
     let mut verifier = batch::Verifier::new();
     for transaction in transactions {
         verifier.queue(create_item(transaction, chain_id));
     }
-    let hashes: Vec<_> = transactions.iter().map(|transaction| transaction.get_hash()).collect();
-    let seed = hash_value("pawl/signature-batch", &(chain_id, hashes));
-    verifier.verify(ChaCha20Rng::from_seed(seed.0)).is_ok()
+    verifier.verify(&mut rng).is_ok()
+}
+
+/// Returns `None` if the library is faster, or the CPU lacks AVX-512 IFMA. The library verifies each
+/// transaction of a failed batch again, so a fault here cannot refuse a valid one.
+#[cfg(feature = "vector-verifier")]
+fn verify_vector_batch(
+    transactions: &[Transaction],
+    chain_id: &Hash,
+    rng: &mut ChaCha20Rng,
+) -> Option<bool> {
+    const MIN_VECTOR_SIGNATURES: usize = 32;
+    if transactions.len() < MIN_VECTOR_SIGNATURES {
+        return None;
+    }
+    let create_message = |transaction: &Transaction| pawl_vector_verifier::SignedMessage {
+        public_key: transaction.get_body().sender.0,
+        signature: *transaction.get_signature(),
+        message: transaction.get_body().compute_signing_hash(chain_id).0,
+    };
+    pawl_vector_verifier::verify_batch(
+        &Vec::from_iter(transactions.iter().map(create_message)),
+        rng,
+    )
 }
 
 fn verify_action(
