@@ -116,6 +116,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [A node that fell behind a busy chain never caught up](backlog-download.md) (replaced by [One queue of missing data](fetch-queue.md))
 - [One queue of missing data, with a window per link](fetch-queue.md)
 - [Batches on the wire: built, and worse under overload](batches.md)
+- [A saturated node gives each sender a window of nonces](nonce-windows.md)
 - [The RPC under overload: a profile, and a rejected design](rpc-under-overload.md)
 - [The vector verifier is a build feature](vector-verifier.md)
 - [Sync of a day of history](bulk-sync.md)

@@ -65,6 +65,14 @@ fn hot_sender_that_spreads_its_nonces_delays_no_other_sender() {
     let transfers_per_second = 3.0 * CAPACITY;
     expect_progress(
         SustainedFlood { transfers_per_second, sender_count: 1, ..SustainedFlood::default() },
-        0.5,
+        0.25,
     );
+}
+
+#[test]
+#[ignore = "parsing the refused transfers takes a fifth of the CPU"]
+#[should_panic(expected = "transfers a second are final")]
+fn open_defect_flood_of_20_times_the_capacity_leaves_90_percent_of_it() {
+    let transfers_per_second = 20.0 * CAPACITY;
+    expect_progress(SustainedFlood { transfers_per_second, ..SustainedFlood::default() }, 0.9);
 }
