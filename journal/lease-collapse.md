@@ -56,9 +56,41 @@ The old pacing covered only first dials, and its queue shrank as they completed.
 A restarted signer also repeated its query for pivot times while its links could not yet give a quorum of answers. It now waits for them. With both changes a signer got 152 queries in place of 409; I did not measure them apart.
 In the simulator, a restart of 33 of 100 signers opens at most 945 links in a second, in place of 1,700.
 
+Members that became ready together also sent their heartbeats in the same 2 s of every 10 s: 90,000 frames at once. The key now selects the slot, and the rate is even.
+
 Three small costs came from the profile: attestations were sorted in every turn of the event loop, each answer with pivot times looked up all 300 members, and each comparison of keys called `memcmp`.
-Together they were about 0.4 of a signer's 10 cores when calm, and 0.7 of 12 during the restart.
+The profile put them at about 0.3 of the signers' 10 cores when calm, and 0.7 of 12 during the restart.
 
 ## Results
 
-RESULTS
+Each row adds to the one above. b94fd333 has link-time optimization, which is worth about a tenth of the CPU time; the other builds have the logging patch instead. Waits are p99.
+
+| Build | Wait, s | Windows: calm / kill / restart / malice, s | Signer; relay, ms/s | Remark |
+|---|---|---|---|---|
+| b94fd333 | 14.2 | 4.1 / 11.5 / 15.0 / 4.9 | 25.4; 11.5 | Other work took 1.6 to 2.4 of the cores |
+| ba4a0035 | 26.5 | 13.8 / 26.0 / 27.4 / 20.6 | 42.9; 12.6 | |
+| Hedges back off | 13.1 | 6.7 / 13.6 / 12.7 / 6.0 | 31.7; 14.6 | |
+| Paced dials, and the small costs | About 9 | 5.6 / 8.2 / 8.9 / 9.2 | 30.0; 14.1 | |
+| The other rules (cee2a0f6) | 10.7 | 11.1 / 10.6 / 7.5 / 4.9 | 23.7; 12.0 | Other work took about 6 cores until the restart |
+
+The last run shows the invariant: with three eighths of its cores gone, a signer got 2 to 5 requests to sign a second, and 1 as soon as there was idle time. During the restart it still got 8.
+Two further runs are void as timings, since the test suite took a third to a half of their cores throughout. Heights then took 10 to 75 s. The first showed the members that became their own collectors.
+**The full size has not been timed with these changes.**
+
+`split-votes` is unchanged within its noise. These ran at the same time, with 30 signers and 11 other nodes, for three seeds:
+
+| Build | Blocks lag, s | Votes lag too, s |
+|---|---|---|
+| b94fd333 | 9.2; 8.5; 8.7 | 28.5; 30.9; 28.0 |
+| 97bb5901 | 8.1; 11.2; 8.4 | 25.4; 29.6; 28.8 |
+
+## What remains
+
+**The wait of 4.5 s.** A restart of 99 signers still saturates the shared cores for about 15 s: it needs 25,000 handshakes, and each signer catches up. The malice alone costs 4.9 s, in heights of up to 2.9 s with two faulty proposers.
+
+**12 and 4 ms/s.** At peak, BLS is a quarter of a signer's time, Ed25519 and the kernel an eighth each, and no other function has 3%. The rest is about 100 µs per turn of the event loop, of which gossip causes half.
+Fewer batches of transactions would save most, and lengthen the wait. Not tried.
+
+**The backlog after a loss of quorum.** With 300 signers and 63 other nodes on 16 cores, 150 seats down for 55 s and 12 blocks a second, it waited 23.6 s at 97bb5901, in one run. The first certificate came after 3 s.
+The cores were saturated for 22 s. The 33,600 handshakes took about a quarter of that time, since a stall lifts the pacing, and queries for pivot times about a sixth: each restarted signer asked each member five times, and discarded the answers that came after its next query.
+A query now waits up to 4 s for a quorum's answers; its gain is not measured. The target of 8 s needs fewer links before the first vote, or resumed TLS sessions. Neither is built.
