@@ -35,13 +35,14 @@ So no answer depends on when a job runs, and the voter, the inclusion monitor, t
 |---|---:|---:|---:|
 | Before | 100,000 | 55,900 | 13.5 |
 | Fingerprints for W8, narrower shards, prefetched gossip | 100,000 | 58,600 | 11.3 |
-| The job | 100,000 | All; p99 wait 7.9 s, no refusal | 6.1, and 4.8 in the job |
-| Hashes apart from values in tables; blocks of 3 MiB | 150,000 | 110,000 until the mempool was full, then a collapse | Not separable |
+| The job | 100,000 | 88,400, of 90,100 offered in the window; p99 wait 7.9 s, no refusal | 6.1, and 4.8 in the job |
+| Hashes apart from values in tables; blocks of 3 MiB | 150,000 | 81,200: about 110,000 until the mempool was full, then a collapse | Not separable |
 
 - **Fingerprints.** The DAG keeps 8 bytes of a keyed hash per transfer of each large unfinalized body. The run had 34 heights instead of 26. Short ids would let a miner forge collisions, and whole hashes take four times the memory.
 - **Shards.** With more ready transfers than a block holds, shards narrow to the miners' own ranges, and free space is filled from ranges that fall behind. Copies fell from about 1.4 to 1.2; they were not measured apart from the other changes.
 - **Blocks of 3 MiB.** Ten blocks of 2 MiB a second hold 115,000 at 1.2 copies, which explains the wait of 7.9 s. A scenario with large checkpoints now gets the largest blocks. A new chain's default stays, since the inclusion rules' figures rest on it.
-- **Frames** of 16 KiB are decoded on other threads, which was 13% of the voter's thread after the job. Evicted bodies are freed there too (8%), and announced ids are checked in batches (21% before).
+- **Frames** of 16 KiB are decoded on other threads, which was 13% of the voter's thread after the job. Evicted bodies are freed there too (8%), and announced ids are checked in batches (21% before, 13% after).
+  With those, that thread took 5.3 µs in a run beside a full test suite. It includes 5% for blocks whose excerpt was too large, which happens with blocks of 3 MiB.
 
 On an idle machine with 32 cores and real signatures, three runs each, alternating. fb9802b5 is the branch with all of these steps, and with jobs from 4,000 transfers a second.
 
@@ -52,6 +53,7 @@ On an idle machine with 32 cores and real signatures, three runs each, alternati
 | fb9802b5 | 150,000 | 73,044; 85,281; 86,897 | | 0.28 to 0.44 |
 
 At 100,000, a height took 0.63 s, and the second run ended with 23,437 transfers not final. At 150,000, nodes accepted 111,000 to 135,000 a second, and a height took 0.85 s. Half of the cores were idle.
+The benchmark's window is offered 98,800 a second, so **the milestone of 100,000 is missed by 4 to 8%.** I take the difference for the backlog of the window's last bursts, since two runs ended with all transfers final. That is not traced.
 
 ## What failed
 
@@ -62,12 +64,20 @@ At 100,000, a height took 0.63 s, and the second run ended with 23,437 transfers
 
 ## Catching up
 
-A follower was paused for 60 s, at 40,000 final transfers a second on a saturated machine. Afterwards it fell further behind, at a third of a core.
+A follower was paused for 60 s in `scenarios/capacity-catch-up.toml`, with 70,000 transfers offered a second. Afterwards it fell further behind, at a third of a core.
 For each old block it asked for the layout, then for the transactions by short id, and only then for the body. Peers keep 400,000 transactions by short id, a few seconds' worth, so the second step delivered nothing, and the links' windows shrank.
 It was five times as fast once its rate had been low for 30 s, which turns layouts off. Then gossip resumed, and with it the layouts. That fits the nodes that stayed behind in [engine-cost.md](engine-cost.md#sixteen-machines-and-the-node-that-stays-behind), whose logs are lost.
 
-A body is now fetched whole if the node holds almost none of it, and most layouts are skipped until one is useful again. Under the same load the follower was then current after 54 s.
-That run showed two further costs. A node that trails learns the headers from offers, so it verified the bodies that later certificates covered, and put them into its mempool. And each status executed the blocks that were about to be final. Both are gone.
+A body is now fetched whole if the node holds almost none of it, and most layouts are skipped until one is useful again.
+The next run showed two further costs. A node that trails learns the headers from offers, so it verified the bodies that later certificates covered, and put them into its mempool. And each status executed the blocks that were about to be final. Both are gone.
+
+| Build | Final per second | Current after |
+|---|---:|---|
+| With the job | 35,000, on a saturated machine | Never |
+| With whole bodies | 45,000, on a saturated machine | 54 s |
+| With both further changes | 70,000, all that was offered | 21 s |
+
+The loads differ, so the rows do not isolate a change. The last run missed the scenario's p99 wait: 8.9 s against 5. No node panicked in these three pauses, which leaves that known issue unexplained.
 
 ## Distance from the roofline
 
@@ -88,7 +98,7 @@ Its profile is flat, and mostly waits for memory. **150,000 a second is missed.*
 
 ## Batches
 
-**On the wire: not retried.** After the job, gossip's lookups were a fifth of the voter's thread, which is no longer the limit. [Batches](batches.md) would not change the job's work.
+**On the wire: not retried.** Gossip's lookups are an eighth of the voter's thread, which is no longer the limit. [Batches](batches.md) would not change the job's work.
 
 **In consensus: not built.** They would remove admission on all nodes but the entry node, and the selection: about 2.4 of the job's 4.8 µs. The profile thus supports the review's estimate of about 200,000 a second.
 But the limit on checkpoints binds first, and partitioned admission would gain the same without a change of consensus. They would also replace the mempool, on which the attack figures rest.
