@@ -4,6 +4,7 @@ mod accounts;
 mod chain_origin;
 mod environment;
 mod fixture;
+mod frozen_history;
 mod guide;
 mod keys;
 mod lifecycle;
