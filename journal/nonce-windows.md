@@ -72,4 +72,13 @@ On processes: five nodes and the generator on 8 cores, a debug build, 1,000 send
 In the first two rows the cores were about three quarters busy, so the limit may be too low. In the third, nodes accepted 727,000 transfers that were not final in time. My guess is that the killed node held nonces that it had not relayed, that the gaps outlasted the 4 s for which blocked transfers count, and that the windows then grew. No trace confirms it.
 Windows shrink during a burst only below a limit of 65,536, since the RPC server's 8,192 unanswered transactions pace a faster node. That threshold is reasoned, not measured.
 
+Two runs of 140 s had a retention of 15 s. The growth is that of the worst node, from second 20 to 80, then in two periods of 30 s:
+
+| Load | Final per second | Light senders, p99, s | Memory, MiB | Disk, MiB |
+|---|---|---|---|---|
+| 8,000 a second, with bursts of 24,000 | All | 4.1 | 274; 45; 56 | 148; −18; 3 |
+| A flood of 100,000 | 25,800 to 28,100 | 9.8 | 656; 211; 103 | 807; 203; 289 |
+
+The disk is flat below the capacity. Neither run shows flat memory, and the flood's disk still grows. The runs are too short to tell filling caches from a leak.
+
 A profile at 150,000 a second, before this change, showed the overflow table moving blocked rows in and out, for up to 430 ms per tip. A tip now restores at most 1,024 of them to a half full mempool. Its effect is not measured.
