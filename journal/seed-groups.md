@@ -44,3 +44,10 @@ That is the price of drawing every term without a threshold signature. I know no
 - With 99 seats down, a height that needs a group takes 1.6 rounds of working proposers on average. A term of 600 heights or more needs one only if more than 99 seats miss round 0; beside Litecoin, 84% of the terms do with 99 down.
 - Proofs now end with the score, so a calm term has 32 in place of 300.
 - A term of 2 or 3 heights has no checkpoint to sign before its seed height, and uses its proposer's proof. Only tests use such terms.
+
+## The wait at a seed height
+
+Measured in the simulator by a reviewer (a model), with 100 equal signers of which 33 are connected but silent. Of 37 seed heights that needed a group, 36 took at most 2.4 s and one 4.9 s. The ten earlier heights of those runs took up to 4.5 s.
+
+The tail is longer than at other heights. Three rounds in five fail in place of one in three, and the timer doubles from the seventh round change (A11). An honest proposer without a group is also marked as failed.
+With seven earlier proposals dropped as well, one of 8 seeds took 24 rounds and 22 s: the only two honest proposers with a group were marked. Exempting such rounds from the backoff and the marks is not built.

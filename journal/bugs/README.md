@@ -73,6 +73,7 @@ The [journal](../README.md) has the design decisions.
 - [A failed backup blocked its retry](failed-backup-blocked-its-retry.md)
 - [A replacement was acknowledged although the mempool save failed](failed-mempool-save-was-acknowledged.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A node without its enforcing node took and kept the signer](failover-to-node-without-enforcing-node.md)
+- [A false height kept dials paced through a pause](false-height-paced-dials.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)
 - [A miner with a round trip above 6 s mined no transaction](gossip-timeout-below-the-round-trip.md)
 - [Three intermittent tests, and their causes](three-intermittent-tests.md)

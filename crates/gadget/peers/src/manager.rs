@@ -192,6 +192,7 @@ impl LinkManager {
             self.advancing_until = now + ADVANCING_DURATION;
         }
         let is_advancing = now < self.advancing_until;
+        let stall_duration = now.saturating_sub(self.advancing_until);
         self.heartbeat.handle_tick(now, peers, is_advancing);
         peers.refusals.handle_tick(now);
         for connection in list_unverified_links(peers) {
@@ -209,8 +210,14 @@ impl LinkManager {
         let Self { discovery, dialer, directory, config, is_searching, required_addresses, .. } =
             self;
         let (own_key, is_searching) = (config.signer, *is_searching);
-        let needs =
-            LinkNeeds { own_key, required_signers, required_addresses, is_advancing, is_searching };
+        let needs = LinkNeeds {
+            own_key,
+            required_signers,
+            required_addresses,
+            is_advancing,
+            stall_duration,
+            is_searching,
+        };
         reconcile_links(now, peers, (discovery, dialer), directory, chain, &needs);
         self.record_gossip.handle_tick(now, peers, &self.directory, chain);
         if now >= self.address_gossip_at
