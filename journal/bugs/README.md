@@ -119,6 +119,7 @@ The [journal](../README.md) has the design decisions.
 - [A restarted node answered from a partly loaded queue](mempool-answered-before-reload.md)
 - [The mempool dropped a transaction that lost its nonce only for a time](mempool-dropped-conflicting-transactions.md)
 - [Transactions expired while a node caught up](mempool-expiry-while-catching-up.md)
+- [A node reported a mined block that bypassed its checkpoint](mined-block-died-during-selection.md)
 - [A mined payment out of MWEB was unknown after an upgrade](mined-peg-out-unknown-after-an-upgrade.md)
 - [pawl paid a cancelled payment after acknowledging its mined replacement](mined-replacement-kept-the-cancelled-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A missing parent ends a replacement's priority](missing-parent-ends-a-replacements-priority.md) (replaced by [An outbox that only finality empties](../outbox.md))

@@ -409,12 +409,16 @@ impl DagBackend {
         selected_block.map_or(Ok(()), |block| self.store_mined_block(context, block))
     }
 
-    /// A checkpoint may have made the block dead during its selection. Its transactions are then still pending.
+    /// Discards a block that a checkpoint has made dead during its selection. Its transactions are still pending.
     fn store_mined_block(
         &mut self,
         context: &mut Context,
-        SelectedBlock { hash, block }: SelectedBlock,
+        selected: SelectedBlock,
     ) -> StoreResult<()> {
+        if selected.is_outdated(&self.mirror.dag)? {
+            return Ok(());
+        }
+        let SelectedBlock { hash, block, .. } = selected;
         let transaction_count = block.transactions.len();
         let event = Event::BlockMined { hash, header: block.header.clone(), transaction_count };
         if self.mirror.store_block(context, (hash, &block), event)? != Ok(BlockStatus::Live) {

@@ -5,10 +5,11 @@ use std::time::Duration;
 use pawl_certificate::{FORMAT_VERSION, Hash, Header};
 use pawl_chain::{
     Block, compute_transactions_root,
-    dag::BlockReader,
+    dag::{BlockReader, BlockStatus, Dag},
     mempool::{BlockPlan, MinerIdentity},
     solve_work,
 };
+use pawl_finality::pivot_time::PivotChain;
 use pawl_store::StoreResult;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -34,6 +35,8 @@ pub(crate) struct FoundBlock {
     /// It lacks the transactions root and the work.
     header: Header,
     difficulty: u64,
+    /// The height of the checkpoint's pivot block when the parent was chosen.
+    final_height: u64,
     pub plan: BlockPlan,
     /// An estimate of the body's length.
     pub expected_count: usize,
@@ -42,6 +45,21 @@ pub(crate) struct FoundBlock {
 pub(crate) struct SelectedBlock {
     pub hash: Hash,
     pub block: Block,
+    final_height: u64,
+}
+
+impl SelectedBlock {
+    /// Returns whether a checkpoint that was executed during the selection has made the block dead.
+    pub fn is_outdated(&self, dag: &Dag) -> StoreResult<bool> {
+        let final_height = dag.get_height_range().0;
+        if final_height == self.final_height {
+            return Ok(false);
+        }
+        let parent = dag.get_summary(&self.block.header.parent_hash)?;
+        Ok(!parent.is_some_and(|it| {
+            it.status == BlockStatus::Live || it.is_pivot && it.header.height == final_height
+        }))
+    }
 }
 
 impl FoundBlock {
@@ -54,7 +72,11 @@ impl FoundBlock {
         let mut header =
             Header { transactions_root: compute_transactions_root(&transactions), ..self.header };
         let hash = solve_work(&mut header, self.difficulty);
-        Ok(SelectedBlock { hash, block: Block { header, transactions } })
+        Ok(SelectedBlock {
+            hash,
+            block: Block { header, transactions },
+            final_height: self.final_height,
+        })
     }
 }
 
@@ -129,7 +151,8 @@ impl Miner {
             // Miners whose tags collide still find different blocks.
             nonce: self.rng.random::<u32>().into(),
         };
-        Ok(Some(FoundBlock { header, difficulty: self.difficulty, plan, expected_count }))
+        let (difficulty, final_height) = (self.difficulty, dag.get_height_range().0);
+        Ok(Some(FoundBlock { header, difficulty, final_height, plan, expected_count }))
     }
 }
 

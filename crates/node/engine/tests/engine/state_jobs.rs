@@ -2,6 +2,7 @@
 
 use pawl_chain::{Transaction, mempool::TransactionState};
 use pawl_engine::*;
+use pawl_signer::SignRequest;
 
 use crate::network::*;
 
@@ -85,4 +86,42 @@ fn block_is_rebuilt_while_a_job_has_the_mempool_and_a_query_sees_it() {
     // The first job ends after the query has done its work.
     network.engines[0].resume_jobs(network.now).unwrap();
     assert_eq!(query_state(&mut network, &late_transfer[0]), Some(TransactionState::Pending));
+}
+
+/// Promise P5 excludes a block that bypasses the node's checkpoint.
+#[test]
+fn block_is_discarded_if_a_checkpoint_makes_its_parent_dead_during_the_selection() {
+    fn is_last_vote(job: &Job) -> bool {
+        matches!(job, Job::Sign(SignRequest::Checkpoint { .. }))
+    }
+    let mut network = create_network();
+    network.engines[0].defer_jobs(is_last_vote);
+    let base = network.engines[0].get_dag().get_tip();
+    let transfers = vec![network.create_transfer(0, 1)];
+    network.engines[0].submit_transactions(network.now, &transfers).unwrap();
+    let decided = create_block(base, &[], transfers);
+    network.send_message(0, create_announcement(&decided));
+    network.run_for(10.0);
+    assert_ne!(network.engines[0].count_deferred_jobs(), 0);
+    let fork_root = create_block(base, &[], Vec::new());
+    let fork_tip = create_block(get_block_id(&fork_root), &[], Vec::new());
+    for block in [&fork_root, &fork_tip] {
+        network.send_message(0, create_announcement(block));
+    }
+    assert_eq!(network.engines[0].get_dag().get_tip(), get_block_id(&fork_tip));
+
+    submit_burst(&mut network);
+    network.engines[0].defer_jobs(|job| is_last_vote(job) || is_state_job(job));
+    let vote_count = network.engines[0].count_deferred_jobs();
+    network.events.clear();
+    network.engines[0].set_hash_rate(network.now, 1000.0 * DIFFICULTY as f64);
+    network.run_for(0.02);
+    network.engines[0].set_hash_rate(network.now, 0.0);
+    assert_eq!(network.engines[0].count_deferred_jobs(), vote_count + 1);
+
+    network.engines[0].run_oldest_deferred_job(network.now).unwrap();
+    network.engines[0].resume_jobs(network.now).unwrap();
+    network.run_for(1.0);
+    assert_eq!(network.engines[0].get_dag().get_tip(), get_block_id(&decided));
+    assert!(!network.events.iter().any(|(_, event)| matches!(event, Event::BlockMined { .. })));
 }
