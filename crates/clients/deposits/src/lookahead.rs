@@ -40,6 +40,9 @@ pub(crate) struct DescriptorRecord {
     pub min_count: u32,
     /// Every index below it is registered.
     pub registered_count: u32,
+    /// `registered_count` when no address was last missing.
+    #[serde(default)]
+    pub complete_count: u32,
     /// The end of the following indexes that are being registered, and the number of those that are done.
     pub progress: Option<(u32, usize)>,
     /// The checkpoints from here on become unscanned once no address is missing.
@@ -66,8 +69,8 @@ impl DescriptorRecord {
 
     /// Has every address registered again.
     pub fn restart_registration(&mut self) {
-        (self.min_count, self.registered_count, self.progress) =
-            (self.get_required_count(), 0, None);
+        (self.min_count, self.progress) = (self.get_required_count(), None);
+        (self.registered_count, self.complete_count) = (0, 0);
     }
 
     /// Returns whether this record has all addresses that `descriptor` asks for.
@@ -83,6 +86,16 @@ impl DescriptorRecord {
 impl State {
     pub fn find_descriptor(&mut self, id: i64) -> Option<&mut DescriptorRecord> {
         self.descriptors.iter_mut().find(|it| it.id == id)
+    }
+
+    /// Returns whether the address of `derivation` is part of an unfinished registration. A payment to it may
+    /// be from another such address, so it waits for the scan that [`admit_recipients`] has requested.
+    pub fn is_being_registered(&self, derivation: Derivation) -> bool {
+        self.descriptors.iter().any(|it| {
+            it.id == derivation.descriptor_id
+                && it.count_missing_addresses() > 0
+                && derivation.index >= it.complete_count
+        })
     }
 
     /// Returns false if a restore has undone [`Self::add_descriptor`] for one of `descriptors`.
@@ -122,6 +135,7 @@ impl State {
                 used_count: 0,
                 min_count: 0,
                 registered_count: 0,
+                complete_count: 0,
                 progress: None,
                 rescan_position: None,
             });
@@ -186,7 +200,7 @@ impl State {
         let mut start = Position::MAX;
         for record in self.descriptors.iter_mut().filter(|it| it.count_missing_addresses() == 0) {
             start = start.min(record.rescan_position.take().unwrap_or(start));
-            record.previous_role = None;
+            (record.previous_role, record.complete_count) = (None, record.registered_count);
             self.has_own_addresses |= record.role == Role::Own;
         }
         self.add_unscanned_for_registry(start);

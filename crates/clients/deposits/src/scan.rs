@@ -3,6 +3,7 @@
 //! | Recipient | Row |
 //! |---|---|
 //! | Unregistered, `foreign`, or registered from a later position | None |
+//! | Part of a descriptor's unfinished registration | None, until the scan at its end |
 //! | `own` | Internal |
 //! | `deposit`, and a sender is `deposit` or `own` | Internal, and held for the operator's decision |
 //! | `deposit` | Credit |
@@ -111,6 +112,9 @@ pub(crate) fn scan_batch(
     let transfers = Vec::from_iter(candidates.into_iter().filter_map(|(position, transfer)| {
         let is_wildcard = state.wildcard_ranges.contains(&position);
         let entry = recipients.get(&transfer.receipt.recipient);
+        if entry.and_then(|it| it.derivation).is_some_and(|it| state.is_being_registered(it)) {
+            return None;
+        }
         let role =
             entry.filter(|it| is_wildcard || it.first_position <= position).map(|it| it.role);
         let role = role.or(is_wildcard.then_some(Role::Deposit))?;

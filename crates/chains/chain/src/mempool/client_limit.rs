@@ -42,6 +42,9 @@ const MAX_FLOOR_EXCESS: usize = 1 << 15;
 const DRAW_STEP: usize = 1024;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// For a sender's next two nonces. `RefusalCache` would repeat the greatest hint, which anyone could then
+/// provoke in that sender's name.
+const MAX_FLOOR_RETRY_DELAY: Duration = Duration::from_millis(4900);
 /// The time in which a sender's window advances by its length.
 const WINDOW_TIME: Duration = Duration::from_secs(2);
 /// The hints invite as many retries as the limit in this time.
@@ -215,7 +218,7 @@ impl ClientLimit {
         if total_count < floor {
             return Ok(Ok(()));
         }
-        Ok(Err(self.invite_retry()))
+        Ok(Err(self.invite_retry().min(MAX_FLOOR_RETRY_DELAY)))
     }
 
     /// Returns a retry hint. The retries are spaced, so that their cost stays constant while the clients'

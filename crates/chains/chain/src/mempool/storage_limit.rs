@@ -19,6 +19,9 @@ struct Schedule {
 const BLOCKED_SCHEDULE: Schedule = Schedule { start: 0, halvings_per_unit: 16 };
 const READY_SCHEDULE: Schedule = Schedule { start: 3, halvings_per_unit: 6 };
 
+/// Blocked transactions leave one part in this many of their allowance to those that fill their gap.
+const GAP_RESERVE_DIVISOR: u64 = 24;
+
 pub(super) struct StorageUsage {
     /// An upper bound on the transactions in memory.
     pub memory_row_count: u64,
@@ -34,10 +37,12 @@ impl StorageUsage {
         // Such a transaction takes effect or fails, because only its own nonce can take its funds.
         let is_next = body.nonce == account.nonce && body.action.get_debit() <= account.balance;
         let schedule = if is_ready { READY_SCHEDULE } else { BLOCKED_SCHEDULE };
+        let allowance = self.compute_allowance(schedule, account);
+        let reserve = if is_ready { 0 } else { allowance / GAP_RESERVE_DIVISOR };
         !body.action.uses_nonce()
             || body.nonce < account.nonce
             || is_next
-            || self.sender_count < self.compute_allowance(schedule, account)
+            || self.sender_count < allowance - reserve
     }
 
     fn compute_allowance(&self, schedule: Schedule, account: Account) -> u64 {

@@ -303,6 +303,19 @@ fn one_account_leaves_the_storage_for_blocked_transfers_to_the_others() {
     assert_eq!(node.mine(), transfers);
 }
 
+#[test]
+fn sender_whose_blocked_transfers_use_their_allowance_fills_its_gap_in_batches() {
+    let mut node = Node::new(STORAGE_LIMITS);
+    let transfers = Vec::from_iter((0..200).map(|nonce| node.sign_transfer(1, nonce, 3, 1)));
+    // Lower nonces evict higher ones to the overflow table, so memory is not the limit.
+    node.submit_batch(&transfers[100..], Origin::Client);
+    let results = node.submit_batch(&transfers[3..100], Origin::Client);
+    assert!(results.last().unwrap().is_err(), "the allowance is not used");
+    for transfer in &transfers[..3] {
+        assert_eq!(node.submit(transfer), Ok(Admission::Added));
+    }
+}
+
 /// Submits transfers behind a gap from each of `senders`, in rounds of nonces that evict the previous ones.
 fn submit_blocked_flood(node: &mut Node, senders: Range<u64>) {
     let nonce = node.get_next_nonce(1);

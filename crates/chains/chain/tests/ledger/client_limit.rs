@@ -158,7 +158,8 @@ fn retry_hints_of_senders_without_a_window_are_spaced_and_bounded() {
     let known = node.sign_transfers(2, 0..1).remove(0);
     node.submit_batch(&vec![known; 256]);
     let hints = [(); 4].map(|()| node.submit_transfer(1, 1).unwrap().as_millis());
-    assert_eq!(hints, [500, 2500, 4500, 5000]);
+    // The RPC server would repeat a hint of `MAX_HINT`.
+    assert_eq!(hints, [500, 2500, 4500, 4900]);
 }
 
 #[test]

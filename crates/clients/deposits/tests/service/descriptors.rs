@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
+    pending::wait_until,
     wallet_exports::{create_key, create_p2wpkh, derive_key},
     *,
 };
@@ -19,6 +20,7 @@ test_on_each_database!(
     late_payment_of_an_earlier_checkpoint_has_the_later_ones_scanned_again,
     credit_limit_counts_the_payments_beyond_the_first_lookahead,
     bulk_registration_resumes_and_does_not_hold_new_checkpoints,
+    sweep_within_a_descriptor_is_held_also_during_its_registration,
     only_set_role_changes_the_role_of_a_descriptor,
     listed_own_address_stays_so_when_its_descriptor_changes_its_role,
     lost_rows_of_derived_addresses_are_registered_again,
@@ -191,6 +193,26 @@ fn bulk_registration_resumes_and_does_not_hold_new_checkpoints(database: TestDat
         database.query_rows("SELECT CAST(count(*) AS text) FROM pawl_address_changes"),
         [["40005"]]
     );
+}
+
+fn sweep_within_a_descriptor_is_held_also_during_its_registration(database: TestDatabase) {
+    let sweeps = (0..100).map(|index| create_payment(derive_address(0, index), 0, index + 100, 0));
+    let deposit = create_payment(CUSTOMER, 0, 7, 0);
+    let setup = create_setup([Vec::new(), sweeps.chain([deposit]).collect()]);
+    setup.node.set_final_height(1);
+    let mut config = create_config(&setup, &database, 1, 5);
+    config.descriptors.remove(0);
+    assert!(run_config(config).unwrap().is_empty());
+
+    let config = create_config(&setup, &database, 2, 100_000);
+    let service = thread::spawn(|| run_config(config).unwrap());
+    wait_until(|| {
+        let rows = database.query_rows("SELECT CAST(count(*) AS text) FROM pawl_address_changes");
+        rows[0][0].parse::<u32>().unwrap() > 10_000
+    });
+    setup.node.set_final_height(2);
+    assert_eq!(service.join().unwrap(), [7]);
+    assert_eq!(read_state(&database)["held_count"], 100);
 }
 
 fn only_set_role_changes_the_role_of_a_descriptor(database: TestDatabase) {
