@@ -126,3 +126,8 @@ The checker judged the old committee's lease by the new committee's seats. It no
 My first correction skipped such leases. An independent reviewer (a model) counted that it skipped 95 of 397 checks, of which the old committee could judge 84.
 By reading, a node also accepts new proofs from the two previous committees, so their faulty and cut-off seats could renew a false lease after a handoff. The checker would report that; no seed has.
 Ending every lease at a handoff was rejected: all nodes would stop answering at once, and the false lease before it would remain.
+
+## Seed 55100350 with `--bitcoin`: the checker never saw an answer
+
+One of 400 seeds failed `Delivery`: a displaced transaction had no outcome on one machine. It was final, and that machine had reported finality hundreds of blocks later.
+The checker read a machine only while its newest checkpoint was durable, and at each of its samples that one was still being synced. It now also accepts a transaction of an earlier, durable checkpoint as final.

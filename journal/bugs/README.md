@@ -76,7 +76,7 @@ The [journal](../README.md) has the design decisions.
 - [A false height kept dials paced through a pause](false-height-paced-dials.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)
 - [A miner with a round trip above 6 s mined no transaction](gossip-timeout-below-the-round-trip.md)
-- [Three finds in the new limits and descriptors](finds-in-new-limits-and-descriptors.md)
+- [Finds in the new limits, descriptors and wallet checks](finds-in-new-limits-and-descriptors.md)
 - [Three intermittent tests, and their causes](three-intermittent-tests.md)
 - [A peer without old handoffs cannot override a false lease (open)](false-lease-beside-a-snapshot-peer.md) (partly replaced by [Signed leases](../signed-leases.md))
 - [A fast node hid a recovery, or blocked crediting](fast-node-decides-for-deposits.md)

@@ -37,10 +37,24 @@ struct WalletState {
     is_import_refused: bool,
 }
 
+/// Spaces the checks by the shorter of the last two, so that one stall of the node defers none.
+#[derive(Default)]
+struct CheckPacer {
+    previous_duration: Duration,
+}
+
+impl CheckPacer {
+    /// Returns the pause after a check that took `duration`.
+    fn compute_interval(&mut self, duration: Duration) -> Duration {
+        let duration = duration.min(std::mem::replace(&mut self.previous_duration, duration));
+        (duration * PAUSE_FACTOR).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)
+    }
+}
+
 /// Never returns. No error of a wallet ends the session.
 pub(crate) async fn resubmit_lost_payments(client: &RpcClient, network: Network) -> Infallible {
     let mut states = BTreeMap::<String, WalletState>::new();
-    let mut interval = MIN_CHECK_INTERVAL;
+    let (mut pacer, mut interval) = (CheckPacer::default(), MIN_CHECK_INTERVAL);
     loop {
         sleep(interval).await;
         let start_time = Instant::now();
@@ -66,8 +80,7 @@ pub(crate) async fn resubmit_lost_payments(client: &RpcClient, network: Network)
                 }
             }
         }
-        interval =
-            (start_time.elapsed() * PAUSE_FACTOR).clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+        interval = pacer.compute_interval(start_time.elapsed());
     }
 }
 
@@ -156,4 +169,18 @@ async fn list_lost_payments(wallet: &RpcClient) -> Result<Vec<Hash>, CallError> 
         verdict.allowed || verdict.reject_reason.as_deref() == Some("max-fee-exceeded")
     });
     Ok(accepted.map(|verdict| verdict.txid.0).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_slow_check_defers_no_other_and_repeated_ones_do() {
+        let mut pacer = CheckPacer::default();
+        let intervals = [10, 4000, 10, 4000, 5000, 60_000, 60_000].map(|duration_ms| {
+            pacer.compute_interval(Duration::from_millis(duration_ms)).as_secs()
+        });
+        assert_eq!(intervals, [1, 1, 1, 1, 80, 100, 600]);
+    }
 }

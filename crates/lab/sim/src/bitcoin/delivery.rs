@@ -81,14 +81,18 @@ impl BitcoinSimulation {
         let gadget = self.get_gadget(machine)?;
         let _inspection = self.nodes[machine].disk.start_inspection();
         let height = gadget.get_checkpoints().get_executed().height;
-        let is_reported = gadget.get_persistence().get_durable_position().checkpoint_height
-            >= height
+        let durable_height = gadget.get_persistence().get_durable_position().checkpoint_height;
+        let is_reported = durable_height >= height
             && gadget.get_checkpoints().get_executed().pivot_height
                 <= self.chain.checker.get_final_height();
-        is_reported.then(|| match load_position(&self.nodes[machine].disk, hash).unwrap() {
-            Some(_) => Answer::Final,
-            None => Answer::Unfinalized(gadget.get_backend().find_transaction_state(hash).unwrap()),
-        })
+        match load_position(&self.nodes[machine].disk, hash).unwrap() {
+            // A later checkpoint may await its sync at every sample.
+            Some(position) => (is_reported || position.checkpoint_height < durable_height)
+                .then_some(Answer::Final),
+            None => is_reported.then(|| {
+                Answer::Unfinalized(gadget.get_backend().find_transaction_state(hash).unwrap())
+            }),
+        }
     }
 
     pub(super) fn check_submission(
