@@ -75,7 +75,18 @@ Each row adds to the one above. b94fd333 has link-time optimization, which is wo
 
 The last run shows the invariant: with three eighths of its cores gone, a signer got 2 to 5 requests to sign a second, and 1 as soon as there was idle time. During the restart it still got 8.
 Two further runs are void as timings, since the test suite took a third to a half of their cores throughout. Heights then took 10 to 75 s. The first showed the members that became their own collectors.
-**The full size has not been timed with these changes.**
+At full size, 1,000 nodes on 24 cores of an idle machine, the builds alternated. c4576773 lacks the rules of cee2a0f6.
+
+| Build | p99 wait, s | Calm / kill / restart / malice, s | Signer; relay, ms/s | Host CPU, s |
+|---|---|---|---|---|
+| b94fd333 | 11.2 | 4.8 / 12.6 / 10.6 / 7.6 | 25.6; 10.9 | 4,110 |
+| | 6.9 | 4.1 / 6.4 / 7.6 / 6.3 | 26.2; 11.2 | 4,112 |
+| | 6.0 | 5.1 / 5.5 / 5.7 / 6.1 | 26.6; 11.0 | 4,045 |
+| c4576773 | **20.8** | 5.1 / 9.4 / 8.5 / 21.3 | 28.5; 12.5 | 4,518 |
+| | 7.9 | 4.5 / 6.6 / 7.8 / 8.8 | 27.3; 11.9 | 4,294 |
+| | 8.0 | 4.0 / 6.9 / 6.3 / 9.1 | 27.3; 12.0 | 4,213 |
+
+Most of the regression from 21 to 37 s is gone, and the kill and the restart are level with b94fd333. **The malice is still worse in every run,** and the 21 s of the first are unexplained: its logs were not kept.
 
 `split-votes` is unchanged within its noise. These ran at the same time, with 30 signers and 11 other nodes, for three seeds:
 

@@ -130,4 +130,5 @@ Ending every lease at a handoff was rejected: all nodes would stop answering at 
 ## Seed 55100350 with `--bitcoin`: the checker never saw an answer
 
 One of 400 seeds failed `Delivery`: a displaced transaction had no outcome on one machine. It was final, and that machine had reported finality hundreds of blocks later.
-The checker read a machine only while its newest checkpoint was durable, and at each of its samples that one was still being synced. It now also accepts a transaction of an earlier, durable checkpoint as final.
+The checker read a machine only while its newest checkpoint was durable, which it was at none of the samples: a node without a key defers its syncs until a client asks. The checker now asks, as a client does.
+My first correction, 858302fa, accepted earlier durable checkpoints instead. The seed then failed on a transaction whose outcome was `failed`.

@@ -12,6 +12,7 @@ use pawl_bitcoin::{
 };
 use pawl_certificate::Hash;
 use pawl_finality::receipt_tables::load_position;
+use pawl_gadget::Protocol;
 
 use super::{BitcoinSimulation, MachineKind, payments::compute_hash};
 
@@ -81,18 +82,14 @@ impl BitcoinSimulation {
         let gadget = self.get_gadget(machine)?;
         let _inspection = self.nodes[machine].disk.start_inspection();
         let height = gadget.get_checkpoints().get_executed().height;
-        let durable_height = gadget.get_persistence().get_durable_position().checkpoint_height;
-        let is_reported = durable_height >= height
+        let is_reported = gadget.get_persistence().get_durable_position().checkpoint_height
+            >= height
             && gadget.get_checkpoints().get_executed().pivot_height
                 <= self.chain.checker.get_final_height();
-        match load_position(&self.nodes[machine].disk, hash).unwrap() {
-            // A later checkpoint may await its sync at every sample.
-            Some(position) => (is_reported || position.checkpoint_height < durable_height)
-                .then_some(Answer::Final),
-            None => is_reported.then(|| {
-                Answer::Unfinalized(gadget.get_backend().find_transaction_state(hash).unwrap())
-            }),
-        }
+        is_reported.then(|| match load_position(&self.nodes[machine].disk, hash).unwrap() {
+            Some(_) => Answer::Final,
+            None => Answer::Unfinalized(gadget.get_backend().find_transaction_state(hash).unwrap()),
+        })
     }
 
     pub(super) fn check_submission(
@@ -199,6 +196,10 @@ impl BitcoinSimulation {
                 self.report_violation("Delivery", message);
             }
             let final_height = self.chain.checker.get_final_height();
+            // Without a client's query, a node defers the syncs that make its answers readable.
+            if let Some(&(machine, _)) = self.chain.delivery.open.keys().next() {
+                self.call_process(machine, |process, now| process.get_gadget().prepare_query(now));
+            }
             self.run_for(self.chain.genesis.parameters.get_block_interval());
             // No block can have a payment from a long displaced branch before the chain reaches its lock time.
             if final_height < self.chain.checker.get_final_height().min(lock_height) {

@@ -82,6 +82,11 @@ fn random_faults_break_no_promise_with_150_second_blocks() {
 }
 
 #[test]
+fn node_that_defers_its_syncs_reports_every_outcome() {
+    assert_eq!(BitcoinScenario::from_seed(55100350).run().list_failures(), Vec::<String>::new());
+}
+
+#[test]
 fn seed_determines_the_run() {
     let scenario = BitcoinScenario { duration: seconds(20), ..BitcoinScenario::from_seed(1) };
     let (first, second) = (scenario.run(), scenario.run());
