@@ -99,9 +99,13 @@ impl<'a> LocalNetwork<'a> {
             let nodes = work_chain.list_nodes(&self.node_indexes);
             self.work_processes = work_chain.start_nodes(directory, &nodes).await?;
             let network = work_chain.work_chain.get_network();
-            for (node, rate) in self.node_indexes.iter().map(|&it| &work_chain.enforcing_nodes[it])
-            {
-                let client = node.create_gateway_client();
+            for &index in &self.node_indexes {
+                let (node, rate) = &work_chain.enforcing_nodes[index];
+                // A network that an earlier release created has no gateway.
+                let client = match manifest.nodes[index].mining_rpc_url {
+                    Some(_) => node.create_gateway_client(),
+                    None => node.create_client(),
+                };
                 self.miners.spawn(run_miner(client, network, *rate, |_| Ok(())));
             }
         }

@@ -52,6 +52,32 @@ fn start_network(directory: &Path, block_rate: u32) -> (PortRange, Process, Mani
     (ports, launcher, Manifest::load(&directory.join("network")).unwrap())
 }
 
+/// Commit b94fd333 wrote such a manifest, and such a configuration.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn network_without_gateways_mines_at_its_nodes() {
+    let (_slot, directory, ports) =
+        (acquire_network_slot(), TempDir::new().unwrap(), reserve_ports(19).unwrap());
+    let arguments =
+        format!("testnet init . --nodes 1 --confirmation-delay 1s --base-port {}", ports.base_port);
+    let network_directory = directory.path().join("network");
+    fs::create_dir(&network_directory).unwrap();
+    run_command(&mut create_work_chain_command(&network_directory, &arguments), 0);
+    let mut manifest = Manifest::load(&network_directory).unwrap();
+    manifest.nodes[0].mining_rpc_url = None;
+    fs::write(network_directory.join("manifest.json"), json!(manifest).to_string()).unwrap();
+    let config_path = network_directory.join(&manifest.nodes[0].config_path);
+    let mut config = fs::read_to_string(&config_path).unwrap();
+    config.replace_range(config.find("[mining]").unwrap()..config.find("[signer]").unwrap(), "");
+    fs::write(config_path, config).unwrap();
+
+    let _launcher = spawn_pawl(directory.path(), "testnet up network", "up.log");
+    wait_until("a mined block is final", || {
+        call_pawl(&manifest.nodes[0].rpc_url, GetStatus {})
+            .is_ok_and(|status| status.checkpoint_height >= 2)
+    });
+}
+
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn mweb_transactions_are_relayed_and_only_a_peg_out_is_a_deposit() {
