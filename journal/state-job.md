@@ -102,3 +102,15 @@ Its profile is flat, and mostly waits for memory. **150,000 a second is missed.*
 
 **In consensus: not built.** They would remove admission on all nodes but the entry node, and the selection: about 2.4 of the job's 4.8 µs. The profile thus supports the review's estimate of about 200,000 a second.
 But the limit on checkpoints binds first, and partitioned admission would gain the same without a change of consensus. They would also replace the mempool, on which the attack figures rest.
+
+## On an idle machine
+
+32 cores, 100,000 offered a second, alternating with b94fd333. Each cell has three runs.
+
+| Build | Final per second | b94fd333 beside it | Not final at the end, of 5,005,000 | Deferred by a refusal | Deepest reorg |
+|---|---|---|---|---|---|
+| fb9802b5, a draft of this design | 90,800; 94,800; 90,600 | 36,000; 38,400; 42,600 | 0; 23,437; 0 | None | 4 to 6 |
+| 858302fa | 90,900; 88,200; 65,000 | 35,900; 31,000; 38,700 | 307,795; 380,551; 1,123,640 | 0; 34,347; 654,651 | 8 to 16 |
+
+**The later build is worse, and no run isolates why.** It has the windows of nonces, the reservations, the generator's new retries and the new inclusion rules.
+The slowest run had the most refusals, which points to the windows, but the first had none and still left a backlog. The two comparisons ran on different machines, and b94fd333 was also a tenth slower on the second.

@@ -9,4 +9,7 @@ Independent testers (models) found each on processes, with a passing control. No
 | On a flooded node, unsigned transfers in a victim's name kept its next transfer refused for 10 to 20 s longer. | The RPC server repeats a hint of 5 s, which means a distant nonce. The spacing of retries could give a next nonce that hint too. | That hint is at most 4.9 s. | `retry_hints_of_senders_without_a_window_are_spaced_and_bounded` |
 | After a stall of litecoind for 4 s, a wallet's lost payment was resubmitted 62 to 93 s later. One of three runs under random faults ended before such a payment was resubmitted, probably for this reason. | The pause between checks was 20 times the last check, which included the stall. | It is 20 times the shorter of the last two. | `one_slow_check_defers_no_other_and_repeated_ones_do` |
 
+A second tester (a model) reran the four scripts, which passed. **Part of the first remains open:** a sweep from an address under registration to a *listed* deposit address is still credited, 68 and 73 times of 100, because the rule looks only at the recipient.
+Closing it means deferring every credit until the registration ends, or checking credits again afterwards.
+
 I had read the third path in review, and wrongly judged that such a transfer would be refused anyway.
