@@ -2,8 +2,9 @@
 
 use std::{
     fs,
+    num::NonZero,
     os::unix::fs::MetadataExt,
-    path::{self, PathBuf},
+    path::{self, Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
@@ -25,6 +26,11 @@ use crate::{
 const WRITE_CACHE_KIB: i64 = 512 << 10;
 /// Lookups in the order of an index read each page once, and are fastest if they reuse few buffers.
 const READ_CACHE_KIB: i64 = 512;
+
+/// The threads that share a batch of lookups, each of which reads a random page. See `journal/address-registry.md`.
+const MAX_LOOKUP_THREAD_COUNT: usize = 4;
+/// Fewer keys take less time than the start of a thread and its transaction.
+const MIN_KEYS_PER_THREAD: usize = 1000;
 
 /// SQLite's own handler backs off to 100 ms, and then misses the pauses of a busy writer.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -48,10 +54,15 @@ pub(crate) struct SqliteDatabase {
     connection: Connection,
     path: PathBuf,
     inode: u64,
+    /// `total_changes` at the start of the transaction, if that is exclusive and has not changed the schema.
+    /// While the count is the same, other connections read what this one does.
+    initial_change_count: Option<u64>,
+    /// The connections of the other threads of a batch of lookups.
+    readers: Vec<SqliteDatabase>,
 }
 
 impl SqliteDatabase {
-    pub fn open(path: &str) -> Result<Self> {
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         // An absolute path is never one of SQLite's names for a temporary database.
         let path = path::absolute(path)?;
         let mut connection = Connection::open(&path).map_err(|error| {
@@ -81,7 +92,20 @@ impl SqliteDatabase {
             thread::sleep(Duration::from_millis(10));
         }
         connection.pragma_update(None, "synchronous", "FULL")?;
-        Ok(Self { connection, inode: fs::metadata(&path)?.ino(), path })
+        let inode = fs::metadata(&path)?.ino();
+        Ok(Self { connection, inode, path, initial_change_count: None, readers: Vec::new() })
+    }
+
+    fn count_lookup_threads(&self, key_count: usize) -> usize {
+        let is_shared = self.initial_change_count == Some(self.connection.total_changes())
+            && !self.connection.is_autocommit();
+        match key_count / MIN_KEYS_PER_THREAD {
+            count @ 2.. if is_shared => {
+                let core_count = thread::available_parallelism().map_or(1, NonZero::get);
+                count.min(core_count).min(MAX_LOOKUP_THREAD_COUNT)
+            }
+            _ => 1,
+        }
     }
 }
 
@@ -98,12 +122,19 @@ fn append_rows(
     Ok(())
 }
 
+fn look_up_keys(connection: &Connection, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>> {
+    let (mut statement, mut rows) = (connection.prepare_cached(query)?, Vec::new());
+    keys.iter().try_for_each(|key| append_rows(&mut statement, &[key], &mut rows))?;
+    Ok(rows)
+}
+
 impl Database for SqliteDatabase {
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
         // Cached pages would hide that a backup was copied over the file.
         self.connection.execute_batch("PRAGMA shrink_memory")?;
         self.connection.pragma_update(None, "cache_size", -READ_CACHE_KIB)?;
         self.connection.execute_batch(if is_exclusive { "BEGIN IMMEDIATE" } else { "BEGIN" })?;
+        self.initial_change_count = is_exclusive.then(|| self.connection.total_changes());
         ensure!(
             fs::metadata(&self.path).is_ok_and(|metadata| metadata.ino() == self.inode),
             "{} was deleted or replaced while the service ran",
@@ -157,6 +188,7 @@ impl Database for SqliteDatabase {
     }
 
     fn execute_statement(&mut self, statement: &str) -> Result<()> {
+        self.initial_change_count = None;
         let suffix = if statement.starts_with("CREATE TABLE") { " STRICT" } else { "" };
         let translate = |text: String, (from, to): &(&str, &str)| text.replace(from, to);
         let statement = TRANSLATIONS.iter().fold(format!("{statement}{suffix}"), translate);
@@ -171,9 +203,29 @@ impl Database for SqliteDatabase {
     }
 
     fn query_each(&mut self, query: &str, keys: &[String]) -> Result<Vec<Vec<String>>> {
-        let (mut statement, mut rows) = (self.connection.prepare_cached(query)?, Vec::new());
-        keys.iter().try_for_each(|key| append_rows(&mut statement, &[key], &mut rows))?;
-        Ok(rows)
+        let thread_count = self.count_lookup_threads(keys.len());
+        while self.readers.len() + 1 < thread_count {
+            self.readers.push(Self::open(&self.path)?);
+        }
+        let mut parts = keys.chunks(keys.len().div_ceil(thread_count).max(1));
+        let first_part = parts.next().unwrap_or_default();
+        thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(self.readers.iter_mut().zip(parts).map(|(reader, part)| {
+                    scope.spawn(move || {
+                        let rows = reader
+                            .begin_transaction(false)
+                            .and_then(|()| look_up_keys(&reader.connection, query, part));
+                        let result = reader.connection.execute_batch("ROLLBACK");
+                        rows.and_then(|rows| Ok(result.map(|()| rows)?))
+                    })
+                }));
+            let mut rows = look_up_keys(&self.connection, query, first_part)?;
+            for thread in threads {
+                rows.extend(thread.join().ok().context("a lookup panicked")??);
+            }
+            Ok(rows)
+        })
     }
 
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
@@ -208,6 +260,23 @@ impl Database for SqliteDatabase {
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {
         let query = "SELECT name FROM pragma_table_info($1) WHERE name = $2";
         Ok(!self.query_rows(query, &[table, name])?.is_empty())
+    }
+}
+
+#[test]
+fn batch_of_lookups_finds_committed_and_uncommitted_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut database = SqliteDatabase::open(directory.path().join("deposits.sqlite")).unwrap();
+    database.execute_statement("CREATE TABLE entries (key text PRIMARY KEY)").unwrap();
+    let keys = Vec::from_iter((0..9001).map(|it| it.to_string()));
+    let query = "SELECT key FROM entries WHERE key = $1";
+    for (start, end) in [(0, 7000), (7000, 9001), (9001, 9001)] {
+        database.begin_transaction(true).unwrap();
+        assert_eq!(database.query_each(query, &keys).unwrap().concat(), keys[..start]);
+        let mut rows = keys[start..end].iter().map(|key| vec![key.clone().into()]);
+        database.insert_rows("entries", "key", &mut rows).unwrap();
+        assert_eq!(database.query_each(query, &keys).unwrap().concat(), keys[..end]);
+        database.query_rows("COMMIT", &[]).unwrap();
     }
 }
 
