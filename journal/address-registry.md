@@ -78,7 +78,7 @@ The filter and the retry added about 180 lines, so the code is now only 14 lines
 
 ## Lookups on several threads
 
-While an exclusive SQLite transaction has changed nothing, other connections read what it reads. So I split each batch of lookups among four threads and connections. Measured on processes, with 10 million addresses,
+While an exclusive SQLite transaction has changed nothing, other connections read what it reads. So I split each batch of lookups among four threads and connections. Commit 88ad9166 in the history has that. Measured on processes, with 10 million addresses,
 on 16 cores of a shared machine with a load of 70 to 120. Each cell is three consecutive batches of 300,000 credits, in two runs. The builds did not alternate, because the disk held one database at a time.
 
 | Build | Credits a second | CPU time of the worker thread per credit, µs |
