@@ -74,14 +74,14 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [Electing the committee](election.md)
 - [The draw, against an attacker that selects the seed](draw.md)
-- [A search among seeds, and why no key is evicted](seed-search.md)
-- [A seed that cannot be searched offline](scored-seed.md)
+- [A search among seeds, and why no key is evicted](seed-search.md) (partly replaced by [A seed that cannot be searched offline](scored-seed.md))
+- [A seed that cannot be searched offline](scored-seed.md) (partly replaced by [Every term is drawn: seed groups](seed-groups.md))
 - [Every term is drawn: seed groups](seed-groups.md)
 
 ## Censorship and forks
 
 - [The inclusion rule](inclusion-rule.md) (partly replaced by [The rolling requirement](rolling-requirement.md))
-- [Repairs to the inclusion rules](inclusion-repairs.md)
+- [Repairs to the inclusion rules](inclusion-repairs.md) (partly replaced by [Undoing the first deep reorg, and contests as evidence](first-reorg.md))
 - [Inclusion lists: a rejected design](inclusion-lists.md)
 - [The rolling requirement](rolling-requirement.md)
 - [The block DAG in bounded memory](dag-storage.md)
@@ -90,7 +90,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [The congestion collapse of lease rounds](lease-collapse.md)
 - [One round of lease signatures every 2 s](lease-schedule.md) (partly replaced by [The congestion collapse of lease rounds](lease-collapse.md))
-- [Signed leases](signed-leases.md)
+- [Signed leases](signed-leases.md) (partly replaced by [The congestion collapse of lease rounds](lease-collapse.md))
 - [Leases](leases.md) (partly replaced by [Signed leases](signed-leases.md))
 - [When a node may say "nothing new"](staleness.md) (replaced by [Leases](leases.md))
 - [The finality lag counts blocks that a node lacks](lag-of-missing-blocks.md)
@@ -124,13 +124,13 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Load and the ledger
 
-- [Miners follow what the members store](flow-control.md)
+- [Miners follow what the members store](flow-control.md) (partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md))
 - [One local signal bounds the backlog and the blocks](admission-signal.md) (partly replaced by [Miners follow what the members store](flow-control.md))
 - [Saturation: refuse clients, and keep blocks out of the queues](saturation.md)
 - [Overload with a faulty third](overload.md)
 - [6,000 transfers a second](throughput.md)
 - [One thread limits the throughput](engine-cost.md)
-- [Taking transfers off the voter's thread](voter-thread.md)
+- [Taking transfers off the voter's thread](voter-thread.md) (partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md))
 - [The ledger and the mempool in a job](state-job.md)
 - [The ledger pays for a transfer once](transfer-cost.md)
 - [Memory and CPU of the ledger per transfer](ledger-cost.md)
@@ -140,7 +140,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Concurrent miners select the same transfers](miner-overlap.md)
 - [The CPU time of an idle node](idle-cost.md)
 - [A node's memory](node-memory.md)
-- [The load of a restart](restart-load.md)
+- [The load of a restart](restart-load.md) (partly replaced by [The congestion collapse of lease rounds](lease-collapse.md))
 
 ## Storage and history
 
@@ -156,7 +156,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 ## Tests
 
 - [The simulator and its checkers](simulator.md)
-- [Time for computation in the simulator](simulator-time.md)
+- [Time for computation in the simulator](simulator-time.md) (partly replaced by [One simulator host for both chains](one-simulator-host.md))
 - [One simulator host for both chains](one-simulator-host.md)
 - [A load generator that is not the limit](load-generator.md)
 - [What the simulator found](simulator-findings.md)
@@ -172,6 +172,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [Baseline](baseline.md)
 - [Figures of release 0.1.0](release-0.1.0-figures.md)
+- [Figures that the manual had before 0.4.0](figures-before-0.4.0.md)
 - [Full-size runs of the new store, relay and protocol version 2](full-size-runs.md)
 - [Runs at full size and on many machines](large-runs.md)
 - [2,000 nodes on one machine](crowded-machine.md)
@@ -193,7 +194,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Fifth protocol review](fifth-protocol-review.md)
 - [Sixth protocol review](sixth-protocol-review.md)
 - [Independent review of the inclusion rules](inclusion-review.md)
-- [Undoing the first deep reorg, and contests as evidence](first-reorg.md)
+- [Undoing the first deep reorg, and contests as evidence](first-reorg.md) (partly replaced by [Disputes as evidence, and an attack on the defense rules](disputes.md))
 - [Disputes as evidence, and an attack on the defense rules](disputes.md)
 - [An eighth of each block for the oldest transfers](oldest-transfers.md)
 - [The documents contradicted each other in 14 places](contradictory-promises.md)
