@@ -1,5 +1,7 @@
 # A node that fell behind a busy chain never caught up
 
+> Replaced by [One queue of missing data](fetch-queue.md).
+
 The runs in [engine-cost.md](engine-cost.md#sixteen-machines-and-the-node-that-stays-behind) first showed it. An independent tester (a model) repeated it on two nodes with a round trip of 1.5 s and 8,000 transfers a second:
 after a stop of 20 s, the follower's lag grew from 28 to 88 checkpoints in 90 s.
 

@@ -1,5 +1,7 @@
 # Undoing the first deep reorg, and contests as evidence
 
+> Partly replaced by [Disputes as evidence, and an attack on the defense rules](disputes.md).
+
 It partly replaces [the repairs to the inclusion rules](inclusion-repairs.md), under which one deep reorg always won. [Disputes](disputes.md) replace its contests.
 Waits are the longest beyond a 180 s delay, under a 70% miner. They are measured in the simulator unless stated, on a shared machine.
 The commit "Experiment with the evidence for reorgs, contests and slow blocks" has the variants as environment variables.

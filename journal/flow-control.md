@@ -1,5 +1,7 @@
 # Miners follow what the members store
 
+> Partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md).
+
 This replaces the conclusion of [admission-signal.md](admission-signal.md) that one local signal suffices, and closes the open end of [engine-cost.md](engine-cost.md).
 Unless stated, the machine was shared: other compilers and tests ran on all cores, at a load average of 25 to 80. Differences under 20% between runs on processes mean nothing.
 

@@ -1,5 +1,7 @@
 # Repairs to the inclusion rules
 
+> Partly replaced by [Undoing the first deep reorg, and contests as evidence](first-reorg.md).
+
 Problem: the rules of 43bdc43 stalled a signer after a large reorg, shut out an honest miner that lagged by 4 s, took load and slow votes for censorship, let one block displace 388, and ignored the block rate.
 [Another design](inclusion-lists.md) was no better. Figures are waits beyond a 180 s delay in the simulator, under a 70% miner, from two to four seeds.
 

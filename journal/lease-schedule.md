@@ -1,5 +1,7 @@
 # One round of lease signatures every 2 s
 
+> Partly replaced by [The congestion collapse of lease rounds](lease-collapse.md).
+
 Replaces the timing of requests and the 10-minute penalty in [signed-leases.md](signed-leases.md), and explains its open regression.
 
 ## Problem

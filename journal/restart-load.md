@@ -1,5 +1,7 @@
 # The load of a restart
 
+> Partly replaced by [The congestion collapse of lease rounds](lease-collapse.md).
+
 ## Problem
 
 `signer-faults` has its slowest deposits in the 10 s after 99 signers restart, and `quorum-loss` in the 15 s after 150 do. All nodes share cores, so whatever a restarted signer makes others do delays every vote.

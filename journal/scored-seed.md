@@ -1,5 +1,7 @@
 # A seed that cannot be searched offline
 
+> Partly replaced by [Every term is drawn: seed groups](seed-groups.md).
+
 This replaces the chosen rule of [the search among seeds](seed-search.md). [Seed groups](seed-groups.md) replace its fallbacks. The rule is C20. Figures are calculated by `scripts/seed_candidates.py`, unless they name a test.
 
 ## Problem

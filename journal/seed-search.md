@@ -1,5 +1,7 @@
 # A search among seeds, and why no key is evicted
 
+> Partly replaced by [A seed that cannot be searched offline](scored-seed.md).
+
 This continues [the draw](draw.md). [The scored seed](scored-seed.md) replaces its chosen rule. All figures are calculated.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Signed leases
 
+> Partly replaced by [The congestion collapse of lease rounds](lease-collapse.md).
+
 Replaces "Leases are unsigned" and the relay of leases in [leases.md](leases.md), and `false-lease-beside-a-snapshot-peer.md`.
 
 ## Problem

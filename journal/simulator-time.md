@@ -1,5 +1,7 @@
 # Time for computation in the simulator
 
+> Partly replaced by [One simulator host for both chains](one-simulator-host.md).
+
 ## Problem
 
 Twelve processes on one core did not recover from a burst of 6 s, and 200,000 seeds had shown nothing of it: computation took no simulated time, and a sync only

@@ -1,5 +1,7 @@
 # Taking transfers off the voter's thread
 
+> Partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md).
+
 This continues [engine-cost.md](engine-cost.md). It left admission, the mempool, selection and the latest state on the voter's thread; [state-job.md](state-job.md) moves them.
 Unless stated, figures are CPU time of one thread in a test binary, three runs each, on a shared machine with a load average above 100. No capacity was measured on processes.
 

@@ -55,7 +55,7 @@ The [journal](../README.md) has the design decisions.
 - [The Litecoin demo failed if its payment was mined at once](demo-signed-a-spent-coin.md)
 - [A deposit search ended early on a lagging node](deposit-search-on-a-lagging-node.md)
 - [Two failures had the wrong exit status](deposits-exit-statuses.md)
-- [A flood of dials evicted a miner's link again and again](dial-flood-evicts-miner.md)
+- [A flood of dials evicted a miner's link again and again](dial-flood-evicts-miner.md) (partly replaced by [Reserved handshakes, links and buffers](../reserved-links.md))
 - [Acknowledged evidence got 1004](displaced-evidence-has-a-state.md)
 - [A distant ancestor of an acknowledged payment expires](distant-ancestor-expires.md)
 - [A payment with a distant double-spent ancestor stays pending](distant-conflict-leaves-a-payment-pending.md) (replaced by [An outbox that only finality empties](../outbox.md))
@@ -224,7 +224,7 @@ The [journal](../README.md) has the design decisions.
 - [A change released stake that trusted records relied on](shorter-lock-releases-trusted-stake.md)
 - [With slow blocks, a silent signer was suspended before its alert](silent-signer-alert-with-slow-blocks.md)
 - [One slower signer blocked the rolling restart](slow-member-blocks-rolling-restart.md)
-- [A peer that delivers slowly](slowly-delivering-peer.md)
+- [A peer that delivers slowly](slowly-delivering-peer.md) (replaced by [One queue of missing data, with a window per link](../fetch-queue.md))
 - [A snapshot replaced another history silently](snapshot-over-another-history.md) (partly replaced by [Pruning deletes nothing that is still needed](../archives-and-leaves.md))
 - [A split progress line failed CI](split-progress-line-failed-ci.md)
 - [A volume without free inodes gave exit status 1](sqlite-volume-without-inodes.md)

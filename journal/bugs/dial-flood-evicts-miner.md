@@ -1,5 +1,7 @@
 # A flood of dials evicted a miner's link again and again
 
+> Partly replaced by [Reserved handshakes, links and buffers](../reserved-links.md).
+
 The [sixth protocol review](../sixth-protocol-review.md) measured it. Under 1,000 dials a second from 65,536 addresses, a signer whose only miner accepts no connection had no checkpoint for minutes. It is fixed in part.
 
 ## Cause

@@ -1,5 +1,7 @@
 # A wallet's payment during an invalidation was never mined
 
+> Replaced by [Only the wallet resubmits its payments](../wallet-resubmission.md).
+
 **Found by** an independent tester (a model), whose load with random faults left one of about 670 payments uncredited.
 
 **Cause.** The wallet of an enforcing node takes a payment's lock time from the tip. If pawl lowers the tip meanwhile, the mempool refuses the payment as `non-final`, but `sendtoaddress` returns its hash. Only the wallet has it, and retries after 12 to 36 hours.
