@@ -84,6 +84,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Repairs to the inclusion rules](inclusion-repairs.md) (partly replaced by [Undoing the first deep reorg, and contests as evidence](first-reorg.md))
 - [Inclusion lists: a rejected design](inclusion-lists.md)
 - [The rolling requirement](rolling-requirement.md)
+- [Undoing the first deep reorg, and contests as evidence](first-reorg.md) (partly replaced by [Disputes as evidence, and an attack on the defense rules](disputes.md))
+- [Disputes as evidence, and an attack on the defense rules](disputes.md)
 - [The block DAG in bounded memory](dag-storage.md)
 
 ## Status and the RPC
@@ -194,8 +196,6 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Fifth protocol review](fifth-protocol-review.md)
 - [Sixth protocol review](sixth-protocol-review.md)
 - [Independent review of the inclusion rules](inclusion-review.md)
-- [Undoing the first deep reorg, and contests as evidence](first-reorg.md) (partly replaced by [Disputes as evidence, and an attack on the defense rules](disputes.md))
-- [Disputes as evidence, and an attack on the defense rules](disputes.md)
 - [An eighth of each block for the oldest transfers](oldest-transfers.md)
 - [The documents contradicted each other in 14 places](contradictory-promises.md)
 - [Nine places where pawl promises less than its requirements](limits-against-the-requirements.md)
