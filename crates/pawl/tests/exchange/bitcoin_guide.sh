@@ -1,4 +1,4 @@
-# Surrounds the commands of docs/bitcoin.md, which the test inserts at the lines "# BLOCK", and uses its two config files.
+# Surrounds the commands of docs/bitcoin.md and docs/recovery.md, which the test inserts at the lines "# BLOCK", and uses the former's two config files.
 # One signer launches a network. A copy of that signer then certifies another history, on which the exchange credits.
 
 register_key() {

@@ -24,10 +24,17 @@ done
 const CHANGE_CHECK: &str =
     r#"pawl status --rpc-url "$RPC_URL" --json | jq -e '.confirmation_delay_ms == 2100'"#;
 
+/// `name` is a file of `docs`, or `FILE#HEADING` for one of its second-level sections.
 fn read_blocks(name: &str) -> Vec<String> {
-    let guide = fs::read_to_string(Path::new(REPOSITORY).join("docs").join(name)).unwrap();
+    let (file_name, heading) = name.split_once('#').unzip();
+    let path = Path::new(REPOSITORY).join("docs").join(file_name.unwrap_or(name));
+    let guide = fs::read_to_string(path).unwrap();
+    let text = heading.map_or(guide.as_str(), |heading| {
+        let section = guide.split("\n## ").find(|it| it.lines().next() == Some(heading));
+        section.unwrap_or_else(|| panic!("the section {name} is missing"))
+    });
     let blocks =
-        guide.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0.to_owned());
+        text.split("```sh\n").skip(1).map(|block| block.split_once("```").unwrap().0.to_owned());
     let blocks = Vec::from_iter(blocks);
     assert!(!blocks.is_empty(), "{name} has no commands");
     blocks
@@ -67,8 +74,8 @@ fn run_guides_within(script: &str, names: &[&str]) {
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_commands_of_the_guides_succeed_under_traffic_and_a_change_of_parameters() {
-    let commands =
-        ["exchange.md", "rpc.md", "verify.md", "wallet.md"].map(read_blocks).concat().concat();
+    let names = ["exchange.md#On the built-in chain", "rpc.md", "verify.md", "wallet.md"];
+    let commands = names.map(read_blocks).concat().concat();
     let (before, after) = commands.split_once("pawl testnet up").unwrap();
     run_script(&format!("{before}{CHANGE_AND_TRAFFIC}pawl testnet up{after}{CHANGE_CHECK}"));
 }
@@ -76,7 +83,7 @@ fn the_commands_of_the_guides_succeed_under_traffic_and_a_change_of_parameters()
 #[test]
 #[ignore = "needs curl, jq and sqlite3"]
 fn the_recovery_guide_pays_and_credits_once_after_a_change_of_parameters() {
-    run_guides_within(include_str!("recovery_guide.sh"), &["recovery.md"]);
+    run_guides_within(include_str!("recovery_guide.sh"), &["recovery.md#On the built-in chain"]);
 }
 
 #[test]
@@ -88,7 +95,8 @@ fn the_operations_guide_credits_each_deposit_once() {
 #[test]
 #[ignore = "needs litecoind, python3-bitcoinlib, curl, jq and sqlite3"]
 fn the_bitcoin_guide_credits_no_own_payment_and_recovers_from_a_conflict() {
-    run_guides_within(include_str!("bitcoin_guide.sh"), &["bitcoin.md"]);
+    let names = ["bitcoin.md", "recovery.md#Beside Litecoin or Bitcoin"];
+    run_guides_within(include_str!("bitcoin_guide.sh"), &names);
 }
 
 /// As [`run_guides_within`], after the functions that start Litecoin nodes.
@@ -103,7 +111,7 @@ fn the_profile_guide_credits_a_deposit_on_a_fork() {
 }
 
 fn run_integration_guide(prefix: &str) {
-    let commands = read_blocks("integration.md").concat();
+    let commands = ["exchange.md#Try it", "integration.md"].map(read_blocks).concat().concat();
     run_script(&format!("{prefix}\n{commands}{}", include_str!("integration_guide.sh")));
 }
 

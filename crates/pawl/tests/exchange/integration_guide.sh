@@ -1,4 +1,4 @@
-# Follows the commands of docs/integration.md. The jobs are the network, the receiver and two instances.
+# Follows the commands of docs/exchange.md and docs/integration.md. The jobs are the network, the receiver and two instances.
 
 # A node derives the same addresses for each type of script.
 KEY=$(jq -r '.[0].desc' wallet.json | grep -o 'tpub[0-9A-Za-z]*')

@@ -1,4 +1,4 @@
-//! The steps of `docs/bitcoin.md` after the loss of a quorum.
+//! The steps of `docs/recovery.md` after the loss of a quorum.
 
 use std::{collections::BTreeSet, fs, path::Path};
 
