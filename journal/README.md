@@ -18,7 +18,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [Roles and one scan replace the crediting rule](crediting-roles.md)
 - [The registry is an index in the database, behind a filter](address-registry.md)
-- [Descriptors, the HTTP API and the webhook](descriptors-and-push.md)
+- [Descriptors, the HTTP API and the webhook](descriptors-and-push.md) (partly replaced by [No row depends on the progress of a registration](registration-progress.md))
+- [No row depends on the progress of a registration](registration-progress.md)
 - [An exchange bounds what it credits ahead of a stock node](credit-limit.md)
 - [Pending deposits are a view over a cache](pending-deposits.md)
 - [Certified blocks, reconciliation by output, and bundles](reconciliation-and-bundles.md)

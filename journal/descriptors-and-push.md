@@ -1,5 +1,7 @@
 # Descriptors, the HTTP API and the webhook
 
+> Partly replaced by [No row depends on the progress of a registration](registration-progress.md).
+
 Builds on `crediting-roles.md`, which had rejected descriptors because the built-in chain has no public derivation, and on `address-registry.md`.
 
 ## The problem

@@ -29,6 +29,7 @@ use crate::{
         Entry, REGISTRATION_CHUNK_SIZE, pause_registration, sort_addresses, update_entries,
     },
     spreadsheet::{Layout, is_blank_list},
+    staging::{STAGING_CHUNK_SIZE, select_staged_part, stage_addresses, unstage_addresses},
     state::State,
     store::Store,
 };
@@ -51,6 +52,9 @@ pub(crate) struct FileRecord {
     last_row: Option<Layout>,
     /// During the registration, the number of addresses to register, and of those that are done.
     progress: Option<(usize, usize)>,
+    /// During the registration, the number of those addresses that have been staged.
+    #[serde(default)]
+    staged_count: usize,
 }
 
 /// The rows of a file that follow the contents of `base`.
@@ -87,6 +91,8 @@ pub(crate) struct AddressFile {
     /// Whether the file was read so long after `version_time` that any later write changes `version`.
     is_version_read: bool,
     status: Status,
+    /// The record of `version`, while the file is read again only because of `is_version_read`.
+    unchanged_record: Option<FileRecord>,
     /// The failure of the last completed read.
     error: Option<anyhow::Error>,
 }
@@ -121,12 +127,35 @@ fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Re
     let last_row = layout.filter(|_| last_row.is_some() || addresses.len() > 1);
     sort_addresses(&mut addresses);
     let (length, digest) = (bytes.len(), hash_prefix(bytes.len()));
-    let record = FileRecord { role, length, digest, last_row, progress: None };
+    let record = FileRecord { role, length, digest, last_row, progress: None, staged_count: 0 };
     Ok(Additions { record, base, addresses })
 }
 
 impl Additions {
-    /// Registers the next addresses. Returns whether some remain, or `None` if `state` has lost `base`.
+    /// Returns whether `record` has the progress of this registration.
+    fn is_partial_record(&self, record: &FileRecord) -> bool {
+        FileRecord { progress: None, staged_count: 0, ..*record } == self.record
+            && record.progress.is_some_and(|(count, _)| count == self.addresses.len())
+    }
+
+    /// Returns whether each address is staged or registered.
+    fn is_staged(&self, state: &State) -> bool {
+        state.file_records.iter().any(|it| {
+            *it == self.record
+                || (self.is_partial_record(it) && it.staged_count == self.addresses.len())
+        })
+    }
+
+    /// Replaces the record of this registration in `state`.
+    fn store_record(&self, state: &mut State, record: FileRecord) {
+        let (records, superseded) =
+            (&mut state.file_records, self.base.filter(|_| record.progress.is_none()));
+        records.retain(|it| !self.is_partial_record(it) && Some(*it) != superseded);
+        records.push(record);
+        records.drain(..records.len().saturating_sub(MAX_RECORD_COUNT));
+    }
+
+    /// Stages or registers the next addresses. Returns whether some remain, or `None` if `state` has lost `base`.
     fn register_chunk(&self, store: &mut Store, state: &mut State) -> Result<Option<bool>> {
         let (records, total) = (&state.file_records, self.addresses.len());
         if records.contains(&self.record) {
@@ -135,17 +164,18 @@ impl Additions {
         if self.base.is_some_and(|base| !records.contains(&base)) {
             return Ok(None);
         }
-        let is_partial = |it: &FileRecord| {
-            FileRecord { progress: None, ..*it } == self.record
-                && it.progress.is_some_and(|(count, _)| count == total)
-        };
-        let start = records
-            .iter()
-            .find(|it| is_partial(it))
-            .and_then(|it| it.progress)
-            .unwrap_or_default()
-            .1;
-        let (role, end) = (self.record.role, total.min(start + REGISTRATION_CHUNK_SIZE));
+        let partial = records.iter().find(|it| self.is_partial_record(it));
+        let mut record =
+            *partial.unwrap_or(&FileRecord { progress: Some((total, 0)), ..self.record });
+        let (role, start) = (record.role, record.progress.unwrap_or_default().1);
+        let unstaged = &select_staged_part(&self.addresses)[record.staged_count..];
+        if let Some(chunk) = unstaged.chunks(STAGING_CHUNK_SIZE).next() {
+            stage_addresses(store, chunk, role == Role::Own)?;
+            record.staged_count += chunk.len();
+            self.store_record(state, record);
+            return Ok(Some(true));
+        }
+        let end = total.min(start + REGISTRATION_CHUNK_SIZE);
         let (mut changed_addresses, mut derivations) = (Vec::new(), Vec::new());
         update_entries(store, state, &self.addresses[start..end], |(address, _), entry| {
             derivations.extend(entry.as_ref().and_then(|it| it.derivation));
@@ -172,12 +202,10 @@ impl Additions {
                 "--own-addresses changes the role of deposit addresses; pawl_invalid_credits lists their credits"
             );
         }
-        let (records, is_complete) = (&mut state.file_records, end == total);
-        let superseded = self.base.filter(|_| is_complete);
-        records.retain(|it| !is_partial(it) && Some(*it) != superseded);
-        records
-            .push(FileRecord { progress: (!is_complete).then_some((total, end)), ..self.record });
-        records.drain(..records.len().saturating_sub(MAX_RECORD_COUNT));
+        unstage_addresses(store, &self.addresses[..end], start, role == Role::Own)?;
+        let is_complete = end == total;
+        record.progress = Some((total, end));
+        self.store_record(state, if is_complete { self.record } else { record });
         state.has_own_addresses |= is_complete && role == Role::Own;
         if is_complete {
             tracing::info!(%role, address_count = total, "registered the new rows of an address file");
@@ -200,6 +228,7 @@ impl AddressFile {
             version_time: Instant::now(),
             is_version_read: false,
             status: Status::Unread,
+            unchanged_record: None,
             error: None,
         })
     }
@@ -219,9 +248,13 @@ impl AddressFile {
         if let Status::Registered(record) = self.status { Some(record) } else { None }
     }
 
-    /// Returns whether `state` lacks the record of the registered contents, as after a restore.
-    pub fn is_record_lost(&self, state: &State) -> bool {
-        matches!(&self.status, Status::Registered(record) if !state.file_records.contains(record))
+    /// Returns whether a scan with `state` knows every address of the file. A restore can undo that.
+    pub fn is_known_to_scans(&self, state: &State) -> bool {
+        match &self.status {
+            Status::Registering(additions) => additions.is_staged(state),
+            _ => (self.get_record().or(self.unchanged_record))
+                .is_some_and(|record| state.file_records.contains(&record)),
+        }
     }
 
     /// Returns whether `state` has the record of any file with this role.
@@ -229,20 +262,27 @@ impl AddressFile {
         state.file_records.iter().any(|it| it.role == self.role && it.progress.is_none())
     }
 
-    fn should_read(&mut self, state: &State) -> bool {
+    /// Returns the version of the file if it differs from `self.version`.
+    fn find_new_version(&self) -> Option<FileVersion> {
         let version = fs::metadata(&self.path).map_or(FileVersion::default(), |it| FileVersion {
             inode: it.ino(),
             length: it.len(),
             change_time: (it.ctime(), it.ctime_nsec()),
         });
-        if version != self.version && !self.is_pipe {
+        (version != self.version && !self.is_pipe).then_some(version)
+    }
+
+    fn should_read(&mut self, state: &State) -> bool {
+        if let Some(version) = self.find_new_version() {
             (self.version, self.version_time, self.is_version_read) =
                 (version, Instant::now(), false);
+            self.unchanged_record = None;
             return true;
         }
+        self.unchanged_record = self.get_record();
         let is_due = |time: Instant| time.elapsed() >= RETRY_INTERVAL;
         let is_unconfirmed = self.error.as_ref().is_some_and(|it| it.is::<UnconfirmedNetwork>());
-        self.is_record_lost(state)
+        self.get_record().is_some_and(|record| !state.file_records.contains(&record))
             || (!self.is_version_read && self.version_time.elapsed() > TIMESTAMP_RESOLUTION)
             || matches!(self.status, Status::Unread)
             || matches!(self.status, Status::Invalid(time) if is_unconfirmed && is_due(time))
@@ -281,14 +321,47 @@ impl AddressFile {
         }
     }
 
+    fn advance_status(
+        &mut self,
+        store: &mut Store,
+        state: &mut State,
+        nodes: &Nodes,
+    ) -> Result<()> {
+        self.status = match mem::replace(&mut self.status, Status::Unread) {
+            Status::Unread => self.start_read(state, nodes)?,
+            Status::Reading(thread) => self
+                .finish_read(thread.join().ok().context("the reader of a file panicked")?, state),
+            Status::Registering(additions) => {
+                let has_remainder;
+                (has_remainder, *state) =
+                    store.update_state(|store, state| additions.register_chunk(store, state))?;
+                match has_remainder {
+                    None => Status::Unread,
+                    Some(false) => Status::Registered(additions.record),
+                    Some(true) => {
+                        pause_registration();
+                        Status::Registering(additions)
+                    }
+                }
+            }
+            status => status,
+        };
+        Ok(())
+    }
+
     /// Registers the file if it has changed, and keeps `state` current. For a large file of deposit
-    /// addresses it takes one step, unless the database is unused. An invalid file is no failure.
+    /// addresses it returns while a thread reads it, and after each step once it is staged, unless the
+    /// database is unused. An invalid file is no failure.
     pub fn advance_registration(
         &mut self,
         store: &mut Store,
         state: &mut State,
         nodes: &Nodes,
     ) -> Result<()> {
+        // Newer rows are read only after this registration, and no scan may precede that.
+        while matches!(self.status, Status::Registering(_)) && self.find_new_version().is_some() {
+            self.advance_status(store, state, nodes)?;
+        }
         if !matches!(self.status, Status::Reading(_) | Status::Registering(_))
             && self.should_read(state)
         {
@@ -297,30 +370,11 @@ impl AddressFile {
         let is_foreground = self.role == Role::Own
             || self.version.length <= MAX_FOREGROUND_BYTES
             || state.is_unused();
-        while self.is_busy() {
-            self.status = match mem::replace(&mut self.status, Status::Unread) {
-                Status::Unread => self.start_read(state, nodes)?,
-                Status::Reading(thread) if is_foreground || thread.is_finished() => self
-                    .finish_read(
-                        thread.join().ok().context("the reader of a file panicked")?,
-                        state,
-                    ),
-                Status::Registering(additions) => {
-                    let has_remainder;
-                    (has_remainder, *state) = store
-                        .update_state(|store, state| additions.register_chunk(store, state))?;
-                    match has_remainder {
-                        None => Status::Unread,
-                        Some(false) => Status::Registered(additions.record),
-                        Some(true) => {
-                            pause_registration();
-                            Status::Registering(additions)
-                        }
-                    }
-                }
-                status => status,
-            };
-            if !is_foreground {
+        while self.is_busy()
+            && (is_foreground || !matches!(&self.status, Status::Reading(it) if !it.is_finished()))
+        {
+            self.advance_status(store, state, nodes)?;
+            if !is_foreground && self.is_known_to_scans(state) {
                 break;
             }
         }

@@ -9,6 +9,9 @@
 //! 4. One transaction writes the rows of checkpoints and removes them from that set. New checkpoints,
 //!    registrations, rescans, missing rows and recoveries only add to it.
 //! 5. A doubtful transfer is held, and crediting continues.
+//! 6. No row depends on how far a registration has progressed. A scan knows every address of each stored
+//!    descriptor, of its instance's files, and of any other list that has an entry; otherwise it waits.
+//!    `staging` has the addresses of a list that have no entry yet.
 
 mod address_file;
 mod address_filter;
@@ -51,6 +54,7 @@ mod secrets;
 mod service;
 mod spreadsheet;
 mod sqlite;
+mod staging;
 mod startup;
 mod state;
 mod statement;

@@ -3,7 +3,7 @@
 //!
 //! An index is *used* once a transfer pays it, or the exchange registers its address. Invariant: a checkpoint
 //! is scanned only while each descriptor is registered for its lookahead beyond every index that is used up to
-//! and including that checkpoint. Otherwise the checkpoint is scanned again once that holds.
+//! and including that checkpoint. A checkpoint is scanned again if a backfill shows an earlier use.
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin_types::Network;
@@ -17,7 +17,6 @@ use crate::{
     registry::{Derivation, REGISTRATION_CHUNK_SIZE, check_label, load_entries},
     state::State,
     store::Store,
-    wallet_export::DEFAULT_LOOKAHEAD,
 };
 
 /// Every transaction stores the descriptors again.
@@ -40,9 +39,6 @@ pub(crate) struct DescriptorRecord {
     pub min_count: u32,
     /// Every index below it is registered.
     pub registered_count: u32,
-    /// `registered_count` when no address was last missing.
-    #[serde(default)]
-    pub complete_count: u32,
     /// The end of the following indexes that are being registered, and the number of those that are done.
     pub progress: Option<(u32, usize)>,
     /// The checkpoints from here on become unscanned once no address is missing.
@@ -70,7 +66,7 @@ impl DescriptorRecord {
     /// Has every address registered again.
     pub fn restart_registration(&mut self) {
         (self.min_count, self.progress) = (self.get_required_count(), None);
-        (self.registered_count, self.complete_count) = (0, 0);
+        self.registered_count = 0;
     }
 
     /// Returns whether this record has all addresses that `descriptor` asks for.
@@ -86,16 +82,6 @@ impl DescriptorRecord {
 impl State {
     pub fn find_descriptor(&mut self, id: i64) -> Option<&mut DescriptorRecord> {
         self.descriptors.iter_mut().find(|it| it.id == id)
-    }
-
-    /// Returns whether the address of `derivation` is part of an unfinished registration. A payment to it may
-    /// be from another such address, so it waits for the scan that [`admit_recipients`] has requested.
-    pub fn is_being_registered(&self, derivation: Derivation) -> bool {
-        self.descriptors.iter().any(|it| {
-            it.id == derivation.descriptor_id
-                && it.count_missing_addresses() > 0
-                && derivation.index >= it.complete_count
-        })
     }
 
     /// Returns false if a restore has undone [`Self::add_descriptor`] for one of `descriptors`.
@@ -135,7 +121,6 @@ impl State {
                 used_count: 0,
                 min_count: 0,
                 registered_count: 0,
-                complete_count: 0,
                 progress: None,
                 rescan_position: None,
             });
@@ -200,7 +185,7 @@ impl State {
         let mut start = Position::MAX;
         for record in self.descriptors.iter_mut().filter(|it| it.count_missing_addresses() == 0) {
             start = start.min(record.rescan_position.take().unwrap_or(start));
-            (record.previous_role, record.complete_count) = (None, record.registered_count);
+            record.previous_role = None;
             self.has_own_addresses |= record.role == Role::Own;
         }
         self.add_unscanned_for_registry(start);
@@ -216,39 +201,22 @@ impl State {
 }
 
 /// Marks the indexes of `recipients` as used, and returns whether the checkpoints from `start` that pay them
-/// may be scanned in this transaction. `descriptors` are those of this instance's options.
-///
-/// New checkpoints do not wait for a bulk registration of deposit addresses, which can take minutes.
+/// may be scanned in this transaction. Any sender may be an address that a descriptor has yet to register.
 pub(crate) fn admit_recipients(
     store: &mut Store,
     state: &mut State,
-    descriptors: &[WalletDescriptor],
-    (start, is_backfill): (Position, bool),
+    start: Position,
     recipients: impl IntoIterator<Item = Address>,
 ) -> Result<bool> {
-    if state.descriptors.is_empty() {
-        return Ok(true);
-    }
-    let mut is_extended = false;
-    for entry in load_entries(store, state, recipients)?.into_values() {
-        is_extended |= entry.derivation.is_some_and(|it| state.mark_used(it));
-    }
-    // Later checkpoints were scanned without the new addresses.
-    if is_extended {
-        state.add_unscanned_for_registry(start);
-    }
-    let should_wait_for_all = is_backfill || state.is_unused();
-    for record in state.descriptors.iter_mut().filter(|it| it.count_missing_addresses() > 0) {
-        if should_wait_for_all
-            || record.is_nearly_complete()
-            // Payments cause no greater lack with the default lookahead.
-            || (record.rescan_position.is_none() && record.count_missing_addresses() <= DEFAULT_LOOKAHEAD)
-            || record.previous_role.is_some()
-            || (record.role == Role::Own && descriptors.iter().any(|it| it.id == record.id))
-        {
-            return Ok(false);
+    if !state.descriptors.is_empty() && state.count_missing_addresses() == 0 {
+        let mut is_extended = false;
+        for entry in load_entries(store, state, recipients)?.into_values() {
+            is_extended |= entry.derivation.is_some_and(|it| state.mark_used(it));
         }
-        record.request_rescan(start);
+        // Later checkpoints were scanned without the new addresses.
+        if is_extended {
+            state.add_unscanned_for_registry(start);
+        }
     }
-    Ok(true)
+    Ok(state.count_missing_addresses() == 0)
 }

@@ -19,6 +19,7 @@ use crate::{
         sort_addresses, update_entries,
     },
     schema::LOST_REVIEW_VALUE,
+    staging::{STAGING_CHUNK_SIZE, select_staged_part, stage_addresses, unstage_addresses},
     state::{State, count_checkpoints},
     store::Store,
     watchdog::Watchdog,
@@ -96,7 +97,7 @@ impl Operator {
     /// Returns a position from which a repetition covers all that this registration does.
     ///
     /// Fails at an address with another role. A long list takes several transactions, so a failure may
-    /// leave a part of it registered.
+    /// leave a part of it registered, and the rest staged.
     pub fn register_addresses(
         &mut self,
         addresses: Vec<ListedAddress>,
@@ -121,8 +122,15 @@ impl Operator {
         sort_addresses(&mut addresses);
         let mut lowest_position =
             if addresses.is_empty() { state.get_next_position() } else { Position::MAX };
-        for (index, chunk) in addresses.chunks(REGISTRATION_CHUNK_SIZE).enumerate() {
-            if index > 0 {
+        start.find_position(&state)?;
+        let staged = if role == Role::Foreign { &[] } else { select_staged_part(&addresses) };
+        for chunk in staged.chunks(STAGING_CHUNK_SIZE) {
+            self.store.run_transaction(true, |store| stage_addresses(store, chunk, false))?;
+            pause_registration();
+        }
+        let offsets = (0..).step_by(REGISTRATION_CHUNK_SIZE);
+        for (offset, chunk) in offsets.zip(addresses.chunks(REGISTRATION_CHUNK_SIZE)) {
+            if offset > 0 {
                 pause_registration();
             }
             ((), state) = self.store.update_state(|store, state| {
@@ -149,7 +157,7 @@ impl Operator {
                     Ok(Entry { first_position, label, ..entry }.pin_own_role(role))
                 })?;
                 state.mark_registered(derivations, position);
-                Ok(())
+                unstage_addresses(store, &addresses[..offset + chunk.len()], offset, false)
             })?;
         }
         Ok(state.name_position(lowest_position.max(state.first_position)))

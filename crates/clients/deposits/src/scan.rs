@@ -3,23 +3,24 @@
 //! | Recipient | Row |
 //! |---|---|
 //! | Unregistered, `foreign`, or registered from a later position | None |
-//! | Part of a descriptor's unfinished registration | None, until the scan at its end |
 //! | `own` | Internal |
 //! | `deposit`, and a sender is `deposit` or `own` | Internal, and held for the operator's decision |
 //! | `deposit` | Credit |
 //!
 //! The exchange pays a deposit address only as a customer's withdrawal. The third case guards against a
-//! breach of that contract, as far as a receipt shows one.
+//! breach of that contract, as far as a receipt shows one. A staged address counts as a sender, and as an
+//! `own` recipient if its entry will make it one.
 
 use anyhow::{Result, ensure};
 use pawl_api::Deposit;
 use pawl_bitcoin_types::list_senders;
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{Address, BlockId, Hash};
 
 use crate::{
     CheckpointName, Role,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     registry::{Entry, load_entries, load_texts},
+    staging::find_staged_addresses,
     state::State,
     store::Store,
 };
@@ -112,9 +113,6 @@ pub(crate) fn scan_batch(
     let transfers = Vec::from_iter(candidates.into_iter().filter_map(|(position, transfer)| {
         let is_wildcard = state.wildcard_ranges.contains(&position);
         let entry = recipients.get(&transfer.receipt.recipient);
-        if entry.and_then(|it| it.derivation).is_some_and(|it| state.is_being_registered(it)) {
-            return None;
-        }
         let role =
             entry.filter(|it| is_wildcard || it.first_position <= position).map(|it| it.role);
         let role = role.or(is_wildcard.then_some(Role::Deposit))?;
@@ -128,15 +126,25 @@ pub(crate) fn scan_batch(
             || !guarded.clone().any(|(it, ..)| it.receipt.output_index.is_some()),
         "the chain is of the Bitcoin family; {OWN_ADDRESSES_ADVICE}"
     );
-    let mut senders =
-        load_entries(store, state, guarded.flat_map(|(it, ..)| list_senders(&it.receipt)))?;
-    senders.retain(|_, entry| entry.role != Role::Foreign);
+    let sender_addresses = guarded.flat_map(|(it, ..)| list_senders(&it.receipt));
+    let sender_entries = load_entries(store, state, sender_addresses.clone())?;
+    let recipient_addresses = transfers.iter().map(|(it, ..)| it.receipt.recipient);
+    let staged = find_staged_addresses(store, sender_addresses.chain(recipient_addresses))?;
+    let is_own_sender = |address: &Address| {
+        sender_entries
+            .get(address)
+            .map_or(staged.contains_key(address), |it| it.role != Role::Foreign)
+    };
+    let has_own_senders = !sender_entries.is_empty() || !staged.is_empty();
     let (mut credits, mut internal_transfers) = (Vec::new(), Vec::new());
     for (transfer, role, is_wildcard) in transfers {
+        let recipient = &transfer.receipt.recipient;
         let is_internal = role == Role::Own
+            || (staged.get(recipient) == Some(&true)
+                && recipients.get(recipient).is_none_or(|it| !it.is_explicit))
             || (!is_wildcard
-                && !senders.is_empty()
-                && list_senders(&transfer.receipt).iter().any(|it| senders.contains_key(it)));
+                && has_own_senders
+                && list_senders(&transfer.receipt).iter().any(is_own_sender));
         if is_internal { &mut internal_transfers } else { &mut credits }.push(transfer);
     }
 
@@ -149,7 +157,7 @@ pub(crate) fn scan_batch(
         is_newest,
         state,
     )? {
-        if recipients[&receipt.recipient].role == Role::Deposit {
+        if recipients.get(&receipt.recipient).is_some_and(|it| it.role == Role::Deposit) {
             state.held_count += 1;
             tracing::warn!(
                 key = %format_args!("{}:{}", receipt.transaction_hash, receipt.output_index.unwrap_or(0)),

@@ -7,6 +7,7 @@ use crate::{
         CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
     },
     pending,
+    staging::{STAGING_COLUMNS, STAGING_TABLE},
 };
 
 /// `memo` is binary, because `text` cannot hold NUL.
@@ -46,6 +47,7 @@ pub(crate) const TABLES: &[(&str, &str)] = &[
     (INTERNAL_TRANSFERS_TABLE, TRANSFER_COLUMNS),
     ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
     ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
+    (STAGING_TABLE, STAGING_COLUMNS),
     ("pawl_conflicts", CONFLICT_COLUMNS),
     ("pawl_webhooks", WEBHOOK_COLUMNS),
     (pending::CACHE_TABLE, pending::CACHE_COLUMNS),
@@ -129,6 +131,8 @@ pub(crate) fn complete_schema(database: &mut dyn Database, has_indexes: bool) ->
     let index = "ON pawl_address_changes
         (address, id, action, role, first_chain_index, first_height, label, descriptor_id, derivation_index)";
     create_relation(database, "INDEX", "pawl_address_changes_address", index)?;
+    let index = format!("ON {STAGING_TABLE} (bucket)");
+    create_relation(database, "INDEX", "pawl_staged_addresses_bucket", &index)?;
     let index = format!("ON {} (unconfirmed_recipient)", pending::CACHE_TABLE);
     create_relation(database, "INDEX", "pawl_unfinalized_cache_recipient", &index)?;
     let invalid_query = format!(

@@ -351,8 +351,8 @@ impl Worker {
             // Proof may have arrived during the wait for the lock.
             self.runtime.block_on(self.live.stream.check_for_conflict())?;
             check_settings(&self.config, store, state)?;
-            // A restore may have undone the role of an own address.
-            if iter_valid_files(&self.files).any(|file| file.is_record_lost(state))
+            // A restore may have undone a registration.
+            if !iter_valid_files(&self.files).all(|file| file.is_known_to_scans(state))
                 || !state.has_descriptors(&self.config.descriptors)
                 || (state.needs_own_addresses && !state.has_own_addresses)
             {
@@ -373,10 +373,10 @@ impl Worker {
         confirmed: ConfirmedPrefix,
     ) -> Result<Option<Vec<Credit>>> {
         let mut held_count = 0;
-        let credits = self.commit_batch(|store, _, config, state| {
-            let start = (find_start(batch, state)?, true);
+        let credits = self.commit_batch(|store, _, _, state| {
+            let start = find_start(batch, state)?;
             let recipients = batch.transfers.iter().flatten().map(|it| it.receipt.recipient);
-            if !admit_recipients(store, state, &config.descriptors, start, recipients)? {
+            if !admit_recipients(store, state, start, recipients)? {
                 return Ok(None);
             }
             let receipts =
@@ -416,9 +416,9 @@ impl Worker {
             network_names.map(|names| state.credit_limit.select_default(&names)).transpose()?;
             let height = live.get_passed_height() + 1;
             let checkpoints = live.pending[..count].iter();
-            let start = (Position::new(state.chain_index, height), false);
+            let start = Position::new(state.chain_index, height);
             let recipients = checkpoints.clone().flat_map(|it| &it.receipts).map(|it| it.recipient);
-            if !admit_recipients(store, state, &config.descriptors, start, recipients)? {
+            if !admit_recipients(store, state, start, recipients)? {
                 return Ok(None);
             }
             let checkpoints =
@@ -531,6 +531,12 @@ impl Worker {
         }
         if self.live.is_awaiting_origin(&self.state.borrow()) {
             problems.push("crediting has stalled: no node has proven the chain's genesis; a new database needs a node of release 0.4.0".into());
+        }
+        let missing_count = self.state.borrow().count_missing_addresses();
+        if missing_count > 0 && !self.live.pending.is_empty() {
+            problems.push(format!(
+                "crediting waits until {missing_count} more addresses of descriptors are registered"
+            ));
         }
         problems.extend(self.metrics.find_abnormal_hold());
         problems.iter().for_each(|problem| tracing::warn!("{problem}"));

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     pending::wait_until,
+    registration_model::fail_at_address,
     wallet_exports::{create_key, create_p2wpkh, derive_key},
     *,
 };
@@ -19,7 +20,7 @@ test_on_each_database!(
     registered_or_listed_address_counts_as_used,
     late_payment_of_an_earlier_checkpoint_has_the_later_ones_scanned_again,
     credit_limit_counts_the_payments_beyond_the_first_lookahead,
-    bulk_registration_resumes_and_does_not_hold_new_checkpoints,
+    bulk_registration_resumes_in_other_instances,
     sweep_within_a_descriptor_is_held_also_during_its_registration,
     only_set_role_changes_the_role_of_a_descriptor,
     listed_own_address_stays_so_when_its_descriptor_changes_its_role,
@@ -169,25 +170,21 @@ fn credit_limit_counts_the_payments_beyond_the_first_lookahead(database: TestDat
     assert_eq!(read_state(&database)["credit_limit"]["limited"]["entries"][0]["amount"], 13);
 }
 
-fn bulk_registration_resumes_and_does_not_hold_new_checkpoints(database: TestDatabase) {
+fn bulk_registration_resumes_in_other_instances(database: TestDatabase) {
     let setup = create_deposits(&[&[0], &[1, 20_001], &[]]);
     assert_eq!(run_wallet(&setup, &database, 1, 5), [0]);
     let count_registered = || read_state(&database)["descriptors"][0]["registered_count"].clone();
-    let stop_at_credit = move |credits: &[pawl_deposits::Credit]| match credits {
-        [] => Ok(()),
-        _ => Err(anyhow::anyhow!("stopped")),
-    };
-    assert_error(
-        run_service(create_config(&setup, &database, 2, 20_000), stop_at_credit),
-        "stopped",
-    );
-    assert_eq!((database.read_credits().len(), count_registered()), (2, 6.into()));
+    let end_fault = fail_at_address(&database, derive_address(0, 10_000));
+    assert_error(run_config(create_config(&setup, &database, 2, 20_000)), "crash");
+    database.execute_sql(end_fault);
+    assert_eq!((database.read_credits().len(), count_registered()), (1, 6.into()));
+    assert!(read_state(&database)["descriptors"][0]["progress"][1].as_u64() > Some(0));
     // Neither instance has the descriptors in its options.
     let config =
         ServiceConfig { descriptors: Vec::new(), ..create_config(&setup, &database, 3, 1) };
     let instances =
         [config.clone(), config].map(|config| thread::spawn(|| run_config(config).unwrap()));
-    assert_eq!(instances.map(|it| it.join().unwrap()).concat(), [20_001]);
+    assert_eq!(instances.map(|it| it.join().unwrap()).concat(), [1, 20_001]);
     assert_eq!(count_registered(), 40_002);
     assert_eq!(
         database.query_rows("SELECT CAST(count(*) AS text) FROM pawl_address_changes"),

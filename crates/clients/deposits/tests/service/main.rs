@@ -17,6 +17,7 @@ mod push;
 mod reconciliation;
 mod recovery;
 mod registration;
+mod registration_model;
 mod roles;
 mod wallet_exports;
 
@@ -157,8 +158,13 @@ fn edit_state(database: &TestDatabase, edit: impl FnOnce(&mut serde_json::Value)
     database.execute_sql(&format!("UPDATE pawl_cursor SET cursor = '{state}'"));
 }
 
-const TABLES: [&str; 4] =
-    ["pawl_cursor", "pawl_credits", "pawl_internal_transfers", "pawl_address_changes"];
+const TABLES: [&str; 5] = [
+    "pawl_cursor",
+    "pawl_credits",
+    "pawl_internal_transfers",
+    "pawl_address_changes",
+    "pawl_staged_addresses",
+];
 
 fn create_backup(database: &TestDatabase, index: u64) {
     let statements =

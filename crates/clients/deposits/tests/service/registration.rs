@@ -412,6 +412,31 @@ fn restore_during_the_registration_of_a_large_file_loses_no_address() {
     );
 }
 
+/// The first commit is the backfill, between two transactions of the registration. The next checkpoint
+/// has a transfer from the address that is appended then.
+#[test]
+fn row_that_is_appended_during_the_registration_of_a_large_file_counts_as_a_sender() {
+    let (sender, recipient) = (Address([8; 32]), Address([9; 32]));
+    let mut chain = TestChain::new("appended", SKEWED_STAKES, 3);
+    chain.append_checkpoint(Vec::new());
+    chain.append_checkpoint(vec![Receipt { sender, recipient, ..create_receipt(1) }]);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.node.set_final_height(1);
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 1).unwrap();
+    let addresses = (0..200_000u64).map(|index| Address(hash_value("test/address", &index).0));
+    write_addresses(&setup.address_file, addresses.clone());
+    let append_sender = |commit_count| {
+        if commit_count == 1 {
+            assert!(read_state(&database)["address_count"].as_u64() < Some(200_000));
+            write_addresses(&setup.address_file, addresses.clone().chain([sender]));
+            setup.node.set_final_height(2);
+        }
+    };
+    assert_eq!(run_with(setup.create_config(&database, 2), append_sender).unwrap(), []);
+    assert_eq!(read_state(&database)["held_count"], 1);
+}
+
 #[test]
 fn rewrite_that_preserves_length_and_modification_time_is_read() {
     let (setup, database) = (create_setup(9, &[0]), TestDatabase::create_sqlite());

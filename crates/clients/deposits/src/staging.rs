@@ -1,0 +1,132 @@
+//! `pawl_staged_addresses`: the addresses of long lists that the registry may still lack.
+//!
+//! A list that takes several transactions is staged whole before its first entry is written, which takes a
+//! small part of the time. From then on, the scan of every instance knows all of its addresses, also if the
+//! registration stops for good. A row has the first 8 bytes of those addresses that share a bucket.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use pawl_certificate::Address;
+
+use crate::{ListedAddress, registry::REGISTRATION_CHUNK_SIZE, store::Store};
+
+pub(crate) const STAGING_TABLE: &str = "pawl_staged_addresses";
+pub(crate) const STAGING_COLUMNS: &str = "
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    bucket text NOT NULL,
+    is_own_file integer NOT NULL,
+    prefixes text NOT NULL";
+
+/// The addresses that one transaction stages, which bounds how long it blocks crediting.
+pub(crate) const STAGING_CHUNK_SIZE: usize = 40_000;
+
+/// An address is a hash or a key, so an unlisted one matches one of 100 million with a probability below
+/// 2^-37. A match can only hold a transfer.
+type Prefix = [u8; 8];
+
+struct StagedRow {
+    id: String,
+    is_own_file: bool,
+    prefixes: Vec<Prefix>,
+}
+
+fn get_prefix(Address(bytes): &Address) -> Prefix {
+    *bytes.first_chunk().expect("an address has 32 bytes")
+}
+
+fn get_bucket(Address(bytes): &Address) -> [u8; 2] {
+    [bytes[0], bytes[1]]
+}
+
+/// Returns the rows of the buckets of `addresses`.
+fn load_rows(
+    store: &mut Store,
+    addresses: impl IntoIterator<Item = Address>,
+) -> Result<Vec<StagedRow>> {
+    if store.find_last_ids([STAGING_TABLE])? == [0] {
+        return Ok(Vec::new());
+    }
+    let query = format!(
+        "SELECT CAST(id AS text), CAST(is_own_file AS text), prefixes FROM {STAGING_TABLE} WHERE bucket = $1"
+    );
+    let buckets = addresses.into_iter().map(|it| const_hex::encode(get_bucket(&it)));
+    let parse_row = |mut row: Vec<String>| {
+        let bytes = const_hex::decode(&row[2]).context("pawl_staged_addresses is corrupt")?;
+        let prefixes = bytes.as_chunks().0.to_vec();
+        Ok(StagedRow { is_own_file: row[1] == "1", prefixes, id: row.swap_remove(0) })
+    };
+    store.query_each(&query, buckets)?.into_iter().map(parse_row).collect()
+}
+
+/// Returns the part of the list `addresses` that must be staged: none if one transaction registers it.
+pub(crate) fn select_staged_part(addresses: &[ListedAddress]) -> &[ListedAddress] {
+    if addresses.len() > REGISTRATION_CHUNK_SIZE { addresses } else { &[] }
+}
+
+/// `addresses` is sorted. `is_own_file` is whether `--own-addresses` lists them.
+pub(crate) fn stage_addresses(
+    store: &mut Store,
+    addresses: &[ListedAddress],
+    is_own_file: bool,
+) -> Result<()> {
+    let groups = addresses.chunk_by(|(left, _), (right, _)| get_bucket(left) == get_bucket(right));
+    let mut rows = groups.map(|group| {
+        let mut prefixes = Vec::from_iter(group.iter().map(|(address, _)| get_prefix(address)));
+        prefixes.dedup();
+        vec![
+            const_hex::encode(get_bucket(&group[0].0)).into(),
+            is_own_file.into(),
+            const_hex::encode(prefixes.as_flattened()).into(),
+        ]
+    });
+    let columns = "bucket, is_own_file, prefixes";
+    store.call_database(|it| it.insert_rows(STAGING_TABLE, columns, &mut rows))
+}
+
+/// Deletes the rows, of any list, that have only addresses of the sorted and `registered` beginning of a
+/// list. Those before `start` were passed to an earlier call.
+pub(crate) fn unstage_addresses(
+    store: &mut Store,
+    registered: &[ListedAddress],
+    start: usize,
+    is_own_file: bool,
+) -> Result<()> {
+    let rows = load_rows(store, registered[start..].iter().map(|(address, _)| *address))?;
+    let is_registered =
+        |prefix| registered.binary_search_by_key(prefix, |(it, _)| get_prefix(it)).is_ok();
+    // Only `--own-addresses` changes the role of a deposit address.
+    let ids = rows
+        .iter()
+        .filter(|row| (is_own_file || !row.is_own_file) && row.prefixes.iter().all(is_registered))
+        .map(|row| &row.id[..]);
+    let ids = Vec::from_iter(ids).join(",");
+    if !ids.is_empty() {
+        store.query_rows(&format!("DELETE FROM {STAGING_TABLE} WHERE id IN ({ids})"), &[])?;
+    }
+    Ok(())
+}
+
+/// Returns those of `addresses` that are staged, each with whether `--own-addresses` lists it.
+pub(crate) fn find_staged_addresses(
+    store: &mut Store,
+    addresses: impl Iterator<Item = Address> + Clone,
+) -> Result<HashMap<Address, bool>> {
+    let rows = load_rows(store, addresses.clone())?;
+    let mut staged = HashMap::new();
+    if rows.is_empty() {
+        return Ok(staged);
+    }
+    let mut addresses = Vec::from_iter(addresses);
+    addresses.sort_unstable();
+    addresses.dedup();
+    for row in rows {
+        for prefix in row.prefixes {
+            let start = addresses.partition_point(|it| get_prefix(it) < prefix);
+            for address in addresses[start..].iter().take_while(|it| get_prefix(it) == prefix) {
+                *staged.entry(*address).or_default() |= row.is_own_file;
+            }
+        }
+    }
+    Ok(staged)
+}

@@ -1,0 +1,168 @@
+//! Seeded runs against an oracle in which every registration is complete as soon as it is accepted.
+//!
+//! Each seed adds too many addresses for one transaction, and may stop that registration at a random address.
+//! Sweeps among those addresses and a listed one are in checkpoints on both sides of the cursor.
+//!
+//! `PAWL_SEED_COUNT` selects the number of seeds.
+
+use std::collections::BTreeSet;
+
+use pawl_certificate::hash_value;
+use pawl_deposits::{WalletDescriptor, read_descriptors};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    descriptors::{CUSTOMER, create_setup, derive_address},
+    wallet_exports::create_key,
+    *,
+};
+
+/// A file with this many addresses is registered beside crediting.
+const ADDRESS_COUNT: u32 = 17_000;
+/// A deposit address that is registered before the bulk registration.
+const LISTED_ADDRESS: Address = Address([0x77; 32]);
+/// The same, but `--own-addresses` lists it if that is the source.
+const HOT_WALLET: Address = Address([0xfe; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Source {
+    File(Role),
+    ListCommand(Role),
+    DescriptorOption(Role),
+    DescriptorCommand(Role),
+}
+
+const SOURCES: [fn(Role) -> Source; 4] =
+    [Source::File, Source::ListCommand, Source::DescriptorOption, Source::DescriptorCommand];
+
+fn create_descriptors(role: Role) -> Vec<WalletDescriptor> {
+    let mut descriptors = read_descriptors(&format!("wpkh({}/0/*)", create_key(1)), role).unwrap();
+    descriptors[0].lookahead = ADDRESS_COUNT;
+    descriptors
+}
+
+/// Returns 20 addresses of the registration of `source`, and all of its addresses if it is a list.
+fn create_addresses(source: Source, random: &mut ChaCha8Rng) -> [Vec<Address>; 2] {
+    let is_list = matches!(source, Source::File(_) | Source::ListCommand(_));
+    let create_address = |index: u32| match is_list {
+        true => Address(hash_value("test/address", &index).0),
+        false => derive_address(0, index),
+    };
+    let sample = (0..20).map(|_| create_address(random.random_range(0..ADDRESS_COUNT))).collect();
+    let hot_wallet = (source == Source::File(Role::Own)).then_some(HOT_WALLET);
+    let list = (0..ADDRESS_COUNT).filter(|_| is_list).map(create_address).chain(hot_wallet);
+    [sample, list.collect()]
+}
+
+/// Checkpoint 1 precedes the registration, so it pays only the new `addresses`.
+fn create_checkpoints(addresses: &[Address], random: &mut ChaCha8Rng) -> Vec<Vec<Receipt>> {
+    let create_receipts = |height: u64| {
+        let create_transfer = |id| {
+            let [payer, payee] = [(); 2].map(|()| *addresses.choose(random).unwrap());
+            let recipients = [payee, LISTED_ADDRESS, HOT_WALLET];
+            Receipt {
+                sender: *[payer, payer, CUSTOMER].choose(random).unwrap(),
+                recipient: *recipients[..if height == 1 { 1 } else { 3 }].choose(random).unwrap(),
+                output_index: Some(0),
+                ..create_receipt(id)
+            }
+        };
+        Vec::from_iter((100 * height..100 * height + 40).map(create_transfer))
+    };
+    (1..=3).map(create_receipts).collect()
+}
+
+/// Makes the transaction that registers `address` fail. Returns the statement that ends this.
+pub fn fail_at_address(database: &TestDatabase, address: Address) -> &'static str {
+    let trigger = "CREATE TRIGGER fault BEFORE INSERT ON pawl_address_changes FOR EACH ROW";
+    let trigger = format!("{trigger} WHEN (NEW.address = '{address}')");
+    if !database.is_postgres() {
+        database.execute_sql(&format!("{trigger} BEGIN SELECT RAISE(ABORT, 'crash'); END"));
+        return "DROP TRIGGER fault";
+    }
+    database.execute_sql(&format!(
+        "CREATE FUNCTION fail() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'crash'; END $$;
+         {trigger} EXECUTE FUNCTION fail()"
+    ));
+    "DROP FUNCTION fail CASCADE"
+}
+
+/// Returns whether the rows equal the oracle's.
+fn run_seed(seed: u64, database: TestDatabase) -> bool {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let role = [Role::Deposit, Role::Own][seed as usize / 4 % 2];
+    let (source, has_fault) = (SOURCES[seed as usize % 4](role), (seed / 8).is_multiple_of(2));
+    let [addresses, list] = create_addresses(source, &mut random);
+    let setup = create_setup(create_checkpoints(&addresses, &mut random));
+    write_addresses(&setup.address_file, [LISTED_ADDRESS, HOT_WALLET]);
+    setup.run_until(&database, 1).unwrap();
+
+    let file = NamedTempFile::new().unwrap();
+    write_addresses(&file, list.iter().copied());
+    let register_and_scan = |height| {
+        let (mut config, start) =
+            (setup.create_config(&database, height), RegistrationStart::Earliest);
+        match source {
+            Source::File(Role::Own) => config.own_address_file = Some(file.path().into()),
+            Source::File(_) => config.address_file = Some(file.path().into()),
+            Source::ListCommand(role) => {
+                let list = list.iter().map(|address| (*address, None)).collect();
+                open_operator(&database).register_addresses(list, role, start)?;
+            }
+            Source::DescriptorOption(role) => config.descriptors = create_descriptors(role),
+            Source::DescriptorCommand(role) => {
+                open_operator(&database).register_descriptors(&create_descriptors(role), start)?;
+            }
+        }
+        run_with(config, |_| {})
+    };
+    if has_fault {
+        let end_fault = fail_at_address(&database, *addresses.choose(&mut random).unwrap());
+        assert_error(register_and_scan(random.random_range(1..=2)), "crash");
+        database.execute_sql(end_fault);
+        // This instance has neither the file nor the descriptor in its options.
+        setup.run_until(&database, 2).unwrap();
+    }
+    register_and_scan(3).unwrap();
+
+    let is_credit = |it: &Receipt| {
+        it.sender == CUSTOMER
+            && match it.recipient {
+                LISTED_ADDRESS => true,
+                HOT_WALLET => source != Source::File(Role::Own),
+                _ => role == Role::Deposit,
+            }
+    };
+    let (credits, internal_transfers) = setup.list_receipts(3).into_iter().partition(is_credit);
+    let list_keys = |receipts: Vec<_>| BTreeSet::from_iter(receipts.iter().map(get_transfer_key));
+    let expected = [credits, internal_transfers].map(list_keys);
+    let actual = ["pawl_credits", "pawl_internal_transfers"]
+        .map(|table| list_keys(database.read_transfers(table)));
+    let false_credit_count = (&actual[0] - &expected[0]).len();
+    println!("seed {seed}, {source:?}, has_fault {has_fault}: {false_credit_count} false credits");
+    let held_count = database.read_transfers("pawl_held_transfers").len();
+    assert_eq!(read_state(&database)["held_count"], held_count, "seed {seed}");
+    assert!(
+        database.query_rows("SELECT bucket FROM pawl_staged_addresses").is_empty(),
+        "seed {seed}"
+    );
+    actual == expected
+}
+
+fn run_seeds(first_seed: u64, create_database: fn() -> TestDatabase) {
+    let seed_count = std::env::var("PAWL_SEED_COUNT").map_or(16, |it| it.parse().unwrap());
+    let seeds = first_seed..first_seed + seed_count;
+    assert_eq!(Vec::from_iter(seeds.filter(|seed| !run_seed(*seed, create_database()))), [0; 0]);
+}
+
+#[test]
+fn rows_do_not_depend_on_the_progress_of_a_registration_on_sqlite() {
+    run_seeds(0, TestDatabase::create_sqlite);
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn rows_do_not_depend_on_the_progress_of_a_registration_on_postgres() {
+    run_seeds(1600, TestDatabase::create_postgres);
+}

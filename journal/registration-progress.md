@@ -1,0 +1,48 @@
+# No row depends on the progress of a registration
+
+Replaces the rule of `descriptors-and-push.md` that new checkpoints do not wait for a large descriptor.
+
+## The problem
+
+A transfer to a deposit address is held if its sender is registered. A large registration takes thousands of transactions, and scans ran between them, so they saw a part of its addresses.
+The first repair deferred the payments *to* a descriptor's new addresses. An independent tester (a model) then swept *from* them to a listed address, and got 68 and 73 false credits of 100.
+
+I took it for a defect of descriptors. A seeded model, whose oracle completes each registration at the moment when it is accepted, failed 12 of 16 seeds, and for every source:
+a descriptor in the options or in `register`, a large `--addresses` or `--own-addresses` file, and a long list in `register`. For a list, the first chunk also started a backfill, which credited old sweeps from the later chunks.
+
+## The invariant
+
+A scan knows every address of each stored descriptor, of its instance's files, and of any other list that has an entry. Otherwise it waits.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Defer only the transfers that the registration can affect | That is every deposit. A sender is a hash, so only the complete set shows that it is not in it. |
+| Write no credit, but move the cursor | The checkpoint would wait behind the backfill of the whole chain, which the same registration starts. |
+| Wait while the state shows an incomplete list | Only one process has the list. If it never returns, every instance waits for ever, and a timeout makes the result depend on time again. A second instance with a new file would also stop the first. |
+| Look up senders in the file's addresses in memory | Other instances, and the service beside `register`, do not have them. |
+| Let a list's entries count as recipients only at its end | Sweeps to earlier addresses are still credited, and an abandoned list hides deposits. |
+| **Lists: store 8 bytes of each address first** | Chosen. `pawl_staged_addresses` has them in 65,536 buckets, and a row is deleted once its addresses have entries. A staged address counts as a sender. An abandoned list stays staged, which can only hold transfers, as its completion would have. |
+| Descriptors: stage them too | Not built. Staging needs the derivation, which took about 30 of the 41 s below, and above a million addresses it would run twice. It is also not exact: an index without an entry is not marked as used, so the lookahead is shorter than it will be. |
+| **Descriptors: wait** | Chosen. Any instance completes a descriptor, so the wait ends. It replaces five conditions and a field of the state. Descriptors exist only beside chains with minutes between blocks. |
+
+An instance also waits while it reads a file that has changed, or that it has not read since its start. If a file changes during its registration, the instance first completes that and reads the file again.
+
+## Figures
+
+Measured on processes beside `litecoind` on regtest, with a block every 0.3 s: 100 sweeps to a listed address during the registration of a million addresses, on SQLite.
+One run each, three at a time on 3 cores of a machine with a load of 350 to 1,100. The times show only the order of magnitude.
+
+| Source | Sweeps credited, before | After | Longest stop of the cursor, before | After |
+|---|---:|---:|---:|---:|
+| `--descriptor` | 100 | 0 | 1.4 s | 51 s, the whole registration |
+| `--addresses` | 100 | 0 | 1.4 s | 2.9 s |
+| `register --file` | 88 | 0 | 2.7 s | 2.6 s |
+
+The model passes 16 seeds on each database. Its first run on the new code ended in the service's 60 s timeout for SQLite, with no wrong row, while the machine had a load of 1,500 and 80% of I/O pressure.
+
+## What remains
+
+A sender beyond the lookahead is not registered. When a used wallet is added, the backfill finds its used indexes only in the order of the chain, and new checkpoints do not wait for that, since it can take hours or lack a source.
+An export with `next_index` has no such window.
