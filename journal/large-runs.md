@@ -59,3 +59,5 @@ Three runs with random seeds, alternating with the `baseline` tag, whose runner 
 | Peak: wait, p99 | 22.2 s (21.6 to 23.3) | 5.7 s (5.2 to 5.8) |
 | Peak: pivot wait, p99 | 21.2 s (20.0 to 21.7) | 3.6 s (3.4 to 3.7) |
 | CPU of a node that does not sign: off peak; at peak | 10.2; 13.9 ms/s | 7.8; 12.0 ms/s |
+
+`runs-of-0.4.0.md` continues with 10,000 nodes and 1,000 machines.

@@ -12,10 +12,12 @@ Times are in seconds, from the first submission. The stages add up to the wait b
 """
 
 import bisect
+import gzip
 import json
 import signal
 import sys
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 from statistics import mean, median
 from typing import Any, NamedTuple
@@ -32,8 +34,15 @@ class Wait(NamedTuple):
     stages_s: tuple[float, ...]
 
 
+def read_output_file(directory: Path, name: str) -> Iterator[dict[str, Any]]:
+    """Yields the records of a host's file, which `--max-output-bytes` compresses."""
+    path = directory / name
+    with path.open() if path.exists() else gzip.open(f"{path}.gz", "rt") as lines:
+        yield from map(json.loads, lines)
+
+
 class History:
-    def __init__(self, directories: list[str]) -> None:
+    def __init__(self, directories: list[Path]) -> None:
         self.submissions: dict[str, float] = {}
         self.credits: dict[str, tuple[float, int]] = {}
         self.blocks: dict[str, tuple[float, str]] = {}
@@ -41,10 +50,10 @@ class History:
         self.final_times: dict[int, list[float]] = defaultdict(list)
         self.vote_times: dict[int, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
         for directory in directories:
-            with open(Path(directory) / "history.jsonl") as lines:
-                self.delay_s = json.loads(next(lines))["confirmation_delay_ms"] / 1000
-                for line in lines:
-                    self.add_record(json.loads(line))
+            records = read_output_file(directory, "history.jsonl")
+            self.delay_s = next(records)["confirmation_delay_ms"] / 1000
+            for record in records:
+                self.add_record(record)
         self.start_s = min(self.submissions.values())
         self.pivot_times: list[float] = []
         block = self.pivots[max(self.pivots)]
@@ -113,7 +122,7 @@ def main() -> None:
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     if len(sys.argv) < 2:
         sys.exit(__doc__)
-    history = History(sys.argv[1:])
+    history = History(list(map(Path, sys.argv[1:])))
     waits = sorted(history.split_wait(key) for key in history.submissions if key in history.credits)
     slowest = waits[-max(1, len(waits) // 50) :]
     print(f"mean {' '.join(STAGES)}: {format_stages(waits)}; slowest 2%: {format_stages(slowest)}")

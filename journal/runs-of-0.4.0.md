@@ -1,0 +1,12 @@
+# 10,000 nodes, and 1,000 machines
+
+## Questions that 32 cores cannot answer
+
+On 32 cores, 2,000 nodes take 28 cores at peak ([large-runs.md](large-runs.md)). Their p99 wait of 6.4 s, against a floor of 3.5 s, then measures the machine as much as the protocol, and 10,000 nodes do not fit at all.
+
+| Run | Question | Smallest size that answers it |
+|---|---|---|
+| `site-outage` | Is the p99 wait at most 10 s when 500 of 2,000 nodes fail and restart at peak, on machines that are not saturated? | 8 machines with 8 cores |
+| `ten-thousand` | Do waits, traffic and memory hold with five times the nodes, also with 95 seats dead and through the deep fork? Where does the time go? | 32 machines with 8 cores, at the 14 ms/s of a node at peak plus the tunnels |
+| A rehearsal of the next | Do ten nodes fit one core, and do the commands, power losses and the partition work as written? | 20 machines with one core |
+| `thousand-machines` | Do those figures hold when no two signers share a machine, and every link crosses a network? | 1,000 machines with one core, once |
