@@ -7,6 +7,7 @@ On 32 cores, 2,000 nodes take 28 cores at peak ([large-runs.md](large-runs.md)).
 | Run | Question | Smallest size that answers it |
 |---|---|---|
 | `site-outage` | Is the p99 wait at most 10 s when 500 of 2,000 nodes fail and restart at peak, on machines that are not saturated? | 8 machines with 8 cores |
+| The brief's three failures, and `signer-faults`, with the brief's 2,000 nodes | 1,000 nodes saturate 24 cores during the malice. Is the wait of 8 to 21 s there the protocol's or the machine's, and do the failures pass at full size? | 8 machines with 8 cores for each |
 | `ten-thousand` | Do waits, traffic and memory hold with five times the nodes, also with 95 seats dead and through the deep fork? Where does the time go? | 32 machines with 8 cores, at the 14 ms/s of a node at peak plus the tunnels |
 | A rehearsal of the next | Do ten nodes fit one core, and do the commands, power losses and the partition work as written? | 20 machines with one core |
 | `thousand-machines` | Do those figures hold when no two signers share a machine, and every link crosses a network? | 1,000 machines with one core, once |
