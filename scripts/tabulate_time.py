@@ -18,7 +18,9 @@ from typing import Any, NamedTuple
 
 from explain_waits import STAGES, History, read_output_file
 
-STEPS = ("propose", "prepare", "commit", "sign", "finalized")
+VOTE_STEPS = ("propose", "prepare", "commit", "sign")
+# A node that has no key and no client defers the sync after which it reports a checkpoint.
+SIGNER_FINALITY, OTHER_FINALITY = "final at signers", "final at other nodes"
 # A node that started at most this long ago counts as catching up.
 CATCH_UP_S = 60
 BUSY_SHARE = 0.8
@@ -70,15 +72,17 @@ class Run:
             self.samples[host_index] = timings["samples"]
             for node in timings["nodes"]:
                 self.add_node(node, host_index)
-        for height, arrivals in self.arrivals["finalized"].items():
+        for height, arrivals in self.arrivals[SIGNER_FINALITY].items():
             self.history.final_times[height].append(min(arrivals).time_s)
-        for step in STEPS[:-1]:
+        for step in VOTE_STEPS:
             for height, arrivals in self.arrivals[step].items():
                 self.history.vote_times[height][step].append(min(arrivals).time_s)
 
     def add_node(self, node: dict[str, Any], host_index: int) -> None:
         self.start_times[node["index"]] = [time / 1000 for time in node["start_times_ms"]]
-        for step, (heights, times) in node["steps"].items():
+        finality = SIGNER_FINALITY if "sign" in node["steps"] else OTHER_FINALITY
+        for name, (heights, times) in node["steps"].items():
+            step = finality if name == "finalized" else name
             for height, time_ms in zip(accumulate(heights), accumulate(times), strict=True):
                 self.arrivals[step][height].append(
                     Arrival(time_ms / 1000, node["index"], host_index)
@@ -133,11 +137,9 @@ def print_deposits(history: History, start_s: float, end_s: float) -> None:
 def print_checkpoints(run: Run, eligible_times: dict[int, float]) -> None:
     lags: dict[str, list[list[float]]] = defaultdict(list)
     for height, eligible_s in eligible_times.items():
-        for step in STEPS:
+        for step in (*VOTE_STEPS, SIGNER_FINALITY, OTHER_FINALITY):
             if arrivals := run.arrivals[step][height]:
                 lags[step].append([arrival.time_s - eligible_s for arrival in arrivals])
-        last_times = {it.host_index: it.time_s for it in sorted(run.arrivals["finalized"][height])}
-        lags["finalized on a whole machine"].append([it - eligible_s for it in last_times.values()])
     rows = []
     for step, heights in lags.items():
         cells = [
@@ -163,12 +165,12 @@ def print_machines(shares: dict[int, dict[str, float]]) -> None:
 
 
 def print_tail(run: Run, heights: Iterable[int], shares: dict[int, dict[str, float]]) -> None:
-    """Attributes the time by which nodes finalized after 90% of the nodes had."""
+    """Attributes the time by which signers finalized after 90% of them had."""
     causes: dict[str, float] = defaultdict(float)
     host_times: dict[int, float] = defaultdict(float)
     last_counts: Counter[int] = Counter()
     for height in heights:
-        arrivals = sorted(run.arrivals["finalized"][height])
+        arrivals = sorted(run.arrivals[SIGNER_FINALITY][height])
         tail = arrivals[int(0.9 * len(arrivals)) :]
         last_counts[tail[-1].host_index] += 1
         for time_s, node_index, host_index in tail:
