@@ -185,19 +185,14 @@ SECTIONS {
   .text._RNvMNtNt*4core3net6parserNtB2_6Parser14read_ipv4_addr*
   .text._RNvMsa_Nt*4core3fmtNtB5_9Formatter12pad_integral*
   .text._RNvMsa_Nt*4core3fmtNtB5_9Formatter3pad*
+  .text._RNvMsu_NtNt*4core3str7patternNtB5_11StrSearcher3new*
   .text._RNvNt*4core3fmt5write*
   .text._RNvNtNt*4core3str8converts9from_utf8*
   .text._RNvNtNt*4core5slice6memchr7memrchr*
   .text._RNvNvMsa_Nt*4core3fmtNtB7_9Formatter12pad_integral12write_prefix*
-  .text._RNvXNtNtNt*4core3fmt3num3imphNtB6_7Display3fmt*
-  .text._RNvXs1i_Nt*4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
   .text._RNvXs2_NtNt*4core3str5lossyNtB5_10Utf8ChunksNtNtNtNtB9_4iter6traits8iterator8Iterator4next*
-  .text._RNvXs3_NtNtNt*4core3fmt3num3imptNtB9_7Display3fmt*
   .text._RNvXs6_NtNt*4core3fmt3numjNtB7_8LowerHex3fmt*
-  .text._RNvXs6_NtNt*4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt*
-  .text._RNvXs6_NtNt*4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs7_Nt*4core3fmtNtB5_9ArgumentsNtB5_5Debug3fmt*
-  .text._RNvXsd_NtNtNt*4core3fmt3num3impyNtB9_7Display3fmt*
 )
 *.curve25519_dalek.*(
   .text._ZN107_$LT$$RF$curve25519_dalek..backend..serial..u64..field..FieldElement51$u20$as$u20$core..ops..arith..Mul$GT$*
@@ -268,8 +263,10 @@ SECTIONS {
 *.mio.*(
   .text*
 )
+*.pawl_adversary.*(
+  .text._ZN11pawl_gadget8protocol*
+)
 *.pawl_agreement.*(
-  .text._R*
   .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$*
   .text._ZN14pawl_agreement*
@@ -296,9 +293,9 @@ SECTIONS {
   .text._ZN4core5slice4sort6select*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
   .text._ZN4core5slice4sort8unstable9quicksort9partition*
-  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$*
-  .text._ZN5alloc11collections5btree3map5entry*
+  .text._ZN5alloc11collections5btree3map5entry30OccupiedEntry$LT$K$C$V$C$A$GT$*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc11collections5btree6search*
   .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$*
@@ -308,6 +305,7 @@ SECTIONS {
   .text._ZN71_$LT$pawl_signer..request..GuardState$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN72_$LT$pawl_agreement..message..Proposal$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN74_$LT$pawl_agreement..requests..Purpose$u20$as$u20$core..cmp..PartialEq$GT$*
+  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN81_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -321,13 +319,13 @@ SECTIONS {
   .text._R*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN16pawl_certificate10checkpoint10Checkpoint*
+  .text._ZN16pawl_certificate10parameters10Parameters*
   .text._ZN16pawl_certificate10signer_set*
   .text._ZN16pawl_certificate11certificate*
   .text._ZN16pawl_certificate3bls3Bls10parse_keys*
   .text._ZN16pawl_certificate3bls3Bls15verify_in_suite*
   .text._ZN16pawl_certificate3bls3Bls8sum_keys*
   .text._ZN16pawl_certificate5bytes10hash_value17h*
-  .text._ZN16pawl_certificate5stake10StakeTable*
   .text._ZN16pawl_certificate6header*
   .text._ZN16pawl_certificate6merkle*
   .text._ZN16pawl_certificate7history24compute_accumulator_leaf*
@@ -338,6 +336,7 @@ SECTIONS {
   .text._ZN4core4hash*
   .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN5borsh*
   .text._ZN81_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN85_$LT$pawl_certificate..bls..Bls$u20$as$u20$pawl_certificate..bls..SignatureScheme$GT$16verify_aggregate*
   .text._ZN85_$LT$pawl_certificate..bls..Bls$u20$as$u20$pawl_certificate..bls..SignatureScheme$GT$20aggregate_signatures*
@@ -369,6 +368,7 @@ SECTIONS {
   .text._ZN10pawl_chain3dag6tables*
   .text._ZN10pawl_chain3dag6window38_$LT$impl$u20$pawl_chain..dag..Dag$GT$*
   .text._ZN10pawl_chain3dag7discard*
+  .text._ZN10pawl_chain3dag7excerpt*
   .text._ZN10pawl_chain3dag8ancestry*
   .text._ZN10pawl_chain3dag8arrivals*
   .text._ZN10pawl_chain3dag8template*
@@ -377,8 +377,9 @@ SECTIONS {
   .text._ZN10pawl_chain6ledger11epoch_quota*
   .text._ZN10pawl_chain6ledger11final_state*
   .text._ZN10pawl_chain6ledger12final_reader11FinalReader11get_account*
+  .text._ZN10pawl_chain6ledger13account_cache*
   .text._ZN10pawl_chain6ledger13load_block_id*
-  .text._ZN10pawl_chain6ledger6Ledger12is_effective*
+  .text._ZN10pawl_chain6ledger14checkpoint_job44_$LT$impl$u20$pawl_chain..ledger..Ledger$GT$*
   .text._ZN10pawl_chain6ledger6Ledger13update_latest*
   .text._ZN10pawl_chain6ledger6Ledger17poll_shard_loader*
   .text._ZN10pawl_chain6ledger6Ledger7execute*
@@ -389,44 +390,34 @@ SECTIONS {
   .text._ZN10pawl_chain6ledger6latest11LatestState12prune_epochs*
   .text._ZN10pawl_chain6ledger6latest11LatestState12spill_blocks*
   .text._ZN10pawl_chain6ledger6latest11LatestState16get_mining_block*
+  .text._ZN10pawl_chain6ledger6latest11LatestState21list_displaced_blocks*
   .text._ZN10pawl_chain6ledger6latest11effects_log*
   .text._ZN10pawl_chain6ledger6latest12memory_layer*
   .text._ZN10pawl_chain6ledger6latest12stored_layer11StoredLayer12load_version*
   .text._ZN10pawl_chain6ledger6latest13stake_overlay*
   .text._ZN10pawl_chain6ledger9execution*
-  .text._ZN10pawl_chain7mempool10submission*
-  .text._ZN10pawl_chain7mempool11pending_set*
-  .text._ZN10pawl_chain7mempool11rebroadcast*
-  .text._ZN10pawl_chain7mempool12client_queue*
-  .text._ZN10pawl_chain7mempool12sender_queue*
-  .text._ZN10pawl_chain7mempool14overflow_table*
-  .text._ZN10pawl_chain7mempool4pool*
-  .text._ZN10pawl_chain7mempool5query46_$LT$impl$u20$pawl_chain..mempool..Mempool$GT$16find_transaction*
-  .text._ZN10pawl_chain7mempool5query46_$LT$impl$u20$pawl_chain..mempool..Mempool$GT$18prefetch_short_ids*
-  .text._ZN10pawl_chain7mempool7Mempool*
-  .text._ZN10pawl_chain7mempool8sharding*
-  .text._ZN10pawl_chain7mempool9admission*
-  .text._ZN10pawl_chain7mempool9selection*
+  .text._ZN10pawl_chain7mempool*
   .text._ZN10pawl_chain8verifier*
   .text._ZN10pawl_chain9fork_join*
   .text._ZN10pawl_chain9inclusion*
   .text._ZN10pawl_store5Batch*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$*
-  .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN13pawl_finality*
   .text._ZN323_$LT$curve25519_dalek..backend..vector..scalar_mul..straus..spec_avx512ifma_avx512vl..Straus$u20$as$u20$$LT$curve25519_dalek..backend..vector..scalar_mul..straus..spec_avx512ifma_avx512vl..Straus$u20$as$u20$curve25519_dalek..traits..VartimeMultiscalarMul$GT$..optional_multiscalar_mul..__Impl_optional_multiscalar_mul__$GT$*
   .text._ZN4core3ops*
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$pawl_chain..dag..record..Link$GT$$GT$*
   .text._ZN4core3ptr105drop_in_place$LT$smallvec..Drain$LT$$u5b$pawl_chain..mempool..sender_queue..Entry$u3b$$u20$1$u5d$$GT$$GT$*
-  .text._ZN4core3ptr111drop_in_place$LT$alloc..collections..binary_heap..RebuildOnDrop$LT$pawl_chain..mempool..selection..Head$GT$$GT$*
   .text._ZN4core3ptr120drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$$LP$pawl_certificate..bytes..Hash$C$usize$RP$$GT$$GT$*
+  .text._ZN4core3ptr161drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_chain..mempool..sender_queue..Entry$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr216drop_in_place$LT$core..option..Option$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_chain..ledger..ExecutionSummary$C$pawl_chain..ledger..candidate..Candidate$C$core..option..Option$LT$pawl_store..Batch$GT$$RP$$GT$$GT$*
   .text._ZN4core3ptr221drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$allocator_api2..stable..alloc..global..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$ed25519_zebra..batch..Verifier$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_chain..transaction..Action$GT$*
   .text._ZN4core3ptr57drop_in_place$LT$pawl_chain..inclusion..InclusionView$GT$*
+  .text._ZN4core3ptr59drop_in_place$LT$pawl_chain..ledger..execution..Changes$GT$*
+  .text._ZN4core3ptr61drop_in_place$LT$pawl_chain..ledger..candidate..Candidate$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_chain..ledger..latest..BlockEffects$GT$*
-  .text._ZN4core3ptr78drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$u64$GT$$GT$*
   .text._ZN4core3ptr86drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$u64$C$u64$RP$$GT$$GT$*
   .text._ZN4core4hash*
   .text._ZN4core4iter*
@@ -437,12 +428,16 @@ SECTIONS {
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
+  .text._ZN5alloc3vec*
   .text._ZN5alloc4sync*
   .text._ZN62_$LT$$LP$T0$C$T1$RP$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN64_$LT$pawl_certificate..bytes..Hash$u20$as$u20$core..cmp..Ord$GT$*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN78_$LT$pawl_chain..dag..Dag$u20$as$u20$pawl_chain..dag..excerpt..BlockReader$GT$*
   .text._ZN83_$LT$pawl_chain..ledger..Ledger$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
   .text._ZN88_$LT$pawl_chain..transaction..TransactionBody$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN8smallvec*
+  .text._ZN94_$LT$pawl_chain..dag..excerpt..DagExcerpt$u20$as$u20$pawl_chain..dag..excerpt..BlockReader$GT$*
   .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$*
   .text._ZN9hashbrown*
   .text._ZN9siphasher*
@@ -455,58 +450,66 @@ SECTIONS {
 )
 *.pawl_dag_sync.*(
   .text._R*
+  .text._ZN100_$LT$core..iter..adapters..take..Take$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN10pawl_chain*
   .text._ZN10pawl_peers*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$*
-  .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN11pawl_gadget*
-  .text._ZN13pawl_dag_sync10block_sync10downloader*
-  .text._ZN13pawl_dag_sync10block_sync12shared_table*
-  .text._ZN13pawl_dag_sync10block_sync6offers*
-  .text._ZN13pawl_dag_sync10block_sync7wakeups*
-  .text._ZN13pawl_dag_sync10block_sync8prefetch*
-  .text._ZN13pawl_dag_sync10block_sync9BlockSync12get_deadline*
-  .text._ZN13pawl_dag_sync10block_sync9BlockSync15schedule_offers*
-  .text._ZN13pawl_dag_sync10block_sync9BlockSync16get_overdue_time*
-  .text._ZN13pawl_dag_sync10work_chain*
-  .text._ZN13pawl_dag_sync17transaction_relay*
-  .text._ZN13pawl_dag_sync19transaction_fetcher*
-  .text._ZN13pawl_dag_sync20transaction_pipeline*
-  .text._ZN13pawl_dag_sync5inbox*
-  .text._ZN13pawl_dag_sync5miner*
-  .text._ZN13pawl_dag_sync6mirror*
-  .text._ZN13pawl_dag_sync7backend*
-  .text._ZN13pawl_dag_sync7message*
+  .text._ZN11pawl_gadget11fetch_table23FetchTable$LT$T$C$M$GT$14get_turn_order*
+  .text._ZN120_$LT$std..collections..hash..set..HashSet$LT$T$C$S$GT$$u20$as$u20$core..iter..traits..collect..FromIterator$LT$T$GT$$GT$*
+  .text._ZN125_$LT$alloc..collections..btree..map..ExtractIf$LT$K$C$V$C$R$C$F$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN13pawl_dag_sync*
   .text._ZN13pawl_finality*
-  .text._ZN142_$LT$alloc..vec..Vec$LT$T$C$A1$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$T$C$alloc..vec..into_iter..IntoIter$LT$T$C$A2$GT$$GT$$GT$*
   .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN4core3ops*
   .text._ZN4core3ptr108drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_dag_sync..block_sync..offers..Offer$GT$$GT$*
-  .text._ZN4core3ptr156drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_certificate..bytes..Hash$C$alloc..sync..Arc$LT$pawl_chain..block..Block$GT$$RP$$GT$$GT$*
+  .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$u64$C$pawl_certificate..bytes..Hash$RP$$GT$$GT$*
+  .text._ZN4core3ptr122drop_in_place$LT$alloc..vec..Vec$LT$$LP$u64$C$core..option..Option$LT$pawl_chain..transaction..Transaction$GT$$RP$$GT$$GT$*
+  .text._ZN4core3ptr138drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..Hash$C$pawl_chain..dag..excerpt..CopiedBlock$GT$$GT$*
+  .text._ZN4core3ptr146drop_in_place$LT$core..option..Option$LT$core..result..Result$LT$pawl_dag_sync..state_work..WorkResult$C$pawl_store..error..StoreError$GT$$GT$$GT$*
+  .text._ZN4core3ptr161drop_in_place$LT$alloc..vec..drain..Drain$LT$core..result..Result$LT$pawl_chain..ledger..loaded_accounts..LoadedShard$C$pawl_store..error..StoreError$GT$$GT$$GT$*
+  .text._ZN4core3ptr185drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$core..result..Result$LT$pawl_chain..mempool..Admission$C$pawl_chain..transaction..TransactionError$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr344drop_in_place$LT$core..iter..adapters..filter..Filter$LT$core..iter..adapters..rev..Rev$LT$core..iter..adapters..enumerate..Enumerate$LT$alloc..collections..vec_deque..iter..Iter$LT$pawl_dag_sync..flow_control..window..UnacknowledgedBlock$GT$$GT$$GT$$C$pawl_dag_sync..flow_control..window..Window..iter_past..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
+  .text._ZN4core3ptr370drop_in_place$LT$core..iter..adapters..GenericShunt$LT$core..iter..adapters..map..Map$LT$alloc..vec..drain..Drain$LT$$LP$pawl_chain..mempool..submission..VerifiedSubmission$C$usize$RP$$GT$$C$pawl_dag_sync..admission..AdmissionWork..run_steps..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$core..result..Result$LT$core..convert..Infallible$C$pawl_store..error..StoreError$GT$$GT$$GT$*
+  .text._ZN4core3ptr45drop_in_place$LT$pawl_chain..block..Block$GT$*
+  .text._ZN4core3ptr474drop_in_place$LT$core..iter..adapters..filter..Filter$LT$core..iter..adapters..flatten..Flatten$LT$core..iter..adapters..flatten..FlatMap$LT$core..slice..iter..Chunks$LT$u64$GT$$C$alloc..vec..Vec$LT$core..option..Option$LT$pawl_chain..transaction..Transaction$GT$$GT$$C$pawl_chain..mempool..index..TransactionIndex..iter_by_short_ids..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$pawl_dag_sync..transaction_relay..collect_relayable_transactions..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
+  .text._ZN4core3ptr52drop_in_place$LT$pawl_dag_sync..message..Request$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
-  .text._ZN4core3ptr57drop_in_place$LT$pawl_chain..verifier..UnverifiedBody$GT$*
-  .text._ZN4core3ptr64drop_in_place$LT$pawl_dag_sync..block_sync..wakeups..Wakeups$GT$*
-  .text._ZN4core3ptr669drop_in_place$LT$core..iter..adapters..filter..Filter$LT$core..iter..adapters..flatten..Flatten$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..flatten..FlatMap$LT$core..slice..iter..Chunks$LT$u64$GT$$C$alloc..vec..Vec$LT$core..option..Option$LT$$RF$pawl_chain..transaction..Transaction$GT$$GT$$C$pawl_chain..mempool..query..$LT$impl$u20$pawl_chain..mempool..Mempool$GT$..iter_by_short_ids..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_chain..mempool..query..$LT$impl$u20$pawl_chain..mempool..Mempool$GT$..iter_by_short_ids..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$pawl_dag_sync..transaction_relay..collect_relayable_transactions..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
+  .text._ZN4core3ptr57drop_in_place$LT$pawl_chain..dag..excerpt..DagExcerpt$GT$*
+  .text._ZN4core3ptr60drop_in_place$LT$pawl_dag_sync..admission..AdmissionWork$GT$*
+  .text._ZN4core3ptr68drop_in_place$LT$std..collections..hash..set..HashSet$LT$u64$GT$$GT$*
+  .text._ZN4core3ptr70drop_in_place$LT$pawl_dag_sync..block_sync..missing_blocks..Holder$GT$*
+  .text._ZN4core3ptr76drop_in_place$LT$pawl_dag_sync..block_sync..missing_blocks..MissingBlock$GT$*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
+  .text._ZN4core3ptr81drop_in_place$LT$core..option..Option$LT$pawl_finality..election..Handoff$GT$$GT$*
+  .text._ZN4core3ptr87drop_in_place$LT$alloc..vec..drain..Drain$LT$pawl_chain..verifier..VerifiedBody$GT$$GT$*
+  .text._ZN4core3ptr90drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..verifier..BodyPart$GT$$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core4hash*
   .text._ZN4core4iter*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
+  .text._ZN5alloc11collections5btree3map5entry22Entry$LT$K$C$V$C$A$GT$10or_default17h*
   .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$*
-  .text._ZN5alloc11collections5btree3set*
+  .text._ZN5alloc11collections5btree3map5entry30OccupiedEntry$LT$K$C$V$C$A$GT$*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc11collections9vec_deque*
+  .text._ZN5alloc3vec*
   .text._ZN5alloc4sync*
-  .text._ZN5borsh*
-  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN71_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN77_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN78_$LT$pawl_chain..dag..Dag$u20$as$u20$pawl_chain..dag..excerpt..BlockReader$GT$*
+  .text._ZN78_$LT$pawl_dag_sync..links..Host$u20$as$u20$pawl_dag_sync..fetch..FetchHost$GT$*
+  .text._ZN79_$LT$pawl_dag_sync..message..Response$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN89_$LT$pawl_dag_sync..backend..DagBackend$u20$as$u20$pawl_gadget..backend..ChainBackend$GT$*
+  .text._ZN94_$LT$pawl_chain..dag..excerpt..DagExcerpt$u20$as$u20$pawl_chain..dag..excerpt..BlockReader$GT$*
+  .text._ZN96_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN9hashbrown*
   .text.unlikely._ZN5alloc*
   .text.unlikely._ZN9hashbrown*
@@ -521,7 +524,6 @@ SECTIONS {
   .text._ZN4core3ptr53drop_in_place$LT$rusqlite..cache..CachedStatement$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$rusqlite..raw_statement..RawStatement$GT$*
   .text._ZN4core3ptr67drop_in_place$LT$pawl_disk..chain_store..version..VersionReader$GT$*
-  .text._ZN4core3ptr67drop_in_place$LT$std..thread..lifecycle..Packet$LT$$LP$$RP$$GT$$GT$*
   .text._ZN4core3ptr69drop_in_place$LT$pawl_disk..chain_store..memtable..MemtableCursor$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN5alloc4sync*
@@ -555,43 +557,68 @@ SECTIONS {
 )
 *.pawl_engine.*(
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN10pawl_peers*
+  .text._ZN10pawl_peers5peers14Peers$LT$M$GT$11open_outbox*
+  .text._ZN10pawl_peers5peers14Peers$LT$M$GT$12charge_quota*
+  .text._ZN10pawl_peers5peers14Peers$LT$M$GT$14send_to_signer*
+  .text._ZN10pawl_peers5peers14Peers$LT$M$GT$4send*
+  .text._ZN10pawl_peers7manager*
+  .text._ZN10pawl_peers8topology*
+  .text._ZN10pawl_peers9directory9Directory13update_digest*
+  .text._ZN110_$LT$core..iter..adapters..enumerate..Enumerate$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN11pawl_engine6engine6Engine13report_status*
-  .text._ZN11pawl_engine6engine6Engine19submit_transactions*
   .text._ZN11pawl_engine6engine6Engine5query*
   .text._ZN11pawl_gadget*
   .text._ZN125_$LT$alloc..collections..btree..map..ExtractIf$LT$K$C$V$C$R$C$F$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN13pawl_dag_sync*
-  .text._ZN13pawl_finality*
+  .text._ZN13pawl_finality10work_chain*
   .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN4core3ops*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
   .text._ZN4core3ptr124drop_in_place$LT$alloc..vec..drain..Drain$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..request..GuardState$GT$*
   .text._ZN4core3ptr66drop_in_place$LT$pawl_gadget..certificate_sync..import..Import$GT$*
+  .text._ZN4core3ptr68drop_in_place$LT$pawl_gadget..lease_proofs..requester..SentBatch$GT$*
+  .text._ZN4core3ptr70drop_in_place$LT$pawl_gadget..lease_proofs..requester..AnswerState$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_finality..certificate_chain..CertificateBatch$GT$*
+  .text._ZN4core3ptr83drop_in_place$LT$core..option..Option$LT$pawl_signer..record..PreparedValue$GT$$GT$*
+  .text._ZN4core3ptr89drop_in_place$LT$core..option..Option$LT$pawl_status..work_chain..WorkChainStatus$GT$$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
+  .text._ZN4core3ptr96drop_in_place$LT$pawl_gadget..status..StatusSource$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core4iter*
-  .text._ZN4rand*
+  .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
+  .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$3get*
-  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert*
-  .text._ZN5alloc11collections5btree3map5entry22Entry$LT$K$C$V$C$A$GT$10or_default17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
+  .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
+  .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$*
+  .text._ZN5alloc11collections5btree3set*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc11collections5btree6search*
   .text._ZN5alloc11collections9vec_deque*
   .text._ZN5alloc3vec*
+  .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$*
+  .text._ZN66_$LT$pawl_signer..vote..Quorum$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN71_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN71_$LT$pawl_signer..request..GuardState$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN75_$LT$pawl_signer..record..PreparedValue$u20$as$u20$core..cmp..PartialEq$GT$*
+  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN77_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN79_$LT$pawl_engine..engine..Engine$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
+  .text._ZN79_$LT$pawl_engine..engine..Engine$u20$as$u20$pawl_gadget..protocol..Protocol$GT$*
+  .text._ZN81_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..cmp..PartialEq$GT$*
+  .text._ZN83_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$core..cmp..PartialEq$GT$*
+  .text._ZN85_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$9serialize17h*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN99_$LT$pawl_peers..topology..LinkStates$LT$M$C$C$GT$$u20$as$u20$pawl_peers..discovery..TargetView$GT$*
   .text.unlikely._ZN*
 )
 *.pawl_finality.*(
   .text._R*
-  .text._ZN10pawl_store*
+  .text._ZN10pawl_store12decode_value*
+  .text._ZN10pawl_store5Batch*
+  .text._ZN136_$LT$pawl_finality..inclusion..DefenseContext$u20$as$u20$core..convert..From$LT$$RF$pawl_finality..height_context..HeightContext$GT$$GT$*
   .text._ZN13pawl_finality11accumulator11Accumulator*
   .text._ZN13pawl_finality13signer_policy*
   .text._ZN13pawl_finality14height_context*
@@ -603,7 +630,6 @@ SECTIONS {
   .text._ZN13pawl_finality17certificate_chain16CertificateChain13get_committee*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain15get_certificate*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain16select_committee*
-  .text._ZN13pawl_finality17certificate_chain16CertificateChain18insert_certificate*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain18store_certificates*
   .text._ZN13pawl_finality17certificate_chain16CertificateChain19prepare_certificate*
   .text._ZN13pawl_finality8election8Election11get_handoff*
@@ -618,9 +644,7 @@ SECTIONS {
   .text._ZN13pawl_finality9inclusion8schedule*
   .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate*
-  .text._ZN3std*
   .text._ZN40_$LT$dyn$u20$pawl_store..StoreReader$GT$*
-  .text._ZN4core3ptr141drop_in_place$LT$std..collections..hash..map..HashMap$LT$pawl_certificate..bytes..Hash$C$pawl_finality..inclusion..chain..Consumption$GT$$GT$*
   .text._ZN4core3ptr84drop_in_place$LT$$u5b$pawl_certificate..certificate..Certificate$u3b$$u20$1$u5d$$GT$*
   .text._ZN4core4hash*
   .text._ZN51_$LT$u32$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -637,28 +661,32 @@ SECTIONS {
   .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN8indexmap*
   .text._ZN90_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN9hashbrown*
   .text.unlikely._ZN5alloc*
-  .text.unlikely._ZN9hashbrown*
 )
 *.pawl_gadget.*(
   .text._ZN11pawl_gadget10state_root16StateRootTracker*
   .text._ZN11pawl_gadget10vote_quota*
   .text._ZN11pawl_gadget11guard_queue*
   .text._ZN11pawl_gadget11persistence*
-  .text._ZN11pawl_gadget12sync_monitor*
-  .text._ZN11pawl_gadget14outage_monitor*
-  .text._ZN11pawl_gadget14voting_members*
+  .text._ZN11pawl_gadget12lease_proofs11LeaseProofs*
+  .text._ZN11pawl_gadget12lease_proofs16collector_choice15CollectorChoice15confirm_success*
+  .text._ZN11pawl_gadget12lease_proofs5batch*
+  .text._ZN11pawl_gadget12lease_proofs6Outbox*
+  .text._ZN11pawl_gadget12lease_proofs8attester*
+  .text._ZN11pawl_gadget12lease_proofs9collector9Collector21remove_expired_rounds*
+  .text._ZN11pawl_gadget12lease_proofs9requester*
   .text._ZN11pawl_gadget16certificate_sync*
-  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain12get_revision*
-  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain15get_halt_reason*
-  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain20update_expected_root*
-  .text._ZN11pawl_gadget16checkpoint_chain15CheckpointChain9is_member*
+  .text._ZN11pawl_gadget16checkpoint_chain*
   .text._ZN11pawl_gadget3job*
+  .text._ZN11pawl_gadget5clock*
   .text._ZN11pawl_gadget6status*
   .text._ZN11pawl_gadget7signing*
+  .text._ZN11pawl_gadget9readiness*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_signer..request..SignRequest$GT$*
   .text._ZN4core5slice4sort6shared*
+  .text._ZN5alloc11collections5btree3map*
+  .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
+  .text.unlikely._ZN5alloc*
 )
 *.pawl_network.*(
   .text._R*
@@ -674,29 +702,31 @@ SECTIONS {
   .text._ZN80_$LT$tokio_rustls..common..SyncReadAdapter$LT$T$GT$$u20$as$u20$std..io..Read$GT$*
   .text._ZN82_$LT$tokio_rustls..common..SyncWriteAdapter$LT$T$GT$$u20$as$u20$std..io..Write$GT$*
   .text._ZN99_$LT$rustls..conn..ConnectionCommon$LT$T$GT$$u20$as$u20$rustls..conn..connection..PlaintextSink$GT$*
-  .text.unlikely._ZN*
+  .text.unlikely._ZN5alloc*
 )
 *.pawl_node.*(
   .text._RNvXsZ_Nt*5alloc6stringNtB5_6StringNtNt*4core3fmt5Write10write_char*
   .text._RNvXsZ_Nt*5alloc6stringNtB5_6StringNtNt*4core3fmt5Write9write_str*
   .text._RNvXsw_NtNtNt*3std2os2fd5ownedNtNtNtBb_2io5stdio6StderrNtB5_4AsFd5as_fd*
-  .text._ZN105_$LT$tokio..task..coop..unconstrained..Unconstrained$LT$F$GT$$u20$as$u20$core..future..future..Future$GT$*
-  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN100_$LT$pawl_gadget..lease_proofs..message..LeaseProofMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN101_$LT$pawl_gadget..lease_proofs..message..LeaseProofMessage$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN109_$LT$alloc..collections..vec_deque..iter..Iter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN10serde_core2de5impls*
+  .text._ZN10pawl_peers5frame11decode_list17h*
+  .text._ZN10serde_core2de5impls61_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$u64$GT$*
   .text._ZN10serde_core2de9MapAccess10next_value17h*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$12parse_number*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$13parse_integer*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$7end_map*
-  .text._ZN10serde_json3ser*
+  .text._ZN10serde_json3ser27format_escaped_str_contents*
+  .text._ZN10serde_json3ser6to_vec17h*
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$8on_event*
   .text._ZN134_$LT$hyper..proto..h1..dispatch..Server$LT$S$C$hyper..body..incoming..Incoming$GT$$u20$as$u20$hyper..proto..h1..dispatch..Dispatch$GT$*
   .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate10checkpoint*
   .text._ZN16pawl_certificate11certificate*
-  .text._ZN16pawl_certificate7receipt*
   .text._ZN16pawl_certificate7version*
   .text._ZN171_$LT$$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$..collect_str..Adapter$LT$W$C$F$GT$$u20$as$u20$core..fmt..Write$GT$*
   .text._ZN18tracing_subscriber*
@@ -705,62 +735,73 @@ SECTIONS {
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
   .text._ZN4core3ptr101drop_in_place$LT$pawl_rpc..transport..dispatch..Dispatcher..run_call..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr104drop_in_place$LT$pawl_rpc..engine_handle..EngineClient..get_recent_view..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1060drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetConflict$C$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetConflict$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetConflict$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..history..get_conflict$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
   .text._ZN4core3ptr107drop_in_place$LT$pawl_rpc..transport..dispatch..Dispatcher..handle_message..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr107drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$GT$*
   .text._ZN4core3ptr123drop_in_place$LT$tokio..time..timeout..Timeout$LT$pawl_rpc..transport..http..read_body..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
-  .text._ZN4core3ptr1282drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetStatus$C$pawl_status..Status$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetStatus$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr1263drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetStatus$C$pawl_status..Status$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetStatus$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetStatus$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr132drop_in_place$LT$tokio..sync..mutex..Mutex$LT$$LP$$RP$$GT$..lock_owned..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1347drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_certificate..certificate..Certificate$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_certificate..certificate..Certificate$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetCertificate$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_certificate..certificate..Certificate$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr1365drop_in_place$LT$pawl_rpc..transport..caller..Caller..encode_answer$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$C$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$$GT$$C$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetConflict$C$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetConflict$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetConflict$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..history..get_conflict$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr138drop_in_place$LT$pawl_rpc..feed..cache..Cache$LT$pawl_rpc..feed..checkpoints..EncodedEntry$GT$..load_item..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr140drop_in_place$LT$tokio..time..timeout..Timeout$LT$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$..changed..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
-  .text._ZN4core3ptr149drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$pawl_rpc..transport..budget..ChargedBuffer$GT$..reserve_inner..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr164drop_in_place$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1486drop_in_place$LT$pawl_rpc..transport..caller..Caller..encode_answer$LT$pawl_status..Status$C$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_status..Status$GT$$GT$$C$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetStatus$C$pawl_status..Status$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetStatus$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetStatus$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1616drop_in_place$LT$pawl_rpc..transport..caller..Caller..encode_answer$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_certificate..certificate..Certificate$GT$$GT$$C$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_certificate..certificate..Certificate$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_certificate..certificate..Certificate$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetCertificate$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_certificate..certificate..Certificate$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr173drop_in_place$LT$core..option..Option$LT$pawl_rpc..transport..http..serve_http..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
-  .text._ZN4core3ptr177drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_status..Status$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr187drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_node..job_pool..JobPool..start_next_job..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
-  .text._ZN4core3ptr188drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_api..feed..CheckpointPage$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr200drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_certificate..certificate..Certificate$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr218drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr191drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$tokio..sync..oneshot..Sender$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$GT$..reserve_inner..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr205drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_status..Status$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr228drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_certificate..certificate..Certificate$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr229drop_in_place$LT$futures_util..future..try_future..into_future..IntoFuture$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr241drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_node..job_pool..JobPool..start_next_job..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
-  .text._ZN4core3ptr243drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr246drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr249drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$GT$$GT$*
-  .text._ZN4core3ptr272drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr289drop_in_place$LT$pawl_rpc..transport..caller..Caller..wait_for_result$LT$core..result..Result$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$C$pawl_api..error..RpcError$GT$$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr298drop_in_place$LT$pawl_rpc..transport..caller..Caller..wait_for_turn$LT$core..result..Result$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$pawl_api..error..RpcError$GT$$C$pawl_rpc..engine_handle..EngineClient..get_recent_view..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr310drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$std..collections..hash..map..HashMap$LT$core..any..TypeId$C$alloc..boxed..Box$LT$dyn$u20$http..extensions..AnyClone$u2b$core..marker..Sync$u2b$core..marker..Send$GT$$C$core..hash..BuildHasherDefault$LT$http..extensions..IdHasher$GT$$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr331drop_in_place$LT$pawl_rpc..transport..caller..Caller..wait_for_result$LT$core..result..Result$LT$pawl_status..Status$C$pawl_api..error..RpcError$GT$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr314drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..feed..cache..Cache$LT$pawl_rpc..feed..checkpoints..EncodedEntry$GT$..load_item..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr338drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$tokio..sync..oneshot..Sender$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$C$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$pawl_rpc..view_source..ViewSource..get_new_view..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr357drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_gadget..protocol..Protocol$u2b$Engine$u20$$u3d$$u20$pawl_engine..engine..Engine$u2b$Backend$u20$$u3d$$u20$pawl_dag_sync..backend..DagBackend$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr35drop_in_place$LT$http..uri..Uri$GT$*
+  .text._ZN4core3ptr386drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_gadget..protocol..Protocol$u2b$Engine$u20$$u3d$$u20$pawl_engine..engine..Engine$u2b$Backend$u20$$u3d$$u20$pawl_dag_sync..backend..DagBackend$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr40drop_in_place$LT$pawl_status..Status$GT$*
   .text._ZN4core3ptr41drop_in_place$LT$http..request..Parts$GT$*
   .text._ZN4core3ptr46drop_in_place$LT$pawl_gadget..event..Event$GT$*
+  .text._ZN4core3ptr498drop_in_place$LT$pawl_rpc..transport..caller..Caller..wait_for_result$LT$core..result..Result$LT$pawl_rpc..transport..json_text..Answer$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$$C$pawl_api..error..RpcError$GT$$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$..Value$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr499drop_in_place$LT$pawl_rpc..transport..caller..Caller..wait_for_result$LT$core..result..Result$LT$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$$C$pawl_api..error..RpcError$GT$$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$..Value$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$http..header..map..HeaderMap$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_api..feed..CheckpointPage$GT$*
-  .text._ZN4core3ptr523drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
-  .text._ZN4core3ptr526drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..run_query$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$hyper..body..incoming..Incoming$GT$*
-  .text._ZN4core3ptr535drop_in_place$LT$pawl_rpc..transport..caller..Caller..run_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr537drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr547drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetConflict$C$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetConflict$C$pawl_rpc..history..get_conflict..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..history..get_conflict$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$pawl_peers..message..LinkMessage$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$hyper..proto..h1..encode..Encoder$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
+  .text._ZN4core3ptr570drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..checkpoints..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_rpc..feed..checkpoints..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..checkpoints..get_checkpoints$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle$GT$*
+  .text._ZN4core3ptr60drop_in_place$LT$pawl_rpc..transport..body..ResponseBody$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_rpc..transport..budget..Reservation$GT$*
   .text._ZN4core3ptr645drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..run_query$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr659drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
-  .text._ZN4core3ptr661drop_in_place$LT$$LP$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$C$$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$u20$as$u20$pawl_node..hosted_chain..HostedChain$GT$..wait_for_driver_event..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..event_loop..wait_for_requests$LT$pawl_engine..engine..Engine$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..bootstrap..BootstrapResolver..wait_for_addresses..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$RP$$GT$*
   .text._ZN4core3ptr707drop_in_place$LT$pawl_rpc..transport..caller..Caller..run_job$LT$core..result..Result$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr709drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$core..option..Option$LT$tokio..runtime..Timer$GT$$GT$*
-  .text._ZN4core3ptr713drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr72drop_in_place$LT$$u5b$pawl_rpc..transport..dispatch..ParsedCall$u5d$$GT$*
-  .text._ZN4core3ptr784drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetCertificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr775drop_in_place$LT$$LP$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$C$$LT$alloc..boxed..Box$LT$dyn$u20$pawl_gadget..protocol..Protocol$u2b$Engine$u20$$u3d$$u20$pawl_engine..engine..Engine$u2b$Backend$u20$$u3d$$u20$pawl_dag_sync..backend..DagBackend$GT$$u20$as$u20$pawl_node..hosted_chain..HostedChain$GT$..wait_for_driver_event..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..event_loop..wait_for_requests$LT$pawl_engine..engine..Engine$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_node..bootstrap..BootstrapResolver..wait_for_addresses..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$C$tokio..signal..unix..Signal..recv..$u7b$$u7b$closure$u7d$$u7d$$RP$$GT$*
+  .text._ZN4core3ptr79drop_in_place$LT$alloc..vec..Vec$LT$$LP$usize$C$bytes..bytes..Bytes$RP$$GT$$GT$*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
+  .text._ZN4core3ptr815drop_in_place$LT$pawl_rpc..transport..caller..Caller..encode_answer$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..feed..CheckpointPage$GT$$GT$$C$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..checkpoints..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetCheckpoints$C$pawl_rpc..feed..checkpoints..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..checkpoints..get_checkpoints$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr81drop_in_place$LT$core..option..Option$LT$pawl_api..feed..ConflictEvidence$GT$$GT$*
-  .text._ZN4core3ptr81drop_in_place$LT$pawl_rpc..feed..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr84drop_in_place$LT$http..header..map..Cold$LT$http..header..value..HeaderValue$GT$$GT$*
+  .text._ZN4core3ptr86drop_in_place$LT$pawl_rpc..transport..http..read_body..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr885drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_certificate..certificate..Certificate$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetCertificate$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr88drop_in_place$LT$pawl_rpc..transport..http..handle_post..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr89drop_in_place$LT$core..option..Option$LT$pawl_status..work_chain..WorkChainStatus$GT$$GT$*
   .text._ZN4core3ptr91drop_in_place$LT$pawl_rpc..transport..http..handle_request..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
+  .text._ZN4core3ptr94drop_in_place$LT$pawl_rpc..feed..checkpoints..get_checkpoints..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr96drop_in_place$LT$$u5b$http..header..map..Bucket$LT$http..header..value..HeaderValue$GT$$u5d$$GT$*
   .text._ZN4core3ptr97drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$pawl_rpc..transport..scheduler..Permit$GT$$GT$*
+  .text._ZN4core3ptr99drop_in_place$LT$pawl_rpc..feed..checkpoints..PageQuery..poll_page..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr99drop_in_place$LT$pawl_rpc..read_queue..ReadQueue..wait_until_ready..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3str*
   .text._ZN4http*
   .text._ZN50_$LT$$RF$mut$u20$W$u20$as$u20$core..fmt..Write$GT$*
   .text._ZN51_$LT$u32$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -775,9 +816,10 @@ SECTIONS {
   .text._ZN5hyper5proto2h14conn21Conn$LT$I$C$B$C$T$GT$12maybe_notify*
   .text._ZN5hyper5proto2h14conn21Conn$LT$I$C$B$C$T$GT$14poll_read_body17h*
   .text._ZN5hyper5proto2h14conn5State*
-  .text._ZN5hyper5proto2h16encode*
-  .text._ZN5hyper5proto2h18dispatch*
+  .text._ZN5hyper5proto2h18dispatch32Dispatcher$LT$D$C$Bs$C$I$C$T$GT$10poll_flush*
+  .text._ZN5hyper5proto2h18dispatch32Dispatcher$LT$D$C$Bs$C$I$C$T$GT$10poll_write17h*
   .text._ZN5tokio4sync4mpsc4list*
+  .text._ZN5tokio4sync5mutex*
   .text._ZN5tokio4sync5watch*
   .text._ZN5tokio4task*
   .text._ZN5tokio4util*
@@ -790,8 +832,10 @@ SECTIONS {
   .text._ZN5tokio7runtime4task3raw8schedule*
   .text._ZN5tokio7runtime4task4core17Core$LT$T$C$S$GT$9set_stage17h*
   .text._ZN5tokio7runtime4task7harness20Harness$LT$T$C$S$GT$8complete17h*
+  .text._ZN5tokio7runtime8blocking*
   .text._ZN71_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN72_$LT$core..pin..Pin$LT$P$GT$$u20$as$u20$core..future..future..Future$GT$*
   .text._ZN72_$LT$pawl_signer..vote..Quorum$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN73_$LT$pawl_signer..vote..Quorum$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN74_$LT$alloc..boxed..Box$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -801,18 +845,17 @@ SECTIONS {
   .text._ZN76_$LT$tracing_subscriber..fmt..format..Writer$u20$as$u20$core..fmt..Write$GT$*
   .text._ZN77_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN78_$LT$pawl_certificate..bytes..Amount$u20$as$u20$serde_core..ser..Serialize$GT$*
   .text._ZN78_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN78_$LT$pawl_signer..key..BlsSecretKey$u20$as$u20$pawl_signer..key..SecretKey$GT$*
   .text._ZN79_$LT$pawl_certificate..header..Header$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN79_$LT$pawl_peers..message..LinkMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN79_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN80_$LT$pawl_certificate..header..Header$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN80_$LT$pawl_dag_sync..layout..BodyLayout$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN80_$LT$pawl_peers..message..LinkMessage$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN80_$LT$serde_json..de..MapAccess$LT$R$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN81_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN81_$LT$pawl_agreement..message..SignVote$u20$as$u20$borsh..de..BorshDeserialize$GT$*
-  .text._ZN82_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN82_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN84_$LT$pawl_agreement..message..VoterMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN85_$LT$hyper..proto..h1..io..WriteBuf$LT$B$GT$$u20$as$u20$bytes..buf..buf_impl..Buf$GT$*
@@ -820,10 +863,14 @@ SECTIONS {
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN87_$LT$pawl_certificate..signer_set..SignerSet$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN88_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$*
   .text._ZN89_$LT$pawl_certificate..certificate..Certificate$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN8pawl_api*
   .text._ZN8pawl_rpc10read_queue*
   .text._ZN8pawl_rpc10submission*
+  .text._ZN8pawl_rpc11view_source*
   .text._ZN8pawl_rpc13engine_handle*
+  .text._ZN8pawl_rpc4feed5cache14Cache$LT$T$GT$9find_item*
   .text._ZN8pawl_rpc9transport4http*
   .text._ZN8pawl_rpc9transport6caller6Caller17serialize_message28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport7message16parse_parameters17h*
@@ -835,16 +882,17 @@ SECTIONS {
   .text._ZN91_$LT$hyper..proto..h1..encode..EncodedBuf$LT$B$GT$$u20$as$u20$bytes..buf..buf_impl..Buf$GT$*
   .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$3end*
-  .text._ZN96_$LT$tokio..runtime..task..join..JoinHandle$LT$T$GT$$u20$as$u20$core..future..future..Future$GT$*
+  .text._ZN92_$LT$pawl_gadget..readiness..heartbeats..Heartbeat$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN93_$LT$pawl_gadget..readiness..heartbeats..Heartbeat$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN97_$LT$serde_path_to_error..de..TrackedSeed$LT$X$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
   .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$11finish_turn17h*
-  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$13convert_event*
   .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$14serve_requests*
   .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$15wait_for_wakeup28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$19update_remote_guard*
   .text._ZN9pawl_node10event_loop20wait_for_guard_reply*
   .text._ZN9pawl_node11heap_policy*
   .text._ZN9pawl_node11line_writer*
+  .text._ZN9pawl_node13frame_decoder*
   .text._ZN9pawl_node5timer*
   .text._ZN9pawl_node7logging*
   .text._ZN9pawl_node7metrics7Metrics12record_event*
@@ -870,10 +918,11 @@ SECTIONS {
   .text._ZN10pawl_peers9handshake10Handshakes12list_expired*
   .text._ZN10pawl_peers9handshake10Handshakes15take_due_hellos*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN3std*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
-  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6remove*
-  .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$*
+  .text._ZN5alloc11collections5btree3map*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
+  .text._ZN5alloc4sync*
   .text.unlikely._ZN*
 )
 *.pawl_rpc.*(
@@ -881,100 +930,123 @@ SECTIONS {
   .text._ZN10serde_core2de9SeqAccess*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
   .text._ZN10serde_json2de*
-  .text._ZN10serde_json3ser*
+  .text._ZN10serde_json3ser27format_escaped_str_contents*
   .text._ZN13pawl_finality*
+  .text._ZN16pawl_certificate10checkpoint*
+  .text._ZN16pawl_certificate11certificate*
+  .text._ZN16pawl_certificate7receipt*
   .text._ZN171_$LT$$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$..collect_str..Adapter$LT$W$C$F$GT$$u20$as$u20$core..fmt..Write$GT$*
+  .text._ZN3std*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
   .text._ZN4core3ptr102drop_in_place$LT$pawl_rpc..submission..Submitter..submit_transactions..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$core..time..Duration$C$u64$RP$$GT$$GT$*
+  .text._ZN4core3ptr1074drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..SendTransactions$C$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..SendTransactions$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..SendTransactions$C$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..send_transactions$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr111drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$core..time..Duration$C$usize$C$u64$RP$$GT$$GT$*
   .text._ZN4core3ptr137drop_in_place$LT$alloc..vec..drain..Drain$LT$tokio..sync..oneshot..Sender$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr139drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$pawl_rpc..submission..Submission$GT$..reserve_inner..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr140drop_in_place$LT$tokio..time..timeout..Timeout$LT$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$..changed..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
-  .text._ZN4core3ptr143drop_in_place$LT$tokio..sync..oneshot..Inner$LT$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_api..error..RpcError$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr144drop_in_place$LT$tokio..sync..oneshot..Sender$LT$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_api..error..RpcError$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr144drop_in_place$LT$tokio..time..timeout..Timeout$LT$pawl_rpc..transport..scheduler..Scheduler..acquire_permit..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
-  .text._ZN4core3ptr146drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_api..error..RpcError$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr151drop_in_place$LT$futures_util..future..try_future..into_future..IntoFuture$LT$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
+  .text._ZN4core3ptr159drop_in_place$LT$tokio..sync..oneshot..Inner$LT$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_chain..transaction..TransactionError$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr160drop_in_place$LT$tokio..sync..oneshot..Sender$LT$$LP$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$RP$$GT$$GT$*
+  .text._ZN4core3ptr160drop_in_place$LT$tokio..sync..oneshot..Sender$LT$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_chain..transaction..TransactionError$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr162drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$$LP$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$RP$$GT$$GT$*
+  .text._ZN4core3ptr162drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_chain..transaction..TransactionError$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr199drop_in_place$LT$tokio..runtime..task..core..Stage$LT$pawl_rpc..submission..merge_calls$LT$pawl_rpc..transport..scheduler..Permit$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
-  .text._ZN4core3ptr211drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr239drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr274drop_in_place$LT$tokio..runtime..task..core..Cell$LT$pawl_rpc..submission..merge_calls$LT$pawl_rpc..transport..scheduler..Permit$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr279drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$GT$..send..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr379drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$$LP$pawl_rpc..submission..Submission$C$pawl_rpc..transport..scheduler..Permit$RP$$C$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_api..error..RpcError$GT$$GT$$C$pawl_rpc..submission..Submitter..submit_transactions..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr390drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$$LP$pawl_rpc..submission..Submission$C$pawl_rpc..transport..scheduler..Permit$RP$$C$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_chain..transaction..TransactionError$GT$$GT$$C$pawl_rpc..submission..Submitter..send_to_engine..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr40drop_in_place$LT$pawl_status..Status$GT$*
   .text._ZN4core3ptr45drop_in_place$LT$pawl_rpc..view..NodeView$GT$*
+  .text._ZN4core3ptr52drop_in_place$LT$pawl_api..feed..CheckpointEntry$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_rpc..view_source..KeptView$GT$*
-  .text._ZN4core3ptr565drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..SendTransactions$C$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$C$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..SendTransactions$C$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..send_transactions$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle$GT$*
+  .text._ZN4core3ptr61drop_in_place$LT$pawl_rpc..transport..budget..Reservation$GT$*
+  .text._ZN4core3ptr61drop_in_place$LT$pawl_rpc..transport..scheduler..FlowNode$GT$*
+  .text._ZN4core3ptr66drop_in_place$LT$pawl_rpc..transport..share_table..ClientShare$GT$*
   .text._ZN4core3ptr683drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$C$$LP$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$RP$$C$pawl_rpc..engine_handle..run_read$LT$$LP$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$RP$$C$pawl_rpc..view_source..create_views..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$core..option..Option$LT$tokio..runtime..Timer$GT$$GT$*
-  .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
-  .text._ZN4core3ptr86drop_in_place$LT$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr79drop_in_place$LT$alloc..vec..Vec$LT$$LP$usize$C$bytes..bytes..Bytes$RP$$GT$$GT$*
   .text._ZN4core3ptr89drop_in_place$LT$pawl_rpc..refusals..submit_transactions..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr91drop_in_place$LT$core..option..Option$LT$pawl_finality..certificate_chain..Conflict$GT$$GT$*
   .text._ZN4core3ptr95drop_in_place$LT$tokio..sync..oneshot..Sender$LT$pawl_rpc..transport..scheduler..Permit$GT$$GT$*
-  .text._ZN4core3ptr96drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..transaction..Transaction$GT$$GT$*
+  .text._ZN4core3ptr97drop_in_place$LT$pawl_rpc..submission..Submitter..send_to_engine..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr97drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$pawl_rpc..transport..scheduler..Permit$GT$$GT$*
   .text._ZN4core3str*
   .text._ZN4core4hash*
   .text._ZN4core5slice5ascii*
   .text._ZN4http6header3map15hash_elem_using*
   .text._ZN58_$LT$pawl_status..Status$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6remove*
+  .text._ZN5alloc11collections5btree3map5entry*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
   .text._ZN5borsh*
-  .text._ZN5tokio4sync*
+  .text._ZN5bytes*
+  .text._ZN5tokio4sync4mpsc*
+  .text._ZN5tokio4sync7oneshot*
   .text._ZN5tokio7runtime4task3raw4poll17h*
   .text._ZN5tokio7runtime4task3raw8schedule*
   .text._ZN5tokio7runtime4task4list*
   .text._ZN5tokio7runtime4task7harness20Harness$LT$T$C$S$GT$8complete17h*
+  .text._ZN61_$LT$$u5b$V$u5d$$u20$as$u20$alloc..slice..Concat$LT$T$GT$$GT$*
   .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$*
   .text._ZN76_$LT$pawl_certificate..bytes..Hash$u20$as$u20$serde_core..ser..Serialize$GT$*
   .text._ZN77_$LT$$RF$serde_json..raw..RawValue$u20$as$u20$serde_core..de..Deserialize$GT$*
-  .text._ZN78_$LT$$RF$serde_json..raw..RawValue$u20$as$u20$serde_core..de..Deserializer$GT$*
+  .text._ZN78_$LT$pawl_certificate..bytes..Amount$u20$as$u20$serde_core..ser..Serialize$GT$*
   .text._ZN80_$LT$pawl_rpc..transport..scheduler..Permit$u20$as$u20$core..ops..drop..Drop$GT$*
   .text._ZN80_$LT$serde_json..de..MapAccess$LT$R$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN80_$LT$serde_json..de..SeqAccess$LT$R$GT$$u20$as$u20$serde_core..de..SeqAccess$GT$*
   .text._ZN85_$LT$pawl_engine..engine..Engine$u20$as$u20$pawl_rpc..served_engine..ServedEngine$GT$*
-  .text._ZN86_$LT$core..marker..PhantomData$LT$T$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$*
+  .text._ZN86_$LT$core..marker..PhantomData$LT$T$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
   .text._ZN87_$LT$pawl_rpc..transport..scheduler..PermitRequest$u20$as$u20$core..ops..drop..Drop$GT$*
+  .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$*
   .text._ZN88_$LT$tokio..sync..oneshot..Receiver$LT$T$GT$$u20$as$u20$core..future..future..Future$GT$*
   .text._ZN8pawl_rpc10read_queue*
   .text._ZN8pawl_rpc10submission*
   .text._ZN8pawl_rpc11view_source*
-  .text._ZN8pawl_rpc4feed16read_checkpoints*
+  .text._ZN8pawl_rpc4feed11checkpoints*
   .text._ZN8pawl_rpc4view*
   .text._ZN8pawl_rpc7history15get_certificate*
   .text._ZN8pawl_rpc7history16load_certificate*
   .text._ZN8pawl_rpc7history17load_receipt_page*
   .text._ZN8pawl_rpc7history20require_final_height*
-  .text._ZN8pawl_rpc7methods*
+  .text._ZN8pawl_rpc7methods17send_transactions*
   .text._ZN8pawl_rpc8refusals*
   .text._ZN8pawl_rpc9freshness*
   .text._ZN8pawl_rpc9retention*
-  .text._ZN8pawl_rpc9transport16connection_table14ConnectionSlot*
+  .text._ZN8pawl_rpc9transport11share_table*
+  .text._ZN8pawl_rpc9transport4body*
   .text._ZN8pawl_rpc9transport4http13has_json_body*
   .text._ZN8pawl_rpc9transport6access*
   .text._ZN8pawl_rpc9transport6budget*
   .text._ZN8pawl_rpc9transport6caller10Connection*
   .text._ZN8pawl_rpc9transport6caller6Caller14replace_permit*
   .text._ZN8pawl_rpc9transport6caller6Caller3new*
-  .text._ZN8pawl_rpc9transport7message*
+  .text._ZN8pawl_rpc9transport7message13split_message*
+  .text._ZN8pawl_rpc9transport7message19deserialize_present*
   .text._ZN8pawl_rpc9transport8dispatch10ParsedCall*
   .text._ZN8pawl_rpc9transport8registry8Registry10add_method28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport8registry8Registry10add_method28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN8pawl_rpc9transport9json_text*
   .text._ZN8pawl_rpc9transport9scheduler*
+  .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
+  .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$3end*
   .text._ZN92_$LT$http..header..name..HeaderName$u20$as$u20$http..header..map..as_header_name..Sealed$GT$*
   .text._ZN94_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$*
+  .text._ZN95_$LT$pawl_rpc..feed..checkpoints..EncodedEntry$u20$as$u20$pawl_rpc..feed..cache..CachedItem$GT$*
   .text._ZN95_$LT$serde_path_to_error..de..Deserializer$LT$D$GT$$u20$as$u20$serde_core..de..Deserializer$GT$*
   .text._ZN96_$LT$http..header..map..ValueIter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN97_$LT$serde_path_to_error..de..TrackedSeed$LT$X$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
+  .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$*
   .text._ZN9hashbrown*
   .text.unlikely._ZN5alloc*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.pawl_signer.*(
-  .text._ZN11pawl_signer4vote14VerifiedQuorum*
   .text._ZN11pawl_signer4vote6Quorum*
   .text._ZN11pawl_signer4vote9Statement*
   .text._ZN11pawl_signer5guard*
@@ -1005,8 +1077,9 @@ SECTIONS {
 )
 *.pawl_testnet.*(
   .text._RNvXs_NtNt*4core3str7patternNtB4_12CharSearcherNtB4_8Searcher10next_match*
+  .text._ZN100_$LT$pawl_gadget..lease_proofs..message..LeaseProofMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
-  .text._ZN10serde_json3ser*
+  .text._ZN10serde_json3ser27format_escaped_str_contents*
   .text._ZN12pawl_testnet4node6shaper*
   .text._ZN12pawl_testnet4node7wrapper12ScenarioNode12drain_shaper*
   .text._ZN12pawl_testnet4node7wrapper12ScenarioNode13deliver_input*
@@ -1027,12 +1100,12 @@ SECTIONS {
   .text._ZN70_$LT$pawl_history..event..Id$u20$as$u20$serde_core..ser..Serialize$GT$*
   .text._ZN71_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$*
-  .text._ZN79_$LT$pawl_engine..engine..Engine$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
+  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN79_$LT$pawl_peers..message..LinkMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN84_$LT$pawl_agreement..message..VoterMessage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$*
-  .text._ZN93_$LT$pawl_testnet..node..wrapper..ScenarioNode$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
+  .text._ZN93_$LT$pawl_testnet..node..wrapper..ScenarioNode$u20$as$u20$pawl_gadget..protocol..Protocol$GT$*
   .text.unlikely._ZN5alloc*
 )
 *.prometheus_client.*(
@@ -1069,6 +1142,7 @@ SECTIONS {
   .text._ZN6rustls4msgs8deframer*
   .text._ZN6rustls6vecbuf*
   .text._ZN77_$LT$rustls..enums..ProtocolVersion$u20$as$u20$rustls..msgs..codec..Codec$GT$*
+  .text.unlikely._ZN5alloc*
 )
 *.serde_json.*(
   .text._ZN10serde_json2de*
@@ -1092,8 +1166,10 @@ SECTIONS {
   .text._RNvMNtNtNtNt*3std3sys3pal4unix4timeNtB2_8Timespec3now*
   .text._RNvMNtNtNtNt*3std3sys4sync7condvar5futexNtB2_7Condvar21wait_optional_timeout*
   .text._RNvMs0_NtNtNt*3std3sys6thread4unixNtB5_6Thread3new*
+  .text._RNvMs16_Nt*3std4pathNtB6_4Path5__join*
   .text._RNvMs_NtNt*3std6thread9spawnhookNtB4_15ChildSpawnHooks3run*
   .text._RNvMsi_NtNtNt*3std3sys2fs4unixNtB5_4File6open_c*
+  .text._RNvMsl_Nt*3std2fsNtB5_11OpenOptions5__open*
   .text._RNvMsn_Nt*5alloc4syncINtB5_3ArcNtNtNt*3std6thread6thread5InnerNtNtBM_5alloc6SystemE9drop_slowBM_*
   .text._RNvNtNt*3std6thread9spawnhook15run_spawn_hooks*
   .text._RNvNtNtNt*3std3sys2fs4unix9try_statx*
@@ -1109,6 +1185,7 @@ SECTIONS {
   .text._RNvXNtNtNt*3std6thread6thread18thread_name_stringNtB2_16ThreadNameStringINtNt*4core7convert4FromNtNt*5alloc6string6StringE4from*
   .text.unlikely._RINvNvMs2_Nt*5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalE*3std*
   .text.unlikely._RNvMNtNtNtNt*3std3sys4sync5mutex5futexNtB2_5Mutex14lock_contended*
+  .text.unlikely._RNvMs0_NtNtNtNt*3std3sys4sync4once5futexNtB5_4Once4call*
   .text.unlikely._RNvMs3_Nt*5alloc7raw_vecINtB5_6RawVecINtNtB7_3vec3VechEE8grow_one*3std*
   .text.unlikely._RNvMs4_Nt*5alloc7raw_vecNtB5_11RawVecInner11finish_grow*3std*
 )
@@ -1116,7 +1193,6 @@ SECTIONS {
   .text._ZN4core3ptr129drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$alloc..sync..Arc$LT$tokio..runtime..io..scheduled_io..ScheduledIo$GT$$GT$$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$core..option..Option$LT$tokio..runtime..Timer$GT$$GT$*
   .text._ZN5alloc*
-  .text._ZN5tokio2io*
   .text._ZN5tokio3net*
   .text._ZN5tokio4sync*
   .text._ZN5tokio4time*
@@ -1585,6 +1661,7 @@ SECTIONS {
   .text._ZN4core3ptr75drop_in_place$LT$clap_builder..parser..matches..matched_arg..MatchedArg$GT$*
   .text._ZN4core5error*
   .text._ZN5alloc4sync*
+  .text._ZN70_$LT$clap_builder..builder..arg..Arg$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$*
   .text.unlikely._ZN*
 )
@@ -1599,23 +1676,29 @@ SECTIONS {
   .text._RNvMs9_NtNt*4core3net6parserNtNtB7_11socket_addr10SocketAddr11parse_ascii*
   .text._RNvMsa_Nt*4core3fmtNtB5_9Formatter19pad_formatted_parts*
   .text._RNvMsa_Nt*4core3fmtNtB5_9Formatter21write_formatted_parts*
-  .text._RNvMsu_NtNt*4core3str7patternNtB5_11StrSearcher3new*
   .text._RNvNtNt*4core3num7flt2dec17digits_to_dec_str*
   .text._RNvNtNt*4core3str5count14do_count_chars*
   .text._RNvNtNtNt*4core3num7dec2flt5parse12parse_number*
   .text._RNvNtNtNtNt*4core3num7flt2dec8strategy5grisu19format_shortest_opt*
+  .text._RNvXNtNtNt*4core3fmt3num3imphNtB6_7Display3fmt*
+  .text._RNvXs1i_Nt*4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
   .text._RNvXs2_NtNt*4core3num7dec2fltdNtNtNtB9_3str6traits7FromStr8from_str*
   .text._RNvXs3_Nt*4core4bstrNtB5_7ByteStrNtNtB7_3fmt7Display3fmt*
+  .text._RNvXs3_NtNtNt*4core3fmt3num3imptNtB9_7Display3fmt*
   .text._RNvXs4_NtNt*4core3net11socket_addrNtB5_10SocketAddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs6_NtNt*4core3fmt5floatdNtB7_5Debug3fmt*
+  .text._RNvXs6_NtNt*4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt*
+  .text._RNvXs6_NtNt*4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt*
   .text._RNvXs8_NtNtNt*4core3fmt3num3impmNtB9_7Display3fmt*
   .text._RNvXs9_NtNtNt*4core3fmt3num3implNtB9_7Display3fmt*
+  .text._RNvXsd_NtNtNt*4core3fmt3num3impyNtB9_7Display3fmt*
   .text._RNvXsh_Nt*4core3fmteNtB5_5Debug3fmt*
 )
 *.curve25519_dalek.*(
   .text._R*
   .text._ZN109_$LT$curve25519_dalek..edwards..EdwardsBasepointTable$u20$as$u20$curve25519_dalek..traits..BasepointTable$GT$*
   .text._ZN16curve25519_dalek6window*
+  .text._ZN274_$LT$curve25519_dalek..backend..vector..ifma..edwards..CachedPoint$u20$as$u20$$LT$curve25519_dalek..backend..vector..ifma..edwards..CachedPoint$u20$as$u20$core..convert..From$LT$curve25519_dalek..backend..vector..ifma..edwards..ExtendedPoint$GT$$GT$..from..__Impl_from__$GT$*
   .text.unlikely._ZN*
 )
 *.getrandom.*(
@@ -1650,6 +1733,7 @@ SECTIONS {
 *.pawl.*(
   .text._RNvXsZ_Nt*5alloc6stringNtB5_6StringNtNt*4core3fmt5Write9write_str*
   .text._RNvXsu_Nt*4core3numjNtNtNtB7_3str6traits7FromStr8from_str*
+  .text._ZN102_$LT$pawl..commands..deposits_interfaces..LookaheadArguments$u20$as$u20$clap_builder..derive..Args$GT$*
   .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next*
   .text._ZN12clap_builder4util*
   .text._ZN12clap_builder6parser5error*
@@ -1658,7 +1742,7 @@ SECTIONS {
   .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$*
   .text._ZN3std2rt*
   .text._ZN3std3sys*
-  .text._ZN3std4sync4once*
+  .text._ZN3std4sync*
   .text._ZN4core3ptr127drop_in_place$LT$core..option..Option$LT$alloc..vec..into_iter..IntoIter$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$*
   .text._ZN4core3ptr168drop_in_place$LT$core..iter..adapters..flatten..Flatten$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$clap_builder..builder..arg..Arg$GT$*
@@ -1666,11 +1750,13 @@ SECTIONS {
   .text._ZN4core3ptr75drop_in_place$LT$clap_builder..parser..matches..arg_matches..ArgMatches$GT$*
   .text._ZN4core3ptr75drop_in_place$LT$clap_builder..parser..matches..matched_arg..MatchedArg$GT$*
   .text._ZN4core3ptr83drop_in_place$LT$alloc..vec..Vec$LT$clap_builder..util..any_value..AnyValue$GT$$GT$*
-  .text._ZN4core5error*
-  .text._ZN4pawl8commands7testnet*
+  .text._ZN4core5error5Error5cause*
+  .text._ZN4pawl4main*
+  .text._ZN4pawl8commands7testnet3run17h*
   .text._ZN66_$LT$pawl..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$*
   .text._ZN70_$LT$pawl..Command$u20$as$u20$clap_builder..derive..FromArgMatches$GT$*
-  .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$10parse_ref_*
+  .text._ZN72_$LT$pawl..Arguments$u20$as$u20$clap_builder..derive..CommandFactory$GT$*
+  .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$10parse_ref_17h*
   .text._ZN73_$LT$pawl..commands..key..Guard$u20$as$u20$clap_builder..derive..Args$GT$*
   .text._ZN75_$LT$F$u20$as$u20$clap_builder..builder..value_parser..TypedValueParser$GT$9parse_ref17h*
   .text._ZN76_$LT$pawl..commands..change..Files$u20$as$u20$clap_builder..derive..Args$GT$*
@@ -1687,17 +1773,20 @@ SECTIONS {
   .text._ZN84_$LT$pawl..commands..wallet..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$*
   .text._ZN85_$LT$pawl..account..submission..SendOptions$u20$as$u20$clap_builder..derive..Args$GT$*
   .text._ZN85_$LT$pawl..account..submission..WaitOptions$u20$as$u20$clap_builder..derive..Args$GT$*
-  .text._ZN86_$LT$pawl..account..tracking..TimeoutOptions$u20$as$u20$clap_builder..derive..Args$GT$*
+  .text._ZN85_$LT$pawl..commands..wallet..PaymentOptions$u20$as$u20$clap_builder..derive..Args$GT$*
+  .text._ZN86_$LT$pawl..account..deadline..TimeoutOptions$u20$as$u20$clap_builder..derive..Args$GT$*
+  .text._ZN86_$LT$pawl..account..submission..ProofOptions$u20$as$u20$clap_builder..derive..Args$GT$*
   .text._ZN86_$LT$pawl..commands..testnet..run..Arguments$u20$as$u20$clap_builder..derive..Args$GT$*
   .text._ZN86_$LT$pawl..commands..wallet..TransferOptions$u20$as$u20$clap_builder..derive..Args$GT$*
   .text._ZN87_$LT$pawl..commands..testnet..init..Arguments$u20$as$u20$clap_builder..derive..Args$GT$*
   .text._ZN89_$LT$pawl..commands..genesis_recover..Arguments$u20$as$u20$clap_builder..derive..Args$GT$*
-  .text._ZN91_$LT$pawl..commands..testnet..Arguments$u20$as$u20$clap_builder..derive..FromArgMatches$GT$*
+  .text._ZN89_$LT$pawl..commands..testnet..Command$u20$as$u20$clap_builder..derive..FromArgMatches$GT$*
+  .text._ZN91_$LT$pawl..commands..participation..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$*
+  .text._ZN95_$LT$pawl..commands..deposits_operator..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$*
+  .text._ZN99_$LT$pawl..commands..deposits_operator..DatabaseArguments$u20$as$u20$clap_builder..derive..Args$GT$*
   .text.main*
   .text.unlikely._ZN3std*
-  .text.unlikely._ZN4pawl*
   .text.unlikely._ZN5alloc*
-  .text.unlikely._ZN72_$LT$pawl..Arguments$u20$as$u20$clap_builder..derive..CommandFactory$GT$*
   .text.unlikely._ZN85_$LT$pawl..commands..testnet..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$*
 )
 *.pawl_adversary.*(
@@ -1710,6 +1799,7 @@ SECTIONS {
   .text._ZN14pawl_adversary*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_dag_sync..message..Response$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$pawl_peers..message..LinkMessage$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_adversary..miner..censor..Censor$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..miner..payload..Payload$GT$*
@@ -1726,29 +1816,37 @@ SECTIONS {
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
+  .text._ZN69_$LT$alloc..boxed..Box$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN72_$LT$pawl_agreement..message..Proposal$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN77_$LT$pawl_gadget..message..Message$LT$M$GT$$u20$as$u20$core..clone..Clone$GT$*
+  .text._ZN78_$LT$pawl_adversary..miner..config..Strategy$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN89_$LT$pawl_adversary..miner..MaliciousMiner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
-  .text._ZN91_$LT$pawl_adversary..signer..MaliciousSigner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
+  .text._ZN89_$LT$pawl_adversary..miner..MaliciousMiner$u20$as$u20$pawl_gadget..protocol..Protocol$GT$*
+  .text._ZN91_$LT$pawl_adversary..signer..MaliciousSigner$u20$as$u20$pawl_gadget..protocol..Protocol$GT$*
   .text._ZN98_$LT$pawl_adversary..miner..private_fork..PrivateFork$u20$as$u20$pawl_adversary..miner..Attack$GT$*
   .text._ZN9hashbrown*
   .text.unlikely._ZN*
 )
 *.pawl_agreement.*(
+  .text._R*
+  .text._ZN13pawl_finality*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
+  .text._ZN4core3ops*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$pawl_certificate..bytes..Signature$GT$$GT$*
   .text._ZN4core3ptr126drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$core..time..Duration$GT$$GT$*
   .text._ZN4core3ptr144drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$pawl_agreement..startup..AnswerSummary$GT$$GT$*
+  .text._ZN4core3ptr189drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$$LP$pawl_agreement..hints..Hint$C$pawl_certificate..bytes..PublicKey$RP$$C$alloc..collections..btree..set_val..SetValZST$GT$$GT$*
   .text._ZN4core3ptr56drop_in_place$LT$pawl_agreement..verification..Check$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_agreement..instance..claims..Claim$GT$*
+  .text._ZN4core3ptr67drop_in_place$LT$pawl_agreement..instance..restore..Restoration$GT$*
   .text._ZN4core3ptr77drop_in_place$LT$alloc..vec..Vec$LT$pawl_agreement..message..SignVote$GT$$GT$*
-  .text._ZN4core5slice4sort6shared*
+  .text._ZN4core5slice4sort6shared5pivot*
+  .text._ZN4core5slice4sort6shared9smallsort*
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
+  .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN5alloc11collections5btree3map*
   .text._ZN5alloc11collections9vec_deque*
-  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
-  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN77_$LT$pawl_agreement..interface..Misbehavior$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN80_$LT$pawl_agreement..instance..claims..Claim$u20$as$u20$core..cmp..PartialEq$GT$*
   .text._ZN81_$LT$pawl_agreement..instance..caster..VoteId$u20$as$u20$core..cmp..PartialEq$GT$*
@@ -1757,7 +1855,6 @@ SECTIONS {
   .text.unlikely._ZN5alloc*
 )
 *.pawl_certificate.*(
-  .text._ZN16pawl_certificate10parameters10Parameters*
   .text._ZN16pawl_certificate15parameter_check*
   .text._ZN16pawl_certificate3bls*
   .text._ZN16pawl_certificate5stake*
@@ -1773,6 +1870,7 @@ SECTIONS {
 )
 *.pawl_chain.*(
   .text._ZN100_$LT$pawl_chain..mempool..selection..SenderState$u20$as$u20$pawl_chain..ledger..execution..State$GT$*
+  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN10pawl_chain3dag8past_set*
   .text._ZN10pawl_chain6ledger12final_reader11FinalReader11list_stakes*
   .text._ZN10pawl_chain6ledger6Ledger*
@@ -1780,30 +1878,37 @@ SECTIONS {
   .text._ZN10pawl_chain6ledger6latest*
   .text._ZN10pawl_chain6ledger9candidate*
   .text._ZN10pawl_chain7genesis*
-  .text._ZN10pawl_chain7mempool15recipient_index*
-  .text._ZN10pawl_chain7mempool5query*
-  .text._ZN10pawl_chain7mempool9exclusion*
   .text._ZN10pawl_store*
   .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate*
+  .text._ZN335_$LT$curve25519_dalek..backend..vector..scalar_mul..pippenger..spec_avx512ifma_avx512vl..Pippenger$u20$as$u20$$LT$curve25519_dalek..backend..vector..scalar_mul..pippenger..spec_avx512ifma_avx512vl..Pippenger$u20$as$u20$curve25519_dalek..traits..VartimeMultiscalarMul$GT$..optional_multiscalar_mul..__Impl_optional_multiscalar_mul__$GT$*
   .text._ZN3std*
   .text._ZN40_$LT$dyn$u20$pawl_store..StoreReader$GT$*
   .text._ZN4core3ptr100drop_in_place$LT$$u5b$alloc..vec..Vec$LT$pawl_chain..mempool..client_queue..StoredEntry$GT$$u5d$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
+  .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..vec_deque..drain..Drain$LT$pawl_chain..mempool..sender_queue..Entry$GT$$GT$*
+  .text._ZN4core3ptr138drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..Hash$C$pawl_chain..dag..excerpt..CopiedBlock$GT$$GT$*
   .text._ZN4core3ptr142drop_in_place$LT$alloc..vec..Vec$LT$alloc..vec..Vec$LT$$LP$pawl_chain..transaction..TransactionBody$C$$u5b$u8$u3b$$u20$64$u5d$$RP$$GT$$GT$$GT$*
+  .text._ZN4core3ptr206drop_in_place$LT$$LT$alloc..collections..vec_deque..drain..Drain$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$..drop..DropGuard$LT$pawl_chain..mempool..sender_queue..Entry$C$alloc..alloc..Global$GT$$GT$*
   .text._ZN4core3ptr314drop_in_place$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..flatten..Flatten$LT$core..iter..adapters..rev..Rev$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$pawl_chain..mempool..client_queue..StoredEntry$GT$$GT$$GT$$GT$$C$pawl_chain..mempool..client_queue..StoredEntry..into_waiting$GT$$GT$*
   .text._ZN4core3ptr395drop_in_place$LT$core..iter..adapters..take..Take$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..take..Take$LT$alloc..vec..into_iter..IntoIter$LT$$LP$u64$C$$LP$pawl_chain..transaction..Transaction$C$bool$RP$$RP$$GT$$GT$$C$pawl_chain..mempool..exclusion..LeastItems$LT$u64$C$$LP$pawl_chain..transaction..Transaction$C$bool$RP$$GT$..into_sorted..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
-  .text._ZN4core3ptr60drop_in_place$LT$pawl_chain..ledger..execution..Executor$GT$*
-  .text._ZN4core3ptr61drop_in_place$LT$pawl_chain..ledger..candidate..Candidate$GT$*
+  .text._ZN4core3ptr57drop_in_place$LT$pawl_chain..dag..excerpt..DagExcerpt$GT$*
   .text._ZN4core3ptr64drop_in_place$LT$pawl_certificate..stake..DoubleSignEvidence$GT$*
-  .text._ZN4core3ptr64drop_in_place$LT$pawl_chain..mempool..selection..SenderState$GT$*
-  .text._ZN4core5slice4sort6shared*
+  .text._ZN4core3ptr66drop_in_place$LT$core..option..Option$LT$pawl_store..Batch$GT$$GT$*
+  .text._ZN4core3ptr78drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$u64$GT$$GT$*
+  .text._ZN4core5slice4sort6shared5pivot*
+  .text._ZN4core5slice4sort6shared9smallsort12sort4_stable*
+  .text._ZN4core5slice4sort6shared9smallsort18small_sort_general*
+  .text._ZN4core5slice4sort6shared9smallsort18small_sort_network*
+  .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
   .text._ZN51_$LT$u32$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN51_$LT$u64$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN52_$LT$bool$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN5alloc11collections5btree3map*
+  .text._ZN5alloc11collections5btree6search*
+  .text._ZN5alloc11collections9vec_deque*
   .text._ZN5borsh*
   .text._ZN63_$LT$$LP$T0$C$T1$RP$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
@@ -1828,24 +1933,26 @@ SECTIONS {
   .text._R*
   .text._ZN11pawl_client10secret_url*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
+  .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
   .text._ZN73_$LT$pawl_client..secret_url..SecretUrl$u20$as$u20$core..fmt..Display$GT$*
 )
 *.pawl_dag_sync.*(
-  .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN106_$LT$core..iter..adapters..chain..Chain$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN115_$LT$core..iter..adapters..take_while..TakeWhile$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN13pawl_dag_sync*
+  .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN11pawl_gadget*
+  .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$*
   .text._ZN3std*
-  .text._ZN4core3ptr187drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$core..option..Option$LT$$LP$core..num..nonzero..NonZero$LT$u32$GT$$C$pawl_chain..transaction_map..Entry$LT$$LP$$RP$$GT$$RP$$GT$$GT$$GT$*
-  .text._ZN4core3ptr52drop_in_place$LT$pawl_dag_sync..message..Request$GT$*
+  .text._ZN4core3ptr101drop_in_place$LT$std..collections..hash..map..HashMap$LT$pawl_certificate..bytes..Hash$C$bool$GT$$GT$*
+  .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
+  .text._ZN4core3ptr136drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_dag_sync..message..BlockOutline$RP$$GT$$GT$*
+  .text._ZN4core3ptr163drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$pawl_dag_sync..flow_control..committee_view..LinkedMember$GT$$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_dag_sync..message..Response$GT$*
-  .text._ZN4core3ptr63drop_in_place$LT$pawl_dag_sync..block_sync..download..Stage$GT$*
-  .text._ZN4core3ptr90drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..verifier..BodyPart$GT$$GT$*
-  .text._ZN4core3ptr94drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..vec..Vec$LT$u64$GT$$GT$$GT$*
-  .text._ZN4core3ptr96drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_chain..transaction..Transaction$GT$$GT$*
-  .text._ZN5alloc11collections5btree3map*
-  .text._ZN5alloc3vec*
-  .text._ZN79_$LT$pawl_dag_sync..message..Response$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN4core3ptr63drop_in_place$LT$pawl_certificate..certificate..Certificate$GT$*
+  .text._ZN4core3ptr65drop_in_place$LT$pawl_dag_sync..block_sync..bodies..LinkPlans$GT$*
+  .text._ZN4core3ptr73drop_in_place$LT$$u5b$pawl_certificate..certificate..Certificate$u5d$$GT$*
+  .text._ZN4core3ptr80drop_in_place$LT$$u5b$pawl_dag_sync..fetch..link..EntryQueue$u3b$$u20$3$u5d$$GT$*
+  .text._ZN5alloc11collections5btree3fix176_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$31fix_node_and_affected_ancestors17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$15bulk_steal_left17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
   .text._ZN81_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN87_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text.unlikely._ZN*
@@ -1880,6 +1987,7 @@ SECTIONS {
   .text._ZN4core3ptr62drop_in_place$LT$pawl_disk..chain_store..files..FileWriter$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_disk..chain_store..manifest..Manifest$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_disk..chain_store..version..SharedState$GT$*
+  .text._ZN4core3ptr67drop_in_place$LT$std..thread..lifecycle..Packet$LT$$LP$$RP$$GT$$GT$*
   .text._ZN4core3ptr68drop_in_place$LT$pawl_disk..chain_store..run_writer..TreeBuilder$GT$*
   .text._ZN4core3ptr69drop_in_place$LT$pawl_disk..chain_store..write_queue..QueuedBatch$GT$*
   .text._ZN4core3ptr73drop_in_place$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$GT$*
@@ -1926,22 +2034,25 @@ SECTIONS {
 *.pawl_engine.*(
   .text._R*
   .text._ZN10pawl_chain*
+  .text._ZN10pawl_peers*
   .text._ZN11pawl_engine*
+  .text._ZN13pawl_finality*
   .text._ZN40_$LT$dyn$u20$pawl_store..StoreReader$GT$*
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_peers..interface..ConnectionId$GT$$GT$*
   .text._ZN4core3ptr123drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$$LP$u64$C$u32$RP$$GT$$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_agreement..message..Answer$GT$*
-  .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
-  .text._ZN4core3ptr55drop_in_place$LT$pawl_signer..request..SignResponse$GT$*
   .text._ZN4core3ptr64drop_in_place$LT$pawl_certificate..stake..DoubleSignEvidence$GT$*
-  .text._ZN4core3ptr83drop_in_place$LT$core..option..Option$LT$pawl_signer..record..PreparedValue$GT$$GT$*
   .text._ZN4core4hash*
-  .text._ZN4core5slice4sort6shared*
-  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$*
+  .text._ZN4core5array*
+  .text._ZN4rand*
+  .text._ZN5alloc11collections5btree3map*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$15bulk_steal_left17h*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
   .text._ZN5borsh*
   .text._ZN76_$LT$pawl_peers..peers..Peers$LT$M$GT$$u20$as$u20$core..default..Default$GT$*
   .text._ZN81_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..ser..BorshSerialize$GT$*
+  .text._ZN84_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN88_$LT$pawl_peers..address_record..AddressRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN96_$LT$rand..distr..uniform..int..UniformUsize$u20$as$u20$rand..distr..uniform..UniformSampler$GT$*
@@ -1949,6 +2060,7 @@ SECTIONS {
 )
 *.pawl_finality.*(
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN126_$LT$core..option..Option$LT$pawl_certificate..parameters..Parameters$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN13pawl_finality11accumulator*
@@ -1961,38 +2073,51 @@ SECTIONS {
   .text._ZN4core3ptr207drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$hashbrown..alloc..inner..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_certificate..checkpoint..Checkpoint$GT$*
   .text._ZN4core3ptr86drop_in_place$LT$alloc..vec..Vec$LT$pawl_certificate..certificate..Certificate$GT$$GT$*
-  .text._ZN4core5slice4sort6shared5pivot*
+  .text._ZN4core5slice4sort6shared5pivot11median3_rec17h*
+  .text._ZN4core5slice4sort6shared9smallsort11insert_tail*
+  .text._ZN4core5slice4sort6shared9smallsort12sort4_stable17h*
   .text._ZN4core5slice4sort6shared9smallsort18small_sort_general17h*
   .text._ZN4core5slice4sort8unstable7ipnsort*
   .text._ZN4core5slice4sort8unstable9quicksort9quicksort17h*
   .text._ZN51_$LT$u64$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN5borsh*
   .text._ZN72_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN81_$LT$pawl_certificate..bytes..Signature$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN83_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN92_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..de..BorshDeserialize$GT$*
+  .text._ZN9hashbrown*
+  .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.pawl_gadget.*(
   .text._R*
+  .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN10pawl_store*
   .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN11pawl_gadget10state_root*
+  .text._ZN11pawl_gadget12header_times*
+  .text._ZN11pawl_gadget12lease_proofs*
   .text._ZN11pawl_gadget14store_identity*
-  .text._ZN11pawl_gadget16checkpoint_chain*
+  .text._ZN11pawl_gadget7history10comparison11Comparisons*
+  .text._ZN11pawl_gadget7history8archives*
   .text._ZN11pawl_gadget8snapshot7archive*
   .text._ZN11pawl_gadget8snapshot8restorer*
   .text._ZN11pawl_gadget9finalizer*
   .text._ZN11pawl_gadget9tip_queue*
+  .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$*
+  .text._ZN4core3ptr154drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$$LP$u64$C$pawl_certificate..bytes..Signature$RP$$GT$$GT$*
   .text._ZN4core3ptr173drop_in_place$LT$alloc..vec..Vec$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..vec..Vec$LT$u8$GT$$C$core..option..Option$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr72drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$u16$GT$$GT$*
   .text._ZN4core3ptr85drop_in_place$LT$core..option..Option$LT$pawl_gadget..state_root..Computation$GT$$GT$*
   .text._ZN4core4hash*
   .text._ZN4core5slice4sort6stable14driftsort_main*
   .text._ZN4core5slice4sort6stable5drift*
   .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
+  .text._ZN5alloc11collections5btree6search*
   .text._ZN5alloc11collections9vec_deque*
   .text._ZN5alloc4sync*
   .text._ZN5borsh*
+  .text._ZN77_$LT$pawl_gadget..readiness..NotReadyReason$u20$as$u20$core..fmt..Display$GT$*
   .text._ZN79_$LT$pawl_certificate..checkpoint..Checkpoint$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN83_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -2032,13 +2157,18 @@ SECTIONS {
   .text._ZN88_$LT$pawl_network..tls..RawKeyVerifier$u20$as$u20$rustls..verify..ClientCertVerifier$GT$*
   .text._ZN88_$LT$pawl_network..tls..RawKeyVerifier$u20$as$u20$rustls..verify..ServerCertVerifier$GT$*
   .text._ZN9hashbrown*
+  .text.unlikely._ZN*
 )
 *.pawl_node.*(
-  .text._R*
+  .text._RNvMs5_NtNt*3std2io5errorNtB5_5Error4kind*
+  .text._RNvXs1Y_Nt*3std4pathNtB6_9ComponentNtNt*4core3cmp9PartialEq2eq*
+  .text._RNvXsX_NtNt*4core3fmt3numyNtB7_5Debug3fmt*
   .text._ZN101_$LT$serde_json..iter..LineColIterator$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$*
-  .text._ZN10pawl_peers5frame*
+  .text._ZN10pawl_store*
+  .text._ZN10serde_core2de5impls*
   .text._ZN10serde_core2de9MapAccess*
+  .text._ZN10serde_core3ser*
   .text._ZN10serde_json2de12ParserNumber*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$11parse_ident*
   .text._ZN10serde_json2de21Deserializer$LT$R$GT$16parse_whitespace*
@@ -2055,6 +2185,7 @@ SECTIONS {
   .text._ZN12tracing_core*
   .text._ZN16pawl_certificate10parameters*
   .text._ZN16pawl_certificate3bls*
+  .text._ZN16pawl_certificate7receipt*
   .text._ZN16pawl_certificate9committee*
   .text._ZN178_$LT$pawl_node..keystore.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_node..keystore..Kdf$GT$..deserialize..__Seed$u20$as$u20$serde_core..de..DeserializeSeed$GT$*
   .text._ZN17prometheus_client*
@@ -2071,22 +2202,22 @@ SECTIONS {
   .text._ZN3std3sys*
   .text._ZN3std4sync*
   .text._ZN4core3ops*
+  .text._ZN4core3ptr101drop_in_place$LT$alloc..vec..Vec$LT$alloc..sync..Arc$LT$pawl_dag_sync..layout..BodyLayout$GT$$GT$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_network..network..NetworkEvent$GT$$GT$*
   .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$*
   .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..server..server_conn..ServerConnectionData$GT$$GT$*
   .text._ZN4core3ptr111drop_in_place$LT$alloc..boxed..Box$LT$tokio_rustls..TlsStream$LT$tokio..net..tcp..stream..TcpStream$GT$$GT$$GT$*
   .text._ZN4core3ptr116drop_in_place$LT$tokio..task..join_set..JoinSet$LT$alloc..vec..Vec$LT$core..net..socket_addr..SocketAddr$GT$$GT$$GT$*
+  .text._ZN4core3ptr1194drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetStatus$C$pawl_status..Status$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetStatus$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_status..Status$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetStatus$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr119drop_in_place$LT$hyper..common..buf..BufList$LT$hyper..proto..h1..encode..EncodedBuf$LT$bytes..bytes..Bytes$GT$$GT$$GT$*
-  .text._ZN4core3ptr1213drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetStatus$C$pawl_status..Status$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetStatus$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1215drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetRecovery$C$pawl_api..feed..RecoveryInfo$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..feed..RecoveryInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetRecovery$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..feed..RecoveryInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetRecovery$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr121drop_in_place$LT$core..option..Option$LT$core..pin..Pin$LT$alloc..boxed..Box$LT$tokio..time..sleep..Sleep$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr1229drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..FindDeposits$C$pawl_api..feed..DepositSearch$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..FindDeposits$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..bitcoin..$LT$impl$u20$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$..start_beside_node..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1233drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..FindDeposits$C$pawl_api..feed..DepositSearch$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..feed..DepositSearch$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..FindDeposits$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..feed..DepositSearch$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..FindDeposits$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr123drop_in_place$LT$core..option..Option$LT$core..result..Result$LT$hyper..proto..Dispatched$C$hyper..error..Error$GT$$GT$$GT$*
-  .text._ZN4core3ptr125drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$GT$$GT$*
   .text._ZN4core3ptr127drop_in_place$LT$tokio..task..join_set..JoinSet$LT$$LP$pawl_node..job_pool..JobClass$C$pawl_gadget..job..Completion$RP$$GT$$GT$*
-  .text._ZN4core3ptr1338drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$pawl_rpc..feed..DepositScan$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$bool$RP$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$pawl_rpc..feed..DepositScan$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$bool$RP$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$pawl_rpc..feed..stream_deposits..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr1359drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_subscription$LT$pawl_api..methods..SubscribeCertificates$C$futures_util..stream..try_stream..try_flatten..TryFlatten$LT$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$u64$RP$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_subscription$LT$pawl_api..methods..SubscribeCertificates$C$futures_util..stream..try_stream..try_flatten..TryFlatten$LT$futures_util..stream..try_stream..try_unfold..TryUnfold$LT$$LP$pawl_rpc..engine_handle..EngineHandle$C$tokio..sync..watch..Receiver$LT$$LP$$RP$$GT$$C$u64$RP$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$pawl_rpc..feed..stream_certificates..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..stream_certificates$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr138drop_in_place$LT$pawl_node..frame_decoder..FrameDecoder$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$*
+  .text._ZN4core3ptr144drop_in_place$LT$pawl_rpc..feed..cache..Cache$LT$pawl_rpc..feed..checkpoints..EncodedEntry$GT$..clear_when_idle..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr145drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$serde_core..private..content..Content$C$serde_core..private..content..Content$RP$$GT$$GT$*
-  .text._ZN4core3ptr148drop_in_place$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr156drop_in_place$LT$core..option..Option$LT$pawl_rpc..server..RpcServer$LT$pawl_gadget..engine..Gadget$LT$pawl_bitcoin..backend..BitcoinBackend$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr156drop_in_place$LT$tokio..util..idle_notified_set..IdleNotifiedSet$LT$tokio..runtime..task..join..JoinHandle$LT$pawl_network..handshake..Handshake$GT$$GT$$GT$*
   .text._ZN4core3ptr157drop_in_place$LT$alloc..vec..Vec$LT$core..option..Option$LT$$LP$serde_core..private..content..Content$C$serde_core..private..content..Content$RP$$GT$$GT$$GT$*
@@ -2098,26 +2229,29 @@ SECTIONS {
   .text._ZN4core3ptr203drop_in_place$LT$tokio..runtime..task..core..Cell$LT$pawl_rpc..transport..http..serve_http..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr205drop_in_place$LT$serde_json..de..Deserializer$LT$serde_json..read..IoRead$LT$std..io..buffered..bufreader..BufReader$LT$alloc..boxed..Box$LT$dyn$u20$std..io..Read$u2b$core..marker..Send$GT$$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr206drop_in_place$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr216drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..feed..CheckpointPage$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr239drop_in_place$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_gadget..protocol..Protocol$u2b$Engine$u20$$u3d$$u20$pawl_engine..engine..Engine$u2b$Backend$u20$$u3d$$u20$pawl_dag_sync..backend..DagBackend$GT$$GT$$GT$*
   .text._ZN4core3ptr259drop_in_place$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr279drop_in_place$LT$tokio..task..coop..unconstrained..Unconstrained$LT$pawl_node..startup..run_event_loop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_engine..protocol..Protocol$GT$$C$pawl_node..startup..run_builtin_node..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
+  .text._ZN4core3ptr260drop_in_place$LT$tokio..runtime..task..core..Cell$LT$pawl_rpc..feed..cache..Cache$LT$pawl_rpc..feed..checkpoints..EncodedEntry$GT$..clear_when_idle..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr286drop_in_place$LT$pawl_rpc..transport..listener..spawn_thread$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr321drop_in_place$LT$hyper..server..conn..http1..UpgradeableConnection$LT$hyper_util..rt..tokio..TokioIo$LT$tokio..net..tcp..stream..TcpStream$GT$$C$hyper..service..util..ServiceFn$LT$pawl_rpc..transport..http..serve_http..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$hyper..body..incoming..Incoming$GT$$GT$$GT$*
-  .text._ZN4core3ptr328drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_api..feed..CheckpointPage$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr356drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..feed..CheckpointPage$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr372drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr378drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr393drop_in_place$LT$tokio..task..coop..unconstrained..Unconstrained$LT$pawl_node..startup..run_event_loop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_gadget..protocol..Protocol$u2b$Engine$u20$$u3d$$u20$pawl_engine..engine..Engine$u2b$Backend$u20$$u3d$$u20$pawl_dag_sync..backend..DagBackend$GT$$C$pawl_node..startup..run_builtin_node..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr399drop_in_place$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled$LT$pawl_rpc..transport..listener..spawn_thread$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr39drop_in_place$LT$rustls..quic..Quic$GT$*
   .text._ZN4core3ptr44drop_in_place$LT$pawl_node..timer..Timer$GT$*
-  .text._ZN4core3ptr459drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$serde_core..de..ignored_any..IgnoredAny$C$alloc..sync..Arc$LT$serde_json..raw..RawValue$GT$$C$core..future..ready..Ready$LT$core..result..Result$LT$alloc..sync..Arc$LT$serde_json..raw..RawValue$GT$$C$pawl_api..error..RpcError$GT$$GT$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..value..Value$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_certificate..bls..Bls$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_signer..guard..Signer$GT$*
   .text._ZN4core3ptr494drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio_util..sync..cancellation_token..CancellationToken..run_until_cancelled_owned$LT$pawl_rpc..transport..listener..start_listener$LT$pawl_rpc..server..RpcServer..start_with_methods$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_chain..genesis..Genesis$GT$*
+  .text._ZN4core3ptr49drop_in_place$LT$pawl_gadget..job..Completion$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_node..config..RpcConfig$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_node..job_pool..JobPool$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$toml..value..MapDeserializer$GT$*
-  .text._ZN4core3ptr504drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_api..feed..CheckpointPage$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
+  .text._ZN4core3ptr505drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$serde_core..de..ignored_any..IgnoredAny$C$alloc..sync..Arc$LT$serde_json..raw..RawValue$GT$$C$core..future..ready..Ready$LT$core..result..Result$LT$pawl_rpc..transport..json_text..Answer$LT$alloc..sync..Arc$LT$serde_json..raw..RawValue$GT$$GT$$C$pawl_api..error..RpcError$GT$$GT$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr50drop_in_place$LT$hyper..proto..h1..conn..State$GT$*
   .text._ZN4core3ptr50drop_in_place$LT$pawl_node..config..NodeConfig$GT$*
   .text._ZN4core3ptr50drop_in_place$LT$pawl_node..job_pool..JobQueue$GT$*
@@ -2129,25 +2263,35 @@ SECTIONS {
   .text._ZN4core3ptr52drop_in_place$LT$pawl_node..config..SignerConfig$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_rpc..read_queue..ReadQueue$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$rusqlite..cache..StatementCache$GT$*
+  .text._ZN4core3ptr532drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$alloc..vec..Vec$LT$u8$GT$$C$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..feed..CheckpointPage$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..builder..Builder$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..runtime..Runtime$GT$*
+  .text._ZN4core3ptr544drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..run_query$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_disk..chain_store..DiskStore$GT$*
+  .text._ZN4core3ptr54drop_in_place$LT$pawl_signer..request..SignRequest$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$rustls..common_state..CommonState$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$tokio..net..tcp..stream..TcpStream$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$tokio..runtime..scheduler..Context$GT$*
+  .text._ZN4core3ptr571drop_in_place$LT$pawl_rpc..transport..caller..Caller..run_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr573drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_gadget..message..CertificatePage$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_rpc..submission..SubmissionQueue$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$rusqlite..raw_statement..RawStatement$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$serde_core..private..content..Content$GT$*
   .text._ZN4core3ptr59drop_in_place$LT$pawl_rpc..transport..config..RpcConfig$GT$*
+  .text._ZN4core3ptr603drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_subscription$LT$pawl_api..methods..SubscribeCertificates$C$pawl_rpc..feed..certificates..CertificateFeed$C$pawl_rpc..feed..certificates..open_certificate_feed..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_subscription$LT$pawl_api..methods..SubscribeCertificates$C$pawl_rpc..feed..certificates..CertificateFeed$C$pawl_rpc..feed..certificates..open_certificate_feed..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..certificates..open_certificate_feed$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_rpc..engine_handle..EngineChannels$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_disk..guard_store..SqliteGuardStore$GT$*
+  .text._ZN4core3ptr626drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$pawl_rpc..feed..deposits..DepositFeed$C$pawl_rpc..feed..deposits..open_deposit_feed..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_subscription$LT$pawl_api..methods..SubscribeDeposits$C$pawl_rpc..feed..deposits..DepositFeed$C$pawl_rpc..feed..deposits..open_deposit_feed..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..create_registry$LT$pawl_rpc..methods..register_builtin_methods$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr64drop_in_place$LT$hyper..proto..h1..dispatch..SenderDropGuard$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$tokio..runtime..blocking..shutdown..Receiver$GT$*
+  .text._ZN4core3ptr674drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_node..frame_decoder..FrameDecoder$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$..poll_event$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_gadget..protocol..Protocol$u2b$Engine$u20$$u3d$$u20$pawl_engine..engine..Engine$u2b$Backend$u20$$u3d$$u20$pawl_dag_sync..backend..DagBackend$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
   .text._ZN4core3ptr67drop_in_place$LT$tokio..runtime..io..registration..Registration$GT$*
-  .text._ZN4core3ptr686drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetRecovery$C$pawl_api..feed..RecoveryInfo$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetRecovery$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetRecovery$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr695drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
+  .text._ZN4core3ptr728drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_node..frame_decoder..FrameDecoder$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$..poll_event$LT$pawl_node..event_loop..EventLoop$LT$alloc..boxed..Box$LT$dyn$u20$pawl_gadget..protocol..Protocol$u2b$Engine$u20$$u3d$$u20$pawl_engine..engine..Engine$u2b$Backend$u20$$u3d$$u20$pawl_dag_sync..backend..DagBackend$GT$$GT$..wait_for_wakeup$LT$pawl_node..timer..Timer..wait_until..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr72drop_in_place$LT$tokio..runtime..context..runtime..EnterRuntimeGuard$GT$*
+  .text._ZN4core3ptr749drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_final_data$LT$pawl_api..feed..CheckpointPage$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
   .text._ZN4core3ptr75drop_in_place$LT$tokio_util..sync..cancellation_token..guard..DropGuard$GT$*
   .text._ZN4core3ptr79drop_in_place$LT$core..option..Option$LT$tokio..runtime..driver..Driver$GT$$GT$*
   .text._ZN4core3ptr83drop_in_place$LT$core..option..Option$LT$pawl_signer..record..PreparedValue$GT$$GT$*
@@ -2158,21 +2302,25 @@ SECTIONS {
   .text._ZN4core3ptr93drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$*
   .text._ZN4core3ptr93drop_in_place$LT$tokio..task..join_set..JoinSet$LT$pawl_network..handshake..Handshake$GT$$GT$*
   .text._ZN4core3ptr94drop_in_place$LT$core..option..Option$LT$pawl_node..remote_signer..client..RemoteGuard$GT$$GT$*
+  .text._ZN4core3ptr94drop_in_place$LT$pawl_node..job_pool..JobPool..start_next_job..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr94drop_in_place$LT$pawl_rpc..transport..listener..accept_stream..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr95drop_in_place$LT$std..collections..hash..map..HashMap$LT$u64$C$pawl_network..link..Link$GT$$GT$*
   .text._ZN4core3ptr95drop_in_place$LT$tokio..sync..mpsc..bounded..Sender$LT$pawl_rpc..submission..Submission$GT$$GT$*
   .text._ZN4core3ptr96drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_gadget..job..Completion$GT$$GT$*
   .text._ZN4core3ptr96drop_in_place$LT$pawl_node..bootstrap..BootstrapResolver..start..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr99drop_in_place$LT$pawl_rpc..feed..checkpoints..PageQuery..read_page..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr99drop_in_place$LT$pawl_rpc..transport..listener..accept_connections..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core4iter*
   .text._ZN4rand*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN59_$LT$$RF$mut$u20$A$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
   .text._ZN5serde*
   .text._ZN5tokio3net*
   .text._ZN5tokio7runtime4task3raw8shutdown17h*
   .text._ZN5tokio7runtime4task4list*
+  .text._ZN5tokio7runtime4task7harness11cancel_task17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN67_$LT$toml..value..Value$u20$as$u20$serde_core..de..Deserializer$GT$*
   .text._ZN69_$LT$pawl_certificate..bls..Bls$u20$as$u20$core..default..Default$GT$*
@@ -2182,18 +2330,22 @@ SECTIONS {
   .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN76_$LT$serde_json..read..IoRead$LT$R$GT$$u20$as$u20$serde_json..read..Read$GT$*
   .text._ZN77_$LT$pawl_certificate..bytes..Hash$u20$as$u20$serde_core..de..Deserialize$GT$*
+  .text._ZN78_$LT$pawl_certificate..bytes..Amount$u20$as$u20$serde_core..ser..Serialize$GT$*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$*
   .text._ZN80_$LT$serde_json..de..SeqAccess$LT$R$GT$$u20$as$u20$serde_core..de..SeqAccess$GT$*
+  .text._ZN82_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN82_$LT$tokio..sync..mpsc..chan..Rx$LT$T$C$S$GT$$u20$as$u20$core..ops..drop..Drop$GT$*
   .text._ZN84_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN85_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..de..BorshDeserialize$GT$*
   .text._ZN88_$LT$pawl_peers..address_record..AddressRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$*
   .text._ZN88_$LT$serde_path_to_error..de..CaptureKey$LT$X$GT$$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN89_$LT$serde_path_to_error..de..MapAccess$LT$X$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN8chacha20*
   .text._ZN8hashlink*
+  .text._ZN8pawl_rpc17chain_id_preimage*
+  .text._ZN8pawl_rpc4feed11checkpoints*
+  .text._ZN8pawl_rpc4feed5cache14Cache$LT$T$GT$15clear_when_idle*
   .text._ZN8pawl_rpc7methods*
   .text._ZN8pawl_rpc9transport6caller6Caller9spawn_job28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN8pawl_rpc9transport8listener*
@@ -2210,14 +2362,22 @@ SECTIONS {
   .text._ZN95_$LT$serde_path_to_error..de..Deserializer$LT$D$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_option*
   .text._ZN95_$LT$serde_path_to_error..de..Deserializer$LT$D$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_string*
   .text._ZN96_$LT$serde_path_to_error..de..CaptureKey$LT$X$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$*
+  .text._ZN96_$LT$tokio..runtime..task..join..JoinHandle$LT$T$GT$$u20$as$u20$core..future..future..Future$GT$*
   .text._ZN9hashbrown*
+  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$10close_link*
+  .text._ZN9pawl_node10event_loop18EventLoop$LT$C$GT$13convert_event*
   .text._ZN9pawl_node10event_loop7Signals*
   .text._ZN9pawl_node11descriptors*
   .text._ZN9pawl_node12signer_files11open_signer*
   .text._ZN9pawl_node12signer_files13read_password*
   .text._ZN9pawl_node12signer_files15unlock_keystore*
   .text._ZN9pawl_node15genesis_summary*
-  .text._ZN9pawl_node6config*
+  .text._ZN9pawl_node6config10NodeConfig10parse_toml*
+  .text._ZN9pawl_node6config10NodeConfig14apply_settings*
+  .text._ZN9pawl_node6config10NodeConfig4load*
+  .text._ZN9pawl_node6config12SignerConfig*
+  .text._ZN9pawl_node6config12resolve_path*
+  .text._ZN9pawl_node6config15resolve_setting*
   .text._ZN9pawl_node7startup*
   .text._ZN9pawl_node8keystore*
   .text._ZN9pawl_node8recovery9successor*
@@ -2228,12 +2388,18 @@ SECTIONS {
   .text._ZN9pawl_node9json_file21read_any_genesis_file17h*
 )
 *.pawl_peers.*(
-  .text._ZN10pawl_peers*
+  .text._R*
+  .text._ZN10pawl_peers12reservations*
+  .text._ZN10pawl_peers13record_gossip*
+  .text._ZN10pawl_peers5quota*
+  .text._ZN10pawl_peers7backoff13FullAddresses7is_full*
+  .text._ZN10pawl_peers8eviction*
+  .text._ZN10pawl_peers9directory*
+  .text._ZN10pawl_peers9discovery*
+  .text._ZN10pawl_peers9handshake*
   .text._ZN16pawl_certificate*
-  .text._ZN4core3ops*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$*
   .text._ZN58_$LT$$u5b$T$u5d$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
-  .text._ZN5alloc11collections5btree3map*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
   .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
   .text._ZN5alloc11collections5btree6search*
@@ -2244,44 +2410,49 @@ SECTIONS {
 *.pawl_rpc.*(
   .text._R*
   .text._ZN10serde_core*
+  .text._ZN40_$LT$dyn$u20$pawl_store..StoreReader$GT$*
+  .text._ZN4core3ptr1003drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_api..account..TransactionInfo$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..TransactionInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetTransaction$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..TransactionInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..lookups..get_transaction$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
+  .text._ZN4core3ptr1005drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..SendTransactions$C$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..SendTransactions$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$alloc..vec..Vec$LT$pawl_api..account..SendOutcome$GT$$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..SendTransactions$C$pawl_rpc..methods..send_transactions..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..send_transactions$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr100drop_in_place$LT$std..sync..poison..mutex..Mutex$LT$pawl_rpc..transport..budget..BudgetState$GT$$GT$*
   .text._ZN4core3ptr107drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$GT$*
   .text._ZN4core3ptr110drop_in_place$LT$tokio..runtime..builder..Builder..thread_name$LT$$RF$str$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1168drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetDag$C$pawl_api..block..DagView$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetDag$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..block..DagView$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetDag$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetDag$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..block..DagView$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetDag$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetDag$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetDag$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1222drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetAccount$C$pawl_api..account..AccountInfo$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_lookup$LT$pawl_api..methods..GetAccount$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..AccountInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetAccount$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..methods..RegistryBuilder..add_lookup$LT$pawl_api..methods..GetAccount$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..AccountInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetAccount$C$pawl_rpc..methods..RegistryBuilder..add_lookup$LT$pawl_api..methods..GetAccount$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_lookup$LT$pawl_api..methods..GetAccount$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr1256drop_in_place$LT$pawl_rpc..transport..caller..Caller..encode_answer$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..account..TransactionInfo$GT$$GT$$C$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_api..account..TransactionInfo$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..TransactionInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetTransaction$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..TransactionInfo$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..lookups..get_transaction$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr125drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$usize$C$pawl_rpc..transport..scheduler..ClientId$RP$$GT$$GT$*
   .text._ZN4core3ptr129drop_in_place$LT$pawl_rpc..submission..merge_calls$LT$pawl_rpc..transport..scheduler..Permit$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr130drop_in_place$LT$tokio..sync..mpsc..chan..Chan$LT$pawl_rpc..submission..Submission$C$tokio..sync..mpsc..bounded..Semaphore$GT$$GT$*
   .text._ZN4core3ptr1336drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$C$$LP$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$C$pawl_rpc..engine_handle..run_read$LT$$LP$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$C$pawl_rpc..engine_handle..EngineHandle..run_charged_read$LT$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..inspect_engine$LT$pawl_engine..engine..Engine$C$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..run_lookup$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr146drop_in_place$LT$tokio..sync..mpsc..bounded..Receiver$LT$$LP$pawl_rpc..submission..Submission$C$pawl_rpc..transport..scheduler..Permit$RP$$GT$$GT$*
+  .text._ZN4core3ptr149drop_in_place$LT$futures_util..future..try_future..into_future..IntoFuture$LT$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$*
   .text._ZN4core3ptr149drop_in_place$LT$tokio..sync..mpsc..bounded..Receiver$LT$tokio..sync..oneshot..Sender$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr192drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$pawl_api..account..TransactionInfo$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr201drop_in_place$LT$tokio..runtime..task..core..Cell$LT$pawl_rpc..view_source..create_views..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr206drop_in_place$LT$tokio..sync..oneshot..Sender$LT$$LP$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$GT$$GT$*
   .text._ZN4core3ptr208drop_in_place$LT$tokio..sync..oneshot..Receiver$LT$$LP$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..transport..scheduler..Permit$RP$$GT$$GT$*
+  .text._ZN4core3ptr220drop_in_place$LT$pawl_rpc..transport..caller..Caller..serialize_message$LT$pawl_rpc..transport..message..Response$LT$core..option..Option$LT$pawl_api..account..TransactionInfo$GT$$GT$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr245drop_in_place$LT$tokio..runtime..task..core..Cell$LT$pawl_rpc..submission..merge_calls$LT$pawl_rpc..transport..scheduler..Permit$GT$..$u7b$$u7b$closure$u7d$$u7d$$C$alloc..sync..Arc$LT$tokio..runtime..scheduler..current_thread..Handle$GT$$GT$$GT$*
   .text._ZN4core3ptr279drop_in_place$LT$tokio..sync..mpsc..chan..Chan$LT$alloc..boxed..Box$LT$dyn$u20$core..ops..function..FnOnce$LT$$LP$$RF$mut$u20$pawl_rpc..read_queue..ReadContext$C$$RP$$GT$$u2b$Output$u20$$u3d$$u20$$LP$$RP$$u2b$core..marker..Send$GT$$C$tokio..sync..mpsc..bounded..Semaphore$GT$$GT$*
   .text._ZN4core3ptr338drop_in_place$LT$pawl_rpc..engine_handle..send_request$LT$tokio..sync..oneshot..Sender$LT$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$GT$$C$alloc..sync..Arc$LT$pawl_rpc..view..NodeView$GT$$C$pawl_rpc..view_source..ViewSource..get_new_view..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr390drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr422drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..inspect_engine$LT$pawl_engine..engine..Engine$C$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..run_lookup$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr467drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..lookups..get_transaction$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr491drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetBalances$C$pawl_api..account..BalancePage$C$pawl_rpc..balances..get_balances..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetBalances$C$pawl_rpc..balances..get_balances..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..register_builtin_methods..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr48drop_in_place$LT$pawl_rpc..feed..SharedFeeds$GT$*
   .text._ZN4core3ptr52drop_in_place$LT$pawl_rpc..submission..Submitter$GT$*
-  .text._ZN4core3ptr536drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetTransaction$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..lookups..get_transaction$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$LT$i32$GT$$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$tokio..runtime..builder..Builder$GT$*
   .text._ZN4core3ptr541drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..run_query$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_rpc..view_source..ViewSource$GT$*
+  .text._ZN4core3ptr55drop_in_place$LT$pawl_rpc..feed..watchers..Watchers$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_rpc..engine_handle..EngineClient$GT$*
   .text._ZN4core3ptr603drop_in_place$LT$pawl_rpc..transport..caller..Caller..run_job$LT$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr605drop_in_place$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_rpc..engine_handle..EngineChannels$GT$*
-  .text._ZN4core3ptr61drop_in_place$LT$pawl_rpc..transport..scheduler..FlowNode$GT$*
   .text._ZN4core3ptr62drop_in_place$LT$pawl_rpc..transport..access..AccessPolicy$GT$*
   .text._ZN4core3ptr646drop_in_place$LT$pawl_rpc..engine_handle..EngineHandle..run_charged_read$LT$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..inspect_engine$LT$pawl_engine..engine..Engine$C$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..run_lookup$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr657drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetDag$C$pawl_api..block..DagView$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetDag$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetDag$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetDag$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_read$LT$pawl_api..methods..GetDag$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
-  .text._ZN4core3ptr689drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetAccount$C$pawl_api..account..AccountInfo$C$pawl_rpc..methods..RegistryBuilder..add_lookup$LT$pawl_api..methods..GetAccount$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetAccount$C$pawl_rpc..methods..RegistryBuilder..add_lookup$LT$pawl_api..methods..GetAccount$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..RegistryBuilder..add_lookup$LT$pawl_api..methods..GetAccount$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr65drop_in_place$LT$pawl_rpc..transport..share_table..ShareTable$GT$*
   .text._ZN4core3ptr727drop_in_place$LT$tokio..runtime..task..core..Stage$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$GT$*
-  .text._ZN4core3ptr75drop_in_place$LT$pawl_rpc..transport..connection_table..ConnectionTable$GT$*
   .text._ZN4core3ptr781drop_in_place$LT$tokio..runtime..task..core..Cell$LT$tokio..runtime..blocking..task..BlockingTask$LT$pawl_rpc..transport..caller..Caller..spawn_job$LT$core..result..Result$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..QueryError$GT$$C$pawl_rpc..engine_handle..EngineHandle..read_any_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..engine_handle..EngineHandle..read_view$LT$pawl_api..account..TransactionInfo$C$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$tokio..runtime..blocking..schedule..BlockingSchedule$GT$$GT$*
-  .text._ZN4core3ptr84drop_in_place$LT$pawl_rpc..lookups..get_transaction..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core3ptr85drop_in_place$LT$pawl_rpc..view_source..create_views..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr945drop_in_place$LT$pawl_rpc..transport..registry..Registry..add_method$LT$pawl_api..methods..GetBalances$C$pawl_api..account..BalancePage$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..balances..get_balances..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..BalancePage$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_encoded_method$LT$pawl_api..methods..GetBalances$C$futures_util..future..try_future..MapOk$LT$pawl_rpc..balances..get_balances..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..transport..json_text..Answer$LT$pawl_api..account..BalancePage$GT$..Value$GT$$C$pawl_rpc..methods..RegistryBuilder..add_method$LT$pawl_api..methods..GetBalances$C$pawl_rpc..balances..get_balances..$u7b$$u7b$closure$u7d$$u7d$$C$pawl_rpc..methods..register_builtin_methods..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$*
+  .text._ZN4core3ptr97drop_in_place$LT$std..sync..once_lock..OnceLock$LT$pawl_rpc..transport..share_table..Slot$GT$$GT$*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$*
   .text._ZN5tokio7runtime4task3raw15try_read_output17h*
   .text._ZN5tokio7runtime4task3raw21drop_join_handle_slow17h*
@@ -2289,6 +2460,7 @@ SECTIONS {
   .text._ZN5tokio7runtime4task3raw8shutdown17h*
   .text._ZN5tokio7runtime4task4core17Core$LT$T$C$S$GT$9set_stage17h*
   .text._ZN5tokio7runtime7builder*
+  .text._ZN80_$LT$pawl_rpc..transport..share_table..Slot$u20$as$u20$core..ops..drop..Drop$GT$*
   .text._ZN83_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN8pawl_api5error*
   .text._ZN8pawl_rpc13engine_handle*
@@ -2299,14 +2471,13 @@ SECTIONS {
   .text._ZN8pawl_rpc17recovered_history18load_recovery_info*
   .text._ZN8pawl_rpc7history*
   .text._ZN8pawl_rpc7lookups22load_transaction_state*
-  .text._ZN8pawl_rpc9transport16connection_table*
+  .text._ZN8pawl_rpc7methods*
   .text._ZN8pawl_rpc9transport8listener*
-  .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
-  .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$3end*
-  .text._ZN95_$LT$pawl_rpc..transport..connection_table..ConnectionSlot$u20$as$u20$core..ops..drop..Drop$GT$*
   .text._ZN95_$LT$serde..private..ser..FlatMapSerializer$LT$M$GT$$u20$as$u20$serde_core..ser..Serializer$GT$*
+  .text.unlikely._ZN3std*
 )
 *.pawl_signer.*(
+  .text._ZN11pawl_signer4vote14VerifiedQuorum*
   .text._ZN11pawl_signer6record*
   .text._ZN155_$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_certificate..announcement..Announcement$GT$$GT$$u20$as$u20$pawl_certificate..version..AddedField$GT$*
   .text._ZN16pawl_certificate*
@@ -2327,13 +2498,14 @@ SECTIONS {
 *.pawl_testnet.*(
   .text._RNvMNt*4core4timeNtB2_8Duration13from_secs_f64*
   .text._RNvMs5_NtNt*3std2io5errorNtB5_5Error4kind*
-  .text._ZN100_$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$*
+  .text._ZN100_$LT$$RF$mut$u20$serde_json..ser..Serializer$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..Serializer$GT$11collect_str*
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
-  .text._ZN105_$LT$serde..private..ser..FlatMapSerializeStruct$LT$M$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
+  .text._ZN105_$LT$serde..private..ser..FlatMapSerializeStruct$LT$M$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_str*
   .text._ZN106_$LT$serde..private..de..content..ContentDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_string*
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
+  .text._ZN10serde_core2de5impls60_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$u8$GT$*
   .text._ZN10serde_core2de5impls61_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$f64$GT$*
   .text._ZN10serde_core2de5impls61_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$u32$GT$*
   .text._ZN10serde_core2de5impls61_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$u64$GT$*
@@ -2357,12 +2529,14 @@ SECTIONS {
   .text._ZN12pawl_testnet8scenario5fault1_95_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Target$GT$11deserialize17h*
   .text._ZN12pawl_testnet8scenario5fault1_96_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Restart$GT$*
   .text._ZN14pawl_adversary5miner6config1_106_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_adversary..miner..config..PrivateForkConfig$GT$11deserialize17h*
+  .text._ZN14pawl_adversary5miner6config1_97_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_adversary..miner..config..Strategy$GT$11deserialize17h*
   .text._ZN14pawl_adversary6signer*
   .text._ZN16pawl_certificate5bytes*
   .text._ZN16pawl_certificate6header*
   .text._ZN200_$LT$pawl_testnet..scenario..fault.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Fault$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN201_$LT$pawl_testnet..scenario..fault.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Action$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN201_$LT$pawl_testnet..scenario..fault.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Target$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
+  .text._ZN201_$LT$pawl_testnet..scenario..schema.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..schema..Peak$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN202_$LT$pawl_testnet..scenario..fault.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..fault..Restart$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN202_$LT$pawl_testnet..scenario..schema.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..schema..Chain$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN202_$LT$pawl_testnet..scenario..schema.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..schema..Group$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
@@ -2376,7 +2550,7 @@ SECTIONS {
   .text._ZN209_$LT$pawl_adversary..miner..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_adversary..miner..config..ReleaseTrigger$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
   .text._ZN212_$LT$pawl_adversary..miner..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_adversary..miner..config..PrivateForkConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str*
   .text._ZN213_$LT$pawl_testnet..scenario..work_chain.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$pawl_testnet..scenario..work_chain..NodeDisk$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
-  .text._ZN4core3ops*
+  .text._ZN4core3ops8function6FnOnce*
   .text._ZN4core3ptr100drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$u64$C$u64$GT$$GT$$GT$*
   .text._ZN4core3ptr101drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$u64$C$pawl_chain..dag..record..Record$GT$$GT$*
   .text._ZN4core3ptr103drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_certificate..bytes..PublicKey$GT$$GT$*
@@ -2384,6 +2558,7 @@ SECTIONS {
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$pawl_certificate..bytes..Hash$GT$$GT$*
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$pawl_certificate..bytes..Hash$GT$$GT$*
   .text._ZN4core3ptr104drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$pawl_peers..interface..ConnectionId$GT$$GT$*
+  .text._ZN4core3ptr104drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_testnet..node..participant..TimedChange$GT$$GT$*
   .text._ZN4core3ptr105drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..Hash$C$bool$GT$$GT$*
   .text._ZN4core3ptr107drop_in_place$LT$core..cell..once..OnceCell$LT$pawl_chain..mempool..recipient_index..RecipientIndex$GT$$GT$*
   .text._ZN4core3ptr109drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$u64$GT$$GT$*
@@ -2391,8 +2566,9 @@ SECTIONS {
   .text._ZN4core3ptr109drop_in_place$LT$pawl_gadget..certificate_sync..CertificateSync$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core3ptr110drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$u32$GT$$GT$*
   .text._ZN4core3ptr110drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$u64$GT$$GT$*
+  .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$u64$C$pawl_certificate..bytes..Hash$RP$$GT$$GT$*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_testnet..node..participant..TimedChange$GT$$GT$*
-  .text._ZN4core3ptr112drop_in_place$LT$pawl_chain..transaction_map..TransactionMap$LT$pawl_chain..dag..recent_bodies..Location$GT$$GT$*
+  .text._ZN4core3ptr114drop_in_place$LT$alloc..vec..Vec$LT$alloc..sync..Arc$LT$$u5b$pawl_chain..transaction..Transaction$u5d$$GT$$GT$$GT$*
   .text._ZN4core3ptr114drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$pawl_testnet..scenario..transactions..FaultTransaction$GT$$GT$*
   .text._ZN4core3ptr120drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$pawl_agreement..instance..restore..Restoration$GT$$GT$$GT$*
   .text._ZN4core3ptr121drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_dag_sync..block_sync..verifications..BodyVerdict$GT$$GT$*
@@ -2400,45 +2576,60 @@ SECTIONS {
   .text._ZN4core3ptr124drop_in_place$LT$pawl_peers..peers..Peers$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$*
   .text._ZN4core3ptr126drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$core..time..Duration$GT$$GT$*
   .text._ZN4core3ptr126drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$pawl_certificate..bytes..Hash$C$u64$GT$$GT$$GT$*
+  .text._ZN4core3ptr127drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$core..time..Duration$GT$$GT$*
   .text._ZN4core3ptr128drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..cache..Generations$LT$u64$C$pawl_chain..dag..record..Record$GT$$GT$$GT$*
   .text._ZN4core3ptr129drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$pawl_testnet..scenario..fault..Fault$GT$$GT$*
   .text._ZN4core3ptr129drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..sync..Arc$LT$pawl_agreement..message..VoterMessage$GT$$GT$$GT$*
+  .text._ZN4core3ptr129drop_in_place$LT$pawl_chain..short_id_map..ShortIdMap$LT$core..option..Option$LT$pawl_chain..transaction..Transaction$GT$$GT$$GT$*
   .text._ZN4core3ptr130drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$pawl_testnet..scenario..schema..Group$GT$$GT$*
   .text._ZN4core3ptr130drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$core..option..Option$LT$alloc..sync..Arc$LT$u64$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr130drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$alloc..sync..Arc$LT$pawl_certificate..committee..Committee$GT$$GT$$GT$*
   .text._ZN4core3ptr133drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$pawl_finality..stake..Stake$GT$$GT$*
   .text._ZN4core3ptr134drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$pawl_peers..directory..Entry$GT$$GT$*
   .text._ZN4core3ptr137drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$LP$$LP$u64$C$u32$RP$$C$pawl_adversary..signer..config..Behavior$RP$$GT$$GT$*
   .text._ZN4core3ptr137drop_in_place$LT$std..collections..hash..map..HashMap$LT$pawl_certificate..bytes..Hash$C$pawl_adversary..miner..context..OwnBlock$GT$$GT$*
+  .text._ZN4core3ptr140drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$$LP$core..time..Duration$C$pawl_certificate..bytes..PublicKey$RP$$C$u32$GT$$GT$*
   .text._ZN4core3ptr140drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_gadget..interface..Output$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$*
   .text._ZN4core3ptr144drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$pawl_agreement..startup..AnswerSummary$GT$$GT$*
   .text._ZN4core3ptr144drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$pawl_gadget..fetch_table..PeerHistory$GT$$GT$*
   .text._ZN4core3ptr145drop_in_place$LT$alloc..vec..into_iter..IntoIter$LT$$LP$serde_core..private..content..Content$C$serde_core..private..content..Content$RP$$GT$$GT$*
+  .text._ZN4core3ptr146drop_in_place$LT$core..option..Option$LT$core..result..Result$LT$pawl_dag_sync..state_work..WorkResult$C$pawl_store..error..StoreError$GT$$GT$$GT$*
+  .text._ZN4core3ptr147drop_in_place$LT$pawl_gadget..fetch_table..FetchTable$LT$pawl_dag_sync..block_sync..download..Download$C$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core3ptr150drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$pawl_dag_sync..transaction_relay..LinkQueue$GT$$GT$*
   .text._ZN4core3ptr152drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_chain..mempool..pending_set..Effect$C$pawl_chain..mempool..sender_queue..Entry$GT$$GT$*
   .text._ZN4core3ptr152drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$core..option..Option$LT$alloc..sync..Arc$LT$$u5b$u32$u3b$$u20$64$u5d$$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr152drop_in_place$LT$alloc..vec..Vec$LT$core..result..Result$LT$pawl_chain..ledger..loaded_accounts..LoadedShard$C$pawl_store..error..StoreError$GT$$GT$$GT$*
   .text._ZN4core3ptr154drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$$LP$u64$C$pawl_adversary..signer..slow_proposer..Broadcast$RP$$C$core..time..Duration$GT$$GT$*
+  .text._ZN4core3ptr154drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_peers..interface..ConnectionId$C$pawl_dag_sync..block_sync..offers..OfferHistory$GT$$GT$*
   .text._ZN4core3ptr156drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..Hash$C$core..option..Option$LT$alloc..sync..Arc$LT$u64$GT$$GT$$GT$$GT$*
+  .text._ZN4core3ptr157drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$$LP$core..time..Duration$C$core..time..Duration$RP$$GT$$GT$*
   .text._ZN4core3ptr158drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u64$C$core..option..Option$LT$alloc..sync..Arc$LT$pawl_chain..dag..record..Record$GT$$GT$$GT$$GT$*
-  .text._ZN4core3ptr168drop_in_place$LT$core..option..Option$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_chain..ledger..ExecutionSummary$C$pawl_chain..ledger..candidate..Candidate$RP$$GT$$GT$*
+  .text._ZN4core3ptr174drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$$LP$pawl_peers..interface..ConnectionId$C$u32$RP$$C$$LP$pawl_dag_sync..fetch..AnsweredRequest$C$usize$RP$$GT$$GT$*
+  .text._ZN4core3ptr175drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$$LP$u64$C$pawl_certificate..bytes..Hash$RP$$C$$LP$pawl_certificate..bytes..Hash$C$core..time..Duration$RP$$GT$$GT$*
   .text._ZN4core3ptr180drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_peers..interface..LinkOutput$LT$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$GT$$GT$$GT$*
   .text._ZN4core3ptr203drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$pawl_certificate..bytes..PublicKey$C$$LP$core..time..Duration$C$alloc..vec..Vec$LT$pawl_certificate..stake..DoubleSignEvidence$GT$$RP$$GT$$GT$*
+  .text._ZN4core3ptr216drop_in_place$LT$core..option..Option$LT$$LP$pawl_certificate..bytes..Hash$C$pawl_chain..ledger..ExecutionSummary$C$pawl_chain..ledger..candidate..Candidate$C$core..option..Option$LT$pawl_store..Batch$GT$$RP$$GT$$GT$*
   .text._ZN4core3ptr224drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$$LP$pawl_gadget..persistence..SyncTicket$C$u64$C$alloc..vec..Vec$LT$core..result..Result$LT$$LP$$RP$$C$pawl_chain..transaction..TransactionError$GT$$GT$$RP$$GT$$GT$*
   .text._ZN4core3ptr232drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$core..time..Duration$C$alloc..vec..Vec$LT$$LP$pawl_peers..interface..ConnectionId$C$pawl_gadget..message..Message$LT$pawl_dag_sync..message..DagMessage$GT$$RP$$GT$$GT$$GT$*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..value..Value$GT$*
   .text._ZN4core3ptr46drop_in_place$LT$pawl_peers..quota..Quotas$GT$*
-  .text._ZN4core3ptr47drop_in_place$LT$pawl_chain..ledger..Ledger$GT$*
   .text._ZN4core3ptr47drop_in_place$LT$pawl_peers..dialer..Dialer$GT$*
   .text._ZN4core3ptr48drop_in_place$LT$pawl_dag_sync..inbox..Inbox$GT$*
+  .text._ZN4core3ptr48drop_in_place$LT$pawl_dag_sync..links..Links$GT$*
   .text._ZN4core3ptr48drop_in_place$LT$pawl_engine..engine..Engine$GT$*
   .text._ZN4core3ptr49drop_in_place$LT$pawl_chain..mempool..Mempool$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_agreement..outbox..Outbox$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_peers..refusals..Refusals$GT$*
   .text._ZN4core3ptr51drop_in_place$LT$pawl_signer..key..BlsSecretKey$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$pawl_dag_sync..fetch..FetchQueue$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_peers..manager..LinkManager$GT$*
+  .text._ZN4core3ptr53drop_in_place$LT$pawl_peers..message..LinkMessage$GT$*
   .text._ZN4core3ptr53drop_in_place$LT$pawl_signer..record..GuardRecord$GT$*
+  .text._ZN4core3ptr54drop_in_place$LT$pawl_agreement..requests..Purpose$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_agreement..vote_log..VoteLog$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_finality..election..Election$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_gadget..finalizer..Finalizer$GT$*
+  .text._ZN4core3ptr54drop_in_place$LT$pawl_gadget..lease_proofs..Outbox$GT$*
   .text._ZN4core3ptr54drop_in_place$LT$pawl_peers..handshake..Handshakes$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_agreement..hints..HintLimiter$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_agreement..instance..Instance$GT$*
@@ -2446,51 +2637,57 @@ SECTIONS {
   .text._ZN4core3ptr55drop_in_place$LT$pawl_dag_sync..message..DagMessage$GT$*
   .text._ZN4core3ptr55drop_in_place$LT$pawl_testnet..node..shaper..Shaper$GT$*
   .text._ZN4core3ptr57drop_in_place$LT$pawl_agreement..members..MemberTable$GT$*
-  .text._ZN4core3ptr57drop_in_place$LT$pawl_dag_sync..block_sync..BlockSync$GT$*
+  .text._ZN4core3ptr57drop_in_place$LT$pawl_dag_sync..state_cell..StateCell$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_adversary..miner..MaliciousMiner$GT$*
+  .text._ZN4core3ptr58drop_in_place$LT$pawl_agreement..message..VoterMessage$GT$*
+  .text._ZN4core3ptr58drop_in_place$LT$pawl_dag_sync..fetch..link..OwedItems$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_testnet..scenario..fault..Action$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_testnet..scenario..fault..Target$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$pawl_testnet..scenario..schema..Sites$GT$*
   .text._ZN4core3ptr58drop_in_place$LT$serde_core..private..content..Content$GT$*
   .text._ZN4core3ptr59drop_in_place$LT$pawl_agreement..future..FutureMessages$GT$*
   .text._ZN4core3ptr59drop_in_place$LT$pawl_agreement..requests..RequestTable$GT$*
+  .text._ZN4core3ptr59drop_in_place$LT$pawl_gadget..lease_proofs..LeaseProofs$GT$*
   .text._ZN4core3ptr59drop_in_place$LT$pawl_testnet..node..observer..Observer$GT$*
+  .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..miner..config..Strategy$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..miner..eclipse..Eclipse$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_adversary..signer..MaliciousSigner$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_chain..ledger..latest..LatestState$GT$*
   .text._ZN4core3ptr60drop_in_place$LT$pawl_peers..record_gossip..RecordGossip$GT$*
+  .text._ZN4core3ptr61drop_in_place$LT$pawl_dag_sync..flow_control..FlowControl$GT$*
+  .text._ZN4core3ptr61drop_in_place$LT$pawl_gadget..history..archives..Archives$GT$*
   .text._ZN4core3ptr61drop_in_place$LT$pawl_testnet..scenario..schema..Scenario$GT$*
   .text._ZN4core3ptr62drop_in_place$LT$pawl_gadget..state_root..StateRootTracker$GT$*
   .text._ZN4core3ptr62drop_in_place$LT$pawl_testnet..node..wrapper..ScenarioNode$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_chain..dag..side_weights..SideWeights$GT$*
   .text._ZN4core3ptr63drop_in_place$LT$pawl_finality..inclusion..InclusionMonitor$GT$*
-  .text._ZN4core3ptr63drop_in_place$LT$pawl_gadget..voting_members..VotingMembers$GT$*
-  .text._ZN4core3ptr64drop_in_place$LT$pawl_dag_sync..block_sync..wakeups..Wakeups$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_agreement..instance..claims..ClaimQueue$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_agreement..instance..proposer..Proposer$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_chain..dag..recent_bodies..RecentBodies$GT$*
+  .text._ZN4core3ptr65drop_in_place$LT$pawl_chain..ledger..checkpoint_job..JobState$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_chain..mempool..pending_set..PendingSet$GT$*
   .text._ZN4core3ptr65drop_in_place$LT$pawl_finality..height_context..HeightContext$GT$*
-  .text._ZN4core3ptr68drop_in_place$LT$pawl_dag_sync..block_sync..prefetch..Prefetcher$GT$*
+  .text._ZN4core3ptr65drop_in_place$LT$pawl_finality..inclusion..evidence..Evidence$GT$*
+  .text._ZN4core3ptr66drop_in_place$LT$pawl_dag_sync..block_sync..offers..OfferTable$GT$*
+  .text._ZN4core3ptr67drop_in_place$LT$pawl_gadget..readiness..heartbeats..Heartbeats$GT$*
+  .text._ZN4core3ptr68drop_in_place$LT$pawl_gadget..lease_proofs..collector..Collector$GT$*
+  .text._ZN4core3ptr68drop_in_place$LT$pawl_gadget..lease_proofs..requester..Requester$GT$*
   .text._ZN4core3ptr69drop_in_place$LT$pawl_chain..ledger..latest..memory_layer..Record$GT$*
   .text._ZN4core3ptr70drop_in_place$LT$pawl_agreement..attestation..AttestationCollector$GT$*
-  .text._ZN4core3ptr70drop_in_place$LT$pawl_dag_sync..block_sync..downloader..Downloader$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_agreement..instance..collector..VoteCollector$GT$*
+  .text._ZN4core3ptr71drop_in_place$LT$pawl_chain..mempool..overflow_table..OverflowTable$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_finality..certificate_chain..CertificateChain$GT$*
   .text._ZN4core3ptr71drop_in_place$LT$pawl_gadget..certificate_sync..import..ImportQueue$GT$*
   .text._ZN4core3ptr72drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$u16$GT$$GT$*
   .text._ZN4core3ptr73drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$u64$C$u64$GT$$GT$*
   .text._ZN4core3ptr74drop_in_place$LT$pawl_chain..ledger..latest..memory_layer..MemoryLayer$GT$*
-  .text._ZN4core3ptr74drop_in_place$LT$pawl_dag_sync..block_sync..prefetch..PrefetchedBodies$GT$*
-  .text._ZN4core3ptr74drop_in_place$LT$pawl_dag_sync..block_sync..shared_table..SharedTables$GT$*
-  .text._ZN4core3ptr75drop_in_place$LT$$u5b$pawl_testnet..node..participant..TimedChange$u5d$$GT$*
+  .text._ZN4core3ptr76drop_in_place$LT$alloc..vec..Vec$LT$pawl_peers..lease..ReceivedProof$GT$$GT$*
   .text._ZN4core3ptr76drop_in_place$LT$pawl_chain..ledger..latest..stake_overlay..StakeOverlay$GT$*
   .text._ZN4core3ptr76drop_in_place$LT$pawl_dag_sync..block_sync..verifications..Verifications$GT$*
   .text._ZN4core3ptr77drop_in_place$LT$pawl_dag_sync..transaction_pipeline..TransactionPipeline$GT$*
   .text._ZN4core3ptr78drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$u16$C$u64$GT$$GT$*
   .text._ZN4core3ptr78drop_in_place$LT$core..option..Option$LT$pawl_gadget..signing..Signing$GT$$GT$*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$pawl_chain..transaction..Transaction$GT$$GT$*
-  .text._ZN4core3ptr80drop_in_place$LT$pawl_chain..transaction_map..TransactionMap$LT$$LP$$RP$$GT$$GT$*
   .text._ZN4core3ptr85drop_in_place$LT$core..option..Option$LT$pawl_gadget..state_root..Computation$GT$$GT$*
   .text._ZN4core3ptr91drop_in_place$LT$core..option..Option$LT$pawl_finality..certificate_chain..Conflict$GT$$GT$*
   .text._ZN4core3ptr92drop_in_place$LT$pawl_gadget..history..History$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
@@ -2498,7 +2695,6 @@ SECTIONS {
   .text._ZN4core3ptr93drop_in_place$LT$pawl_gadget..interface..Output$LT$pawl_dag_sync..message..DagMessage$GT$$GT$*
   .text._ZN4core3ptr95drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..ledger..account_cache..AccountCache$GT$$GT$*
   .text._ZN4core3ptr98drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$pawl_adversary..report..Report$GT$$GT$*
-  .text._ZN4core3ptr98drop_in_place$LT$core..cell..RefCell$LT$pawl_chain..dag..checkpoint_limit..DistinctCounter$GT$$GT$*
   .text._ZN4core3ptr99drop_in_place$LT$pawl_chain..dag..cache..CachedTable$LT$pawl_certificate..bytes..Hash$C$u64$GT$$GT$*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left*
   .text._ZN52_$LT$$RF$T$u20$as$u20$borsh..ser..BorshSerialize$GT$*
@@ -2508,7 +2704,6 @@ SECTIONS {
   .text._ZN5alloc11collections5btree4node173Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$NodeType$GT$$C$alloc..collections..btree..node..marker..KV$GT$*
   .text._ZN5borsh*
   .text._ZN5serde*
-  .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN78_$LT$pawl_adversary..miner..config..Strategy$u20$as$u20$core..clone..Clone$GT$*
   .text._ZN78_$LT$pawl_peers..message..PeerStatus$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN80_$LT$serde_json..de..MapAccess$LT$R$GT$$u20$as$u20$serde_core..de..MapAccess$GT$*
@@ -2516,14 +2711,9 @@ SECTIONS {
   .text._ZN84_$LT$pawl_gadget..message..CertificatePage$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN86_$LT$core..marker..PhantomData$LT$T$GT$$u20$as$u20$serde_core..de..DeserializeSeed$GT$11deserialize17h*
   .text._ZN87_$LT$serde..private..de..content..ContentVisitor$u20$as$u20$serde_core..de..Visitor$GT$*
-  .text._ZN89_$LT$pawl_adversary..miner..MaliciousMiner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
-  .text._ZN91_$LT$pawl_adversary..signer..MaliciousSigner$u20$as$u20$pawl_engine..protocol..Protocol$GT$*
   .text._ZN91_$LT$pawl_certificate..committee..CommitteeRecord$u20$as$u20$borsh..ser..BorshSerialize$GT$*
   .text._ZN93_$LT$core..ops..index_range..IndexRange$u20$as$u20$core..iter..traits..iterator..Iterator$GT$*
-  .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
-  .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_str*
-  .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_string*
-  .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
+  .text._ZN98_$LT$$RF$mut$u20$serde_json..de..Deserializer$LT$R$GT$$u20$as$u20$serde_core..de..Deserializer$GT$*
   .text._ZN9hashbrown*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
@@ -2680,7 +2870,6 @@ SECTIONS {
   .text._ZN98_$LT$rustls..time_provider..DefaultTimeProvider$u20$as$u20$rustls..time_provider..TimeProvider$GT$*
   .text._ZN9hashbrown*
   .text.unlikely._ZN100_$LT$rustls..crypto..ring..sign..Ed25519SigningKey$u20$as$u20$rustls..crypto..signer..SigningKey$GT$*
-  .text.unlikely._ZN5alloc*
   .text.unlikely._ZN6rustls*
 )
 *.serde.*(
@@ -2708,7 +2897,6 @@ SECTIONS {
   .text._RNvMs16_Nt*3std4pathNtB6_4Path12__starts_with*
   .text._RNvMs16_Nt*3std4pathNtB6_4Path13__strip_prefix*
   .text._RNvMs16_Nt*3std4pathNtB6_4Path15__with_extension*
-  .text._RNvMs16_Nt*3std4pathNtB6_4Path5__join*
   .text._RNvMs16_Nt*3std4pathNtB6_4Path6is_dir*
   .text._RNvMs2_Nt*3std2fsNtB5_4File7set_len*
   .text._RNvMs2_Nt*3std2fsNtB5_4File8sync_all*
@@ -2719,7 +2907,6 @@ SECTIONS {
   .text._RNvMs8_Nt*3std4pathNtB5_10Components25parse_next_component_back*
   .text._RNvMs8_Nt*3std4pathNtB5_10Components7as_path*
   .text._RNvMsF_Nt*3std2fsNtB5_10DirBuilder7__create*
-  .text._RNvMsl_Nt*3std2fsNtB5_11OpenOptions5__open*
   .text._RNvMsn_Nt*5alloc4syncINtB5_3ArcNtNtNtNt*3std3sys2fs4unix12InnerReadDirE9drop_slowBO_*
   .text._RNvMsr_Nt*3std4pathNtB5_7PathBuf14__set_extension*
   .text._RNvMsr_Nt*3std4pathNtB5_7PathBuf3pop*
@@ -2756,9 +2943,7 @@ SECTIONS {
   .text._RNvYNCNvNtNtNtNt*3std3sys6thread4unix7cgroups8quota_v10INtNtNt*4core3ops8function6FnOnceTRNtNtBe_4path4PathEE9call_onceBe_*
   .text.unlikely._RINvMNtNt*3std4sync9once_lockINtB3_8OnceLockINtNtB5_14reentrant_lock13ReentrantLockINtNt*4core4cell7RefCellINtNtNtNtB7_2io8buffered10linewriter10LineWriterNtNtB2e_5stdio9StdoutRawEEEE10initializeNCINvB2_11get_or_initNCNvB2V_7cleanup0E0zEB7_*
   .text.unlikely._RNvMNtNtNtNt*3std3sys4sync6rwlock5futexNtB2_6RwLock14read_contended*
-  .text.unlikely._RNvMNtNtNtNt*3std3sys4sync6rwlock5futexNtB2_6RwLock15write_contended*
   .text.unlikely._RNvMNtNtNtNt*3std3sys4sync6rwlock5futexNtB2_6RwLock22wake_writer_or_readers*
-  .text.unlikely._RNvMs0_NtNtNtNt*3std3sys4sync4once5futexNtB5_4Once4call*
   .text.unlikely._RNvNtNt*3std6thread7current12init_current*
 )
 *.std_detect.*(
@@ -2785,6 +2970,7 @@ SECTIONS {
   .text._ZN4core3ptr74drop_in_place$LT$tokio..runtime..blocking..pool..ThreadManagementState$GT$*
   .text._ZN4core3ptr76drop_in_place$LT$tokio..signal..make_future..$u7b$$u7b$closure$u7d$$u7d$$GT$*
   .text._ZN4core4hash*
+  .text._ZN5tokio2io*
   .text._ZN5tokio4util*
   .text._ZN5tokio7runtime4park*
   .text._ZN5tokio7runtime7builder*
@@ -2807,7 +2993,8 @@ SECTIONS {
   .text._ZN4core*
   .text._ZN4toml2de*
   .text._ZN4toml5table*
-  .text._ZN5alloc*
+  .text._ZN5alloc11collections5btree3map*
+  .text._ZN5alloc4sync*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$*
   .text._ZN99_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$*
   .text.unlikely._ZN*
@@ -2841,6 +3028,9 @@ SECTIONS {
   .text._ZN89_$LT$tracing_subscriber..filter..directive..StaticDirective$u20$as$u20$core..cmp..Ord$GT$*
   .text._ZN90_$LT$tracing_subscriber..registry..sharded..Registry$u20$as$u20$core..default..Default$GT$*
   .text.unlikely._ZN5alloc*
+)
+*.url.*(
+  .text.unlikely._ZN*
 )
 *.webpki.*(
   .text._ZN101_$LT$webpki..ring_algs..RingAlgorithm$u20$as$u20$rustls_pki_types..SignatureVerificationAlgorithm$GT$*
