@@ -33,6 +33,10 @@ impl FullAddresses {
         self.0.get(&address).is_some_and(|eviction| now < eviction.evicted_at + RETENTION)
     }
 
+    pub fn has_recent_eviction(&self, now: Duration) -> bool {
+        self.0.keys().any(|address| self.is_full(now, *address))
+    }
+
     pub fn is_dial_delayed(&self, now: Duration, address: SocketAddr) -> bool {
         self.0.get(&address).is_some_and(|it| now < it.evicted_at + it.dial_delay)
     }

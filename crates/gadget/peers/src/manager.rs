@@ -207,6 +207,7 @@ impl LinkManager {
         // A node that is catching up has found its peers, and keeps them.
         self.is_searching = !(has_advanced && chain.is_behind())
             && peers.leases.get_claimed_age(lease_time).is_none_or(|age| age > SEARCH_LEASE_AGE);
+        peers.was_evicted = self.dialer.full_addresses.has_recent_eviction(now);
         let Self { discovery, dialer, directory, config, is_searching, required_addresses, .. } =
             self;
         let (own_key, is_searching) = (config.signer, *is_searching);
@@ -677,7 +678,8 @@ impl LinkManager {
         };
         let Peer { address, is_outbound, signer, .. } = *peer;
         tracing::debug!(connection = connection.0, %address, is_outbound, "link opened");
-        let subscription = create_subscription(now, peer, &self.discovery, self.is_searching);
+        let subscription =
+            create_subscription(now, peer, &self.discovery, self.is_searching, peers.was_evicted);
         if is_outbound {
             self.dialer.record_success(address);
             peers.refusals.remove_address(address);

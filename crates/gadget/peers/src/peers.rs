@@ -43,6 +43,7 @@ pub struct Peers<M> {
     quotas: [Quotas; 2],
     /// Newest first.
     closed_trusted_links: VecDeque<ConnectionId>,
+    pub(crate) was_evicted: bool,
     changes: VecDeque<LinkChange>,
     outputs: VecDeque<LinkOutput<M>>,
 }
@@ -59,6 +60,7 @@ impl<M> Default for Peers<M> {
             refusals: Refusals::default(),
             quotas: Default::default(),
             closed_trusted_links: VecDeque::new(),
+            was_evicted: false,
             changes: VecDeque::new(),
             outputs: VecDeque::new(),
         }
@@ -73,6 +75,12 @@ impl<M: WireMessage> Peers<M> {
 
     pub fn get_leases_mut(&mut self) -> &mut Leases {
         &mut self.leases
+    }
+
+    /// Returns whether a full peer has recently closed a link. This node may then lose every link to a
+    /// member, so the other peers that it has chosen bring it certificates and leases too (rule S2).
+    pub fn was_evicted(&self) -> bool {
+        self.was_evicted
     }
 
     pub fn get(&self, connection: ConnectionId) -> Option<&Peer> {

@@ -26,6 +26,8 @@ pub struct Config {
     pub always_uses_state_jobs: bool,
     /// Replaces the engine's default.
     pub max_inbound_peer_count: Option<usize>,
+    /// Replaces the engine's default.
+    pub max_link_count: Option<usize>,
     pub nodes: Vec<NodeConfig>,
     /// The links that unstaked peers keep to each honest node, also in the healed phase.
     pub sybil_link_count: usize,
@@ -163,6 +165,7 @@ impl Config {
             max_transaction_push_rate: None,
             always_uses_state_jobs: false,
             max_inbound_peer_count: None,
+            max_link_count: None,
             sybil_link_count: 0,
             nodes: vec![NodeConfig::create_signer(100, 2.0 / signer_count as f64); signer_count],
             site_delays: vec![vec![Duration::from_millis(40)]],

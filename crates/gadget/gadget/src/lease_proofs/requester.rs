@@ -104,7 +104,7 @@ pub(super) struct Requester {
     scheduled_at: Option<Duration>,
     /// When the newest batch was sent, on the clock of leases.
     batch_sent_at: Duration,
-    /// Whether a member has answered since the last urgent request. Until then, bootstrap peers are asked
+    /// Whether a member has answered since the last urgent request. Until then, the other sources are asked
     /// too. Each passes the request on after its scheduled batch, at the cost of another round.
     has_member_answer: bool,
     /// Until this time each proof is verified on arrival, so that no forged one ends the search for peers.
@@ -175,7 +175,7 @@ impl Requester {
         let Context { now, lease_time, checkpoints, peers, .. } = context;
         if peers.get_leases_mut().remove_forged_proofs() {
             if *now >= self.eager_until {
-                tracing::warn!("a member or a bootstrap peer has sent an invalid lease proof");
+                tracing::warn!("a peer has sent an invalid lease proof");
             }
             self.eager_until = *now + EAGER_VERIFICATION_DURATION;
         }
@@ -364,7 +364,7 @@ impl Requester {
         if collector.is_none() || age.is_none_or(|age| age > LEASE_DURATION) {
             let sources = || {
                 peers.iter().filter(|(connection, peer)| {
-                    peer.is_trusted
+                    (peer.is_trusted || peers.was_evicted() && peer.own_subscription.relay)
                         && peer.own_subscription.finality
                         && Some(*connection) != sole_source
                 })

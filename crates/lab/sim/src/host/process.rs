@@ -48,6 +48,7 @@ impl<C: SimulatedChain> Simulator<C> {
         config.outbound_peer_count = settings.outbound_peer_count;
         config.max_inbound_peer_count =
             self.config.max_inbound_peer_count.unwrap_or(config.max_inbound_peer_count);
+        config.max_link_count = self.config.max_link_count.unwrap_or(config.max_link_count);
         config.voter = self.config.voter.clone();
         config.retention = settings.retention;
         config.unix_time_origin = C::START_TIME - machine.clock.origin;

@@ -14,8 +14,8 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 /// Runs four honest signers with 40 ms links, a public censor with 70% of the hash power, and one honest
 /// miner whose links have the one-way delay `lag`. Deposits are sent for 300 s of 1,200 s.
-fn run_lagging_miner(lag: Duration) -> Outcome {
-    let mut config = Config::with_equal_signers(4, DELAY);
+fn run_lagging_miner_with_delay(lag: Duration, delay: Duration) -> Outcome {
+    let mut config = Config::with_equal_signers(4, delay);
     config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
     let honest_miner = config.nodes.len();
     config.nodes.push(NodeConfig { block_rate: 0.6, ..NodeConfig::create_observer() });
@@ -27,7 +27,11 @@ fn run_lagging_miner(lag: Duration) -> Outcome {
     simulation.apply_action(Action::SetDepositRate { deposits_per_second: 0.0 });
     simulation.run_for(Duration::from_secs(900));
     // `finish` would remove the lag.
-    let outcome = simulation.create_outcome();
+    simulation.create_outcome()
+}
+
+fn run_lagging_miner(lag: Duration) -> Outcome {
+    let outcome = run_lagging_miner_with_delay(lag, DELAY);
     assert!(outcome.errors.is_empty() && outcome.defense_start.is_some(), "{:?}", outcome.errors);
     outcome
 }
@@ -52,6 +56,18 @@ fn deposits_become_final_if_the_honest_miner_lags_by_5_s() {
 #[test]
 fn deposits_become_final_if_the_honest_miner_lags_by_30_s() {
     let report = run_lagging_miner(Duration::from_secs(30)).report;
+    assert_eq!(report.credited_count, report.deposit_count);
+}
+
+/// An honest block returns 24 s after its parent was mined, when the censor's sibling is already final.
+#[test]
+#[ignore = "a dead block is no evidence (rule I3)"]
+#[should_panic(expected = "no deposit is credited")]
+fn open_defect_deposits_become_final_if_honest_blocks_return_after_the_delay() {
+    let report =
+        run_lagging_miner_with_delay(Duration::from_secs(12), Duration::from_secs(20)).report;
+    assert!(report.deposit_count > 0 && report.checkpoint_height > 100, "the setup has failed");
+    assert!(report.credited_count > 0, "no deposit is credited");
     assert_eq!(report.credited_count, report.deposit_count);
 }
 

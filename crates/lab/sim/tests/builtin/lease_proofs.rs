@@ -81,6 +81,24 @@ fn no_lease_ends_when_collectors_withhold_their_answers_and_the_members_share_th
     }
 }
 
+/// Each member has about 11 links for 90 nodes, which each dial two members.
+#[test]
+fn no_lease_ends_when_the_members_lack_links_for_all_nodes() {
+    const NODE_COUNT: usize = 100;
+    for seed in 0..2 {
+        let mut config = Config::with_equal_signers(10, Duration::from_secs(2));
+        config.nodes.resize(NODE_COUNT, NodeConfig::create_observer());
+        config.nodes.reverse();
+        config.nodes.iter_mut().for_each(|node| node.block_rate = 2.0 / NODE_COUNT as f64);
+        (config.traffic.deposits_per_second, config.parameters.term_length) = (0.0, 3600);
+        (config.seed, config.max_link_count) = (seed, Some(24));
+        config.site_delays = vec![vec![Duration::from_millis(60)]];
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(Duration::from_secs(20));
+        expect_current_for(&mut simulation, &Vec::from_iter(0..NODE_COUNT), 30);
+    }
+}
+
 #[test]
 fn no_lease_ends_when_the_collector_hangs() {
     let mut simulation = start_simulation(2.0);
