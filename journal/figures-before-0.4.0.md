@@ -3,6 +3,23 @@
 `docs/attacks.md`, `testing.md` and `security.md` had grown by one table per round of runs, and named no build, so a reader could not tell a figure of 0.3.0 from a current one.
 They now have one figure per measure, with its build. These are the tables as of 0dde0570. The commit named for each is the one that wrote it down, found with `git log -S`; the measured build precedes it.
 
+## The simulator's figures, repeated on 0dde0570
+
+Release build without LTO, with the commands of `docs/attacks.md`. No run failed a checker.
+
+| Measure | Below | 0dde0570 |
+|---|---|---|
+| Miners that do not control the network: longest wait; p99 in defense | 35; 11.5 s | The same |
+| Balancing miners: longest wait | 61 s | 57 s |
+| The same: p99 in defense | 12.5 s | **15.6 s** (`balance`, 99 seats, `start=200`, seeds 2 to 7) |
+| 150 s blocks: longest wait | 4,139 s | **5,098 s** (`preempt`, 99 seats); 3,537 s under the other four miners |
+| `slow`; `threshold`: p99 | 4.1; 5.3 s | **5.4; 6.4 s** |
+| `backlog-slow-cpu` | 14.0 s | **19.8 s** in seed 0, and 11.5 to 15.0 s in the other five |
+| Pause of three days: heap; catch-up | 1.5 to 1.8 MiB; 230 s | 2.2 to 2.4 MiB; 225 s |
+| Lags of 5 and 15 s, false starts with 8 seeds, the model check's sets of votes | | The same |
+
+The figures in bold are worse. Their causes were not traced: each is the worst of a few seeds, and a change of the protocol changes what a seed does.
+
 ## Scenarios on processes
 
 Builds of 0.3.0 (9246f823, eb78eb1f, 65ad9337).
