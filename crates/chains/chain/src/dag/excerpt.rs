@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use pawl_certificate::{BlockId, Hash, Parameters};
 use pawl_store::{StoreError, StoreResult};
 
-use super::{BlockSummary, Dag};
+use super::{BlockSummary, Dag, recent_bodies::RECENT_BODY_BYTES};
 use crate::{
     Transaction,
     ledger::{load_epoch, require_stored},
 };
 
 /// Upper bounds on an excerpt, which keeps its bodies in memory: about 80 MB, or half a second of work.
+/// The first grows with the cache of bodies, since an ordinary reorg of larger blocks would exceed it.
 const MAX_TRANSACTIONS: usize = 1 << 18;
 const MAX_BLOCKS: usize = 512;
 
@@ -139,12 +140,14 @@ impl DagExcerpt {
         dag: &Dag,
         hashes: impl Iterator<Item = Hash>,
     ) -> StoreResult<bool> {
+        let max_count =
+            MAX_TRANSACTIONS * (dag.bodies.get_cache_limit() / RECENT_BODY_BYTES).max(1);
         for hash in hashes {
             let summary = dag.get_summary(&hash)?;
             self.transaction_count +=
                 summary.as_ref().map_or(0, |it| it.transaction_count as usize);
             self.blocks.insert(hash, CopiedBlock { summary, body: None });
-            if self.transaction_count > MAX_TRANSACTIONS || self.blocks.len() > MAX_BLOCKS {
+            if self.transaction_count > max_count || self.blocks.len() > MAX_BLOCKS {
                 return Ok(false);
             }
         }
