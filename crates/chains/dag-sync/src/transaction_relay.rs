@@ -13,12 +13,13 @@ use pawl_store::StoreResult;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror,
-    fetch::MAX_LINK_GOSSIP_ENTRIES, message::TRANSACTION_COST,
+    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, message::TRANSACTION_COST,
 };
 
 /// Transactions that stay pending are announced to one peer this often.
 const REBROADCAST_INTERVAL: Duration = Duration::from_secs(3);
+/// Upper bound on those of one rebroadcast, and on those that a new link gets.
+const MAX_REBROADCAST_TRANSACTIONS: usize = 1 << 16;
 /// Up to this many transactions of this node's clients are sent whole at any rate, since no peer has them. More
 /// would take a large part of a slow link, outside its window.
 const MAX_FIRST_HOP_TRANSACTIONS: usize = 8;
@@ -233,8 +234,11 @@ impl TransactionRelay {
             self.unserved_links.insert(connection);
             return Ok(());
         }
-        let pending =
-            mirror.state.get_mut()?.mempool.collect_pending_transactions(MAX_LINK_GOSSIP_ENTRIES);
+        let pending = mirror
+            .state
+            .get_mut()?
+            .mempool
+            .collect_pending_transactions(MAX_REBROADCAST_TRANSACTIONS);
         context.peers.charge_peer(context.now, connection, TRANSACTION_COST * pending.len() as u32);
         send_transactions(context, mirror, connection, &pending, is_own);
         Ok(())
@@ -253,8 +257,11 @@ impl TransactionRelay {
             return Ok(());
         }
         self.rebroadcast_at = context.now + REBROADCAST_INTERVAL;
-        let stale =
-            mirror.state.get_mut()?.mempool.collect_stale_transactions(MAX_LINK_GOSSIP_ENTRIES);
+        let stale = mirror
+            .state
+            .get_mut()?
+            .mempool
+            .collect_stale_transactions(MAX_REBROADCAST_TRANSACTIONS);
         if !stale.is_empty()
             && let Some(connection) = context.peers.choose_peer(&mut self.rng, Peer::carries_blocks)
         {

@@ -48,8 +48,9 @@ const GOSSIP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Per interval, this many requests for less than `MIN_WINDOW_BYTES` of gossip are sent. Fewer and larger
 /// responses are cheaper to verify.
 const MAX_SMALL_GOSSIP_REQUESTS: usize = 2;
-/// Per link, and in equal shares for all links: 3 and 48 MiB. Blocks bring what is dropped.
-pub(crate) const MAX_LINK_GOSSIP_ENTRIES: usize = 1 << 16;
+/// Per link, and in equal shares for all links: 12 and 48 MiB. A dropped id leaves a gap in its sender's nonces
+/// until a block or a rebroadcast brings it, so one link's queue holds a burst of 2 s at 100,000 a second.
+const MAX_LINK_GOSSIP_ENTRIES: usize = 1 << 18;
 const MAX_TOTAL_GOSSIP_ENTRIES: usize = 1 << 20;
 /// The ids of other requests of the chain count up from zero.
 const FIRST_REQUEST_ID: RequestId = 1 << (RequestId::BITS - 1);
