@@ -10,6 +10,7 @@ use crate::{
     Transaction,
     key_hash::Fingerprint,
     probe_table::{PREFETCH_COUNT, ProbeTable},
+    transaction::prefetch_transactions,
 };
 
 /// From version 3 on, the bodies hold up to this many times the limit, if the excess is repeats.
@@ -21,7 +22,12 @@ const MIN_RECORDED_LENGTH: usize = 256;
 const MEMORY_FACTOR: usize = 2;
 
 fn compute_fingerprints(transactions: &[Transaction]) -> Box<[Fingerprint]> {
-    transactions.iter().map(|it| Fingerprint::new(&it.get_hash())).collect()
+    let mut fingerprints = Vec::with_capacity(transactions.len());
+    for chunk in transactions.chunks(PREFETCH_COUNT) {
+        prefetch_transactions(chunk);
+        fingerprints.extend(chunk.iter().map(|it| Fingerprint::new(&it.get_hash())));
+    }
+    fingerprints.into()
 }
 
 /// The fingerprints of the large unfinalized bodies, which have left the cache when a checkpoint needs
