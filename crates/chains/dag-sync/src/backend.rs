@@ -27,6 +27,7 @@ use crate::{
     SubmissionResults,
     admission::Source,
     block_sync::BlockSync,
+    execution_poll::ExecutionPoller,
     inbox::Inbox,
     initial_sync::InitialSync,
     links::Links,
@@ -62,7 +63,7 @@ pub struct DagBackend {
     is_discard_due: bool,
     /// The final epochs below this height may be deleted.
     prunable_height: u64,
-    completed_checkpoint_job_count: u64,
+    pub(crate) execution: ExecutionPoller,
 }
 
 impl DagBackend {
@@ -81,7 +82,7 @@ impl DagBackend {
         Ok(Self {
             mirror,
             prunable_height: 0,
-            completed_checkpoint_job_count: 0,
+            execution: ExecutionPoller::default(),
             inbox: Inbox::default(),
             links: Links::new(config),
             transactions: TransactionPipeline::new(config, ChaCha8Rng::from_rng(rng)),
@@ -355,9 +356,15 @@ impl DagBackend {
     fn handle_verdict(&mut self, context: &mut Context, verdict: Verdict) -> StoreResult<()> {
         let _ = (verdict.downcast().map(|it| self.transactions.admission.handle_verdict(it)))
             .or_else(|it| it.downcast().map(|it| self.links.block_sync.queue_verdict(it)))
-            .or_else(|it| it.downcast().map(|JobEnd| self.mirror.state.handle_job_end()))
+            .or_else(|it| it.downcast().map(|JobEnd| self.handle_job_end()))
+            .or_else(|it| it.downcast().map(|it| self.execution.handle_prepared_checkpoint(it)))
             .or_else(|it| it.downcast().map(|shard| self.mirror.loaded_shards.push(shard)));
         self.mirror.start_ledger_jobs(context)
+    }
+
+    fn handle_job_end(&mut self) {
+        self.mirror.state.handle_job_end();
+        self.execution.handle_job_end();
     }
 
     fn can_mine(&self) -> bool {
@@ -502,7 +509,7 @@ impl ChainBackend for DagBackend {
     }
 
     fn get_revision(&self) -> u64 {
-        self.get_next_arrival_index() + self.completed_checkpoint_job_count
+        self.get_next_arrival_index() + self.execution.wakeup_count
     }
 
     fn is_checkpoint_ready(&self, checkpoint: &Checkpoint) -> StoreResult<bool> {
@@ -561,17 +568,6 @@ impl ChainBackend for DagBackend {
         input: ChainInput<DagMessage>,
     ) -> StoreResult<()> {
         self.mirror.start_ledger_jobs(context)?;
-        let input = match input {
-            ChainInput::Verified(verdict) => match verdict.downcast() {
-                Ok(prepared) => {
-                    self.mirror.state.get_mut()?.ledger.complete_checkpoint_job(prepared);
-                    self.completed_checkpoint_job_count += 1;
-                    return Ok(());
-                }
-                Err(verdict) => ChainInput::Verified(verdict),
-            },
-            input => input,
-        };
         self.initial_sync.update_state(context, self.get_tip(), self.is_mining_suspended);
         self.mirror.is_syncing = self.initial_sync.is_waiting();
         match input {

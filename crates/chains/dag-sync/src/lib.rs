@@ -7,6 +7,7 @@ mod backend;
 mod block_sync;
 mod checkpoint_capacity;
 mod config;
+mod execution_poll;
 mod fetch;
 mod flow_control;
 mod inbox;

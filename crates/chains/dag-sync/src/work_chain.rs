@@ -68,8 +68,8 @@ impl WorkChain for DagBackend {
     }
 
     fn poll_execution(&mut self, pivot: &Hash) -> StoreResult<Poll<ExecutionResult>> {
-        let ledger = &mut self.mirror.state.get_mut()?.ledger;
-        Ok(ledger.poll_execution(&self.mirror.dag, pivot)?.map(convert_summary))
+        let chain = (&self.mirror.dag, &mut self.mirror.state);
+        Ok(self.execution.poll_execution(chain, pivot)?.map(convert_summary))
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {
