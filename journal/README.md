@@ -185,6 +185,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 ## Reviews
 
 - [Review of the outbox, the gateway, activation and the supervision of nodes](review-of-the-litecoin-features.md)
+- [Check of the manual of release 0.4.0](release-0.4.0-manual-check.md)
 - [Audit of the protocol code](audit-protocol.md)
 - [Audit: storage, network, RPC, checkers and design](audit-io-and-design.md)
 - [Audit: a new user's day, the interfaces and the packages](audit-new-user.md)
