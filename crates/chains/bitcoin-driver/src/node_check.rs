@@ -320,3 +320,52 @@ pub(crate) async fn find_own_peer(
     }
     Err(CallError::Misconfigured(format!("peer_address belongs to another node than {client}")))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    use pawl_certificate::Hash;
+
+    use super::*;
+
+    /// Returns a client of a server that answers every call as `getnetworkinfo` of a node with `version`.
+    fn start_mock(version: u32) -> RpcClient {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://user:password@{}", listener.local_addr().unwrap());
+        let info = format!(r#"{{"version":{version},"localrelay":true,"networkactive":true}}"#);
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).skip_until(b'}').unwrap();
+                let head = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n";
+                _ = write!(stream, "{head}{{\"result\":{info}}}");
+            }
+        });
+        RpcClient::new(&url, None).unwrap()
+    }
+
+    #[tokio::test]
+    async fn enforcing_and_final_only_nodes_need_the_minimum_version() {
+        for (role, version, expected) in [
+            (Enforcing, 210_505, true),
+            (FinalOnly, 210_505, true),
+            (FinalOnly, 210_506, false),
+            (Border, 210_505, false),
+        ] {
+            let (client, anchor) = (&start_mock(version), BlockId { height: 0, hash: Hash::ZERO });
+            let node =
+                CheckedNode { client, role, network: Network::Litecoin, anchor, user_agent: "" };
+            let mut is_refused = false;
+            for (roles, severity, _, check) in REQUIREMENTS {
+                if roles.contains(&role) && severity == Severity::EverySession {
+                    let result = check(&node).await;
+                    is_refused |= result.is_err_and(|it| it.to_string().contains("0.21.5.6"));
+                }
+            }
+            assert_eq!(is_refused, expected, "role {role:?}, version {version}");
+        }
+    }
+}

@@ -152,9 +152,9 @@ mod tests {
     fn links_that_reconnect_after_each_message_stay_within_the_share() {
         for link_count in [100, 576] {
             let used_time = measure_reconnecting_links(link_count);
-            // Half of 300 s, and one burst of the longest debt.
-            assert!(used_time.as_secs() <= 165, "{link_count} links used {used_time:?}");
-            assert!(used_time.as_secs() >= 100, "{link_count} links used {used_time:?}");
+            // Half of 300 s, and at most 100 messages.
+            let is_within_share = (140..=155).contains(&used_time.as_secs());
+            assert!(is_within_share, "{link_count} links used {used_time:?}");
         }
     }
 }

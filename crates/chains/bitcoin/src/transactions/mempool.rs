@@ -145,3 +145,39 @@ impl MempoolCache {
         Ok((new_hashes, remove_replaced(lost)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pawl_certificate::hash_value;
+
+    use super::*;
+
+    /// That many of the smallest transactions fill a mempool of the default 300 MB.
+    const FULL_MEMPOOL_HASHES: u32 = 270_000;
+
+    fn create_hashes(count: u32) -> Vec<Hash> {
+        (0..count).map(|index| hash_value("test", &index)).collect()
+    }
+
+    #[test]
+    fn queue_and_cache_hold_every_hash_of_a_full_mempool() {
+        let hashes = create_hashes(FULL_MEMPOOL_HASHES);
+        let (mut queue, mut cache) = (VecDeque::new(), MempoolCache::default());
+        append_hashes(&mut queue, hashes.clone());
+        assert!(queue == hashes, "the queue has {} hashes", queue.len());
+        assert!(hashes.into_iter().all(|hash| cache.add_hash(hash)));
+    }
+
+    #[test]
+    fn listings_of_a_large_mempool_are_rarer_also_before_an_invalidation() {
+        for (hash_count, is_urgent, expected_s) in
+            [(1, false, 8), (40_000, false, 20), (1, true, 0), (FULL_MEMPOOL_HASHES, true, 27)]
+        {
+            let hashes = create_hashes(hash_count).into_iter().collect();
+            let listed_at = Some(Duration::ZERO);
+            let cache = MempoolCache { hashes, listed_at, ..MempoolCache::default() };
+            let due_s = (0..).find(|it| cache.is_listing_due(Duration::from_secs(*it), is_urgent));
+            assert_eq!(due_s, Some(expected_s), "hash_count {hash_count}, is_urgent {is_urgent}");
+        }
+    }
+}

@@ -279,6 +279,8 @@ fn stranded_transfers_of_any_number_of_accounts_are_bounded_and_never_lost() {
         let mut stranded = strand_transfers(&mut node, 120, is_relayed_first);
         stranded.retain(|transfer| transfer.get_body().nonce > 0);
         assert!((3 * 114..=8 * 114).contains(&stranded.len()), "{} transfers", stranded.len());
+        let row_count = node.count_rows(Table::OverflowTransactions);
+        assert!(row_count < 8 * 114, "{row_count} stored rows exceed the limit");
         let payment = node.sign_transfer(2, 0, 3, 1);
         assert_eq!(node.submit(&payment), Ok(Admission::Added));
         assert_eq!(node.mine(), [payment]);

@@ -47,9 +47,17 @@ fn flood_neither_refuses_nor_evicts_the_transfers_of_a_funded_sender() {
     for flood in floods {
         for origin in [Origin::Client, Origin::Peer] {
             let mut node = create_node();
-            // The winners of reservations replace others.
-            let added_count = submit_all(&mut node, &flood, origin).len() as u64;
-            assert!((CAPACITY..CAPACITY + CAPACITY / 8).contains(&added_count), "{added_count}");
+            let added = submit_all(&mut node, &flood, origin);
+            let overflow_count = node.count_rows(Table::OverflowTransactions);
+            assert_eq!(
+                node.mempool.count_pending_transactions() - overflow_count,
+                CAPACITY as usize
+            );
+            let (first, winners) = added.split_at(CAPACITY as usize);
+            assert_eq!(first, &flood[..CAPACITY as usize]);
+            // Only a sender's next transfer can win a reservation, and replace another.
+            assert!(winners.iter().all(|it| it.get_body().nonce == 0));
+            assert!((winners.len() as u64) < CAPACITY / 8, "{} winners", winners.len());
             let transfers = sign_transfers(&node, 1, [1, 0].into_iter().chain(2..10));
             assert_eq!(submit_all(&mut node, &transfers, origin), transfers);
             submit_all(&mut node, &flood, origin);

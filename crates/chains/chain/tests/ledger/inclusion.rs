@@ -729,6 +729,28 @@ fn fork_is_evidence_only_if_it_is_old_and_heavy_and_a_member_keeps_following_it(
     }
 }
 
+/// The fork grows as in [`run_fork`] for `growth_steps`, and is then abandoned.
+#[test]
+fn short_or_unfollowed_fork_is_evidence_at_no_time() {
+    for (side_count, growth_steps, is_reported) in [(4, 18, true), (2, 200, false), (4, 200, false)]
+    {
+        let mut signer = Signer::new(false);
+        let side_root = signer.node.extend(signer.node.chain_id, 1, &[]);
+        let mut side_tip = side_root;
+        for step in 0..growth_steps + 60 {
+            signer.extend_tip(&[]);
+            if step < growth_steps && step % 4 < side_count {
+                side_tip = signer.node.extend(side_tip, 1, &[]);
+            }
+            if is_reported && step % 4 == 0 {
+                signer.monitor.receive_fork_report(&[side_root]);
+            }
+            signer.advance_clock();
+            assert!(!signer.has_evidence(), "step {step} of {growth_steps}, {side_count}");
+        }
+    }
+}
+
 #[test]
 fn signer_reports_a_contested_block_whose_siblings_arrive_late_and_no_stale_block() {
     let mut signer = Signer::new(false);

@@ -474,6 +474,19 @@ fn missing_row_is_written_again_at_a_recovery() {
 }
 
 #[test]
+fn missing_row_is_counted_at_a_recovery_although_an_address_is_added() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    setup.previous.watch_recipients(&[0, 1, 2]);
+    setup.previous.run_until(&database, RECOVERY_HEIGHT as u64).unwrap();
+    delete_credit(&database, 20);
+    setup.run_recovery(&database, None).unwrap();
+    let expected =
+        [setup.previous.list_receipts(RECOVERY_HEIGHT), setup.next.list_receipts(1)].concat();
+    assert_eq!(read_state(&database)["credits"]["row_count"], expected.len());
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
+#[test]
 fn registration_on_a_lost_branch_hides_no_deposit_of_the_recovered_history() {
     let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
     let mut fork = TestChain::create_sample(2);

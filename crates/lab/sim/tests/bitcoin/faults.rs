@@ -162,6 +162,15 @@ fn reindex_node_with_displaced_branch() -> (BitcoinSimulation, Status) {
     (simulation, status)
 }
 
+#[test]
+fn reindexed_node_leaves_the_heavier_branch_within_a_second() {
+    let (mut simulation, status) = reindex_node_with_displaced_branch();
+    simulation.run_for(seconds(1));
+    let hash = simulation.get_node(4, ENFORCING).get_active_hash(status.finalized_height);
+    assert_eq!(hash, Some(status.finalized_hash));
+    finish_run(simulation);
+}
+
 /// `-reindex` discards a node's invalid marks, and no call deletes a block from its files.
 #[test]
 fn reindexed_node_gives_no_template_and_no_checkpoint_until_it_leaves_the_heavier_branch() {

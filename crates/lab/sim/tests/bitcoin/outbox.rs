@@ -62,6 +62,13 @@ impl Network {
         self.simulation.create_payment(FEE, self.get_tip(PAYER).height)
     }
 
+    /// 86 of these fill the outbox's capacity for one origin.
+    fn create_large_payment(&mut self) -> Transaction {
+        let mut payment = self.simulation.create_payment(4 << 20, 0);
+        payment.output[0].script_pubkey = ScriptBuf::from_bytes(vec![0; 3 << 20]);
+        payment
+    }
+
     fn submit_transaction(&mut self, transaction: &Transaction) -> SubmissionResult {
         let id = self.simulation.submit_transaction(PAYER, transaction);
         let deadline = self.simulation.get_time() + seconds(10);
@@ -261,8 +268,7 @@ fn full_outbox_refuses_a_payment_and_evicts_none() {
     let mut network = Network::new();
     let mut payments = Vec::new();
     loop {
-        let mut payment = network.simulation.create_payment(4 << 20, 0);
-        payment.output[0].script_pubkey = ScriptBuf::from_bytes(vec![0; 3 << 20]);
+        let payment = network.create_large_payment();
         if network.submit_transaction(&payment) == SubmissionResult::Overloaded {
             assert!(!network.is_in_mempool(PAYER, &payment));
             break;
@@ -277,6 +283,26 @@ fn full_outbox_refuses_a_payment_and_evicts_none() {
     assert_eq!(payments.len(), 86);
     assert_eq!(get_status(&network.simulation, PAYER).work_chain.unwrap().outbox_used_percent, 100);
     assert!(payments.iter().all(|it| network.simulation.get_answer(PAYER, it) == Some(PENDING)));
+}
+
+#[test]
+fn large_border_fork_takes_bounded_storage_and_displaces_no_acknowledged_payment() {
+    let mut network = Network::new();
+    let payment = network.create_payment();
+    network.acknowledge(&payment);
+    network.set_policy(FULL_MEMPOOL);
+    let bodies = Vec::from_iter((0..100).map(|_| vec![network.create_large_payment()]));
+    network.mine_unread_fork(NodeRole::Border, Vec::new(), bodies);
+    network.start_pawl(PAYER);
+    network.run_for(30);
+    let status = get_status(&network.simulation, PAYER).work_chain.unwrap();
+    // 86 blocks are read. The coinbase of the first has failed, and each other one has a row.
+    assert_eq!((status.outbox_transaction_count, status.outbox_used_percent), (1 + 86 + 85, 0));
+    network.set_policy(MempoolPolicy::default());
+    let later_payment = network.simulation.create_payment(FEE, 0);
+    network.acknowledge(&later_payment);
+    network.run_for(10);
+    assert_eq!([&payment, &later_payment].map(|it| network.is_in_mempool(MINER, it)), [true; 2]);
 }
 
 #[test]

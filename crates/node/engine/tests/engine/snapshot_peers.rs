@@ -182,11 +182,16 @@ fn node_that_waits_for_a_manifest_is_not_current_by_a_false_lease() {
 }
 
 /// Node 1 starts from a snapshot, and is the only honest peer of node 2, which is at the genesis.
-/// A peer with the key `key_index` attests falsely to node 2. Key 0 has 297 seats, and key 1 has 3.
-fn expect_no_stale_answer_beside_snapshot_peer(has_trusted_checkpoint: bool, key_index: usize) {
+/// A peer with the key `key_index` attests falsely to node 2. Key 1 has `seat_count` seats, and key 0 the others.
+fn expect_no_stale_answer_beside_snapshot_peer(
+    has_trusted_checkpoint: bool,
+    key_index: usize,
+    seat_count: u64,
+) {
     let mut network = Network::with_fake_signatures();
     network.stake_keys(2);
-    network.genesis.stakes[0].amount.0 *= 99;
+    network.genesis.stakes[0].amount.0 *= 300 - seat_count;
+    network.genesis.stakes[1].amount.0 *= seat_count;
     let parameters = &mut network.genesis.parameters;
     (parameters.term_length, parameters.reference_depth) = (8, 16);
     parameters.is_test_network = true;
@@ -218,11 +223,13 @@ fn expect_no_stale_answer_beside_snapshot_peer(has_trusted_checkpoint: bool, key
 
 #[test]
 fn peer_that_started_from_a_snapshot_overrides_a_false_lease() {
-    expect_no_stale_answer_beside_snapshot_peer(false, 0);
+    expect_no_stale_answer_beside_snapshot_peer(false, 0, 3);
 }
 
 /// Such a peer has no certificate that node 2 can verify.
 #[test]
 fn small_member_makes_no_node_current_beside_a_peer_that_started_from_a_trusted_checkpoint() {
-    expect_no_stale_answer_beside_snapshot_peer(true, 1);
+    for seat_count in [3, 99] {
+        expect_no_stale_answer_beside_snapshot_peer(true, 1, seat_count);
+    }
 }

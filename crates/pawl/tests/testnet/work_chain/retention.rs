@@ -290,18 +290,15 @@ fn acknowledged_transaction_survives_a_kill_of_both_processes() {
     finalize_payment_after_restart(&cluster, tip_hash, json!(sent.transaction_hash));
 }
 
-/// Repeats the request after error 1001, which a node gives until it has connected to its enforcing node.
+/// Sends the request once, after pawl has connected to its enforcing node. Any error fails the test.
 pub fn send_through_pawl(cluster: &Cluster, transaction: &str) -> Value {
-    let mut hash = None;
-    wait_until("pawl has reached its enforcing node", || {
-        let request = SendRawTransaction { transaction: transaction.into() };
-        match call_pawl(cluster.get_rpc_url(0), request) {
-            Err(error) if error.has_code(ErrorCode::Syncing) => {}
-            result => hash = Some(NodeHash(result.unwrap().transaction_hash)),
-        }
-        hash.is_some()
+    wait_until("pawl has connected to its enforcing node", || {
+        let work_chain = cluster.get_status(0).and_then(|status| status.work_chain);
+        work_chain.is_some_and(|it| it.nodes[0].height.is_some())
     });
-    json!(hash)
+    let request = SendRawTransaction { transaction: transaction.into() };
+    let hash = call_pawl(cluster.get_rpc_url(0), request).unwrap().transaction_hash;
+    json!(NodeHash(hash))
 }
 
 pub fn is_in_mempool(node: &WorkNode, hash: &Value) -> bool {

@@ -60,6 +60,21 @@ fn displaced_row_expires_unless_it_has_an_acknowledged_descendant() {
 }
 
 #[test]
+fn acknowledged_row_is_submitted_after_any_downtime() {
+    let (store, payment) = (Arc::new(MemoryStore::default()), &create_chain(0, 1)[0]);
+    let mut outbox = Outbox::open(store.clone()).unwrap();
+    add_row(&mut outbox, Origin::Acknowledged, CopyKind::Verified, payment);
+    // A copy from a displaced block brings an expiry time.
+    add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, payment);
+    let mut outbox = Outbox::open(store).unwrap();
+    outbox.record_listing(Duration::ZERO, |_| false);
+    for now_s in [0, 15 * 24 * 3600] {
+        let submitted = refuse_due_rows(&mut outbox, now_s, u64::MAX - 1);
+        assert_eq!(submitted, [RawTransaction::encode(payment)], "now_s {now_s}");
+    }
+}
+
+#[test]
 fn verified_copy_replaces_any_other_and_is_never_replaced() {
     let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
     let copies = [0, 1, 2, 3].map(|byte| {
