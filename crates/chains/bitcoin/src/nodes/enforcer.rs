@@ -115,6 +115,10 @@ impl Enforcer {
         self.state.locator.get_tip()
     }
 
+    pub fn get_common_height(&self) -> Option<u64> {
+        self.state.locator.get_common_height()
+    }
+
     /// Returns whether the node has announced a tip that has yet to be read.
     pub fn is_tip_stale(&self) -> bool {
         self.state.locator.is_tip_stale()

@@ -74,6 +74,10 @@ impl Feeder {
         self.locator.get_tip()
     }
 
+    pub fn get_common_height(&self) -> Option<u64> {
+        self.locator.get_common_height()
+    }
+
     /// Returns the border node's newest tip whose chain forks below the base.
     pub fn get_refused_tip(&self) -> Option<BlockId> {
         self.reader.as_ref()?.refused_tip

@@ -32,11 +32,18 @@ pub(super) struct Locator {
     is_reading_announced_tip: bool,
     /// Blocks of the active chain, by height.
     samples: BTreeMap<u64, Hash>,
+    /// The height of `common` in the newest [`Location::Found`].
+    common_height: Option<u64>,
 }
 
 impl Locator {
     pub fn get_tip(&self) -> Option<BlockId> {
         self.tip
+    }
+
+    /// Returns the height of the newest block that the active chain is known to share with the mirror.
+    pub fn get_common_height(&self) -> Option<u64> {
+        Some(self.common_height?.min(self.tip?.height))
     }
 
     pub fn record_announcement(&mut self, hash: Option<Hash>) {
@@ -122,6 +129,7 @@ impl Locator {
                 return Ok(Location::Waiting);
             };
             self.samples = self.samples.split_off(&common.height);
+            self.common_height = Some(common.height);
             return Ok(Location::Found { common, is_tip: common == tip });
         };
         // Usually the tip is a child of a known block, which its own header shows.

@@ -15,7 +15,7 @@ use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, RawTransaction,
 const LISTING_INTERVAL_BLOCKS: u64 = 64;
 /// A branch keeps one old cursor per this many blocks, from which a branch that forks off it is read.
 const CURSOR_INTERVAL_BLOCKS: u64 = 128;
-const MAX_ANCESTORS_PER_REQUEST: usize = 256;
+const MAX_ANCESTORS_PER_REQUEST: u64 = 256;
 
 /// Moves the stored cursor of a branch past `block`, whose transactions have entered the outbox. The branch
 /// has the final chain's blocks up to `fork_height`.
@@ -97,10 +97,10 @@ impl BranchReader {
         Ok(blocks)
     }
 
-    /// Appends `block` to the path, or ends the path if it needs no reading.
+    /// Appends `block` to the path, or ends the path if it needs no reading. The final chain's hash at its
+    /// height is stored, also below the anchor.
     fn extend_path(&mut self, mirror: &Mirror, block: BlockId) -> StoreResult<()> {
-        let is_known =
-            block.height <= mirror.final_chain.anchor.height || mirror.contains_block(block)?;
+        let is_known = block.height == 0 || mirror.contains_block(block)?;
         self.fork_height = match is_known {
             true => Some(block.height.min(mirror.tree.get_checkpoint().height)),
             false => mirror.store.load(Table::DisplacedBlocks, &block.hash.0)?,
@@ -111,20 +111,32 @@ impl BranchReader {
 
     fn select_request(
         &mut self,
-        step: &TransactionStep,
+        step: &mut TransactionStep,
         role: NodeRole,
     ) -> StoreResult<Option<NodeRequest>> {
         let refused_tip = step.refused_tip.filter(|_| role == NodeRole::Border);
         if mem::replace(&mut self.refused_tip, refused_tip) != refused_tip {
             self.tips.extend(refused_tip);
         }
-        while let Some(tip) = self.path.is_empty().then(|| self.tips.pop_last()).flatten() {
+        let min_height = step.mirror.final_chain.get_min_height();
+        while let Some(&tip) = self.tips.last().filter(|_| self.path.is_empty()) {
+            if tip.height < min_height {
+                step.mirror.final_chain.request_ancestors(tip.height);
+                return Ok(None);
+            }
+            self.tips.remove(&tip);
             self.extend_path(step.mirror, tip)?;
         }
         let height = step.mirror.tree.get_checkpoint().height;
         Ok(Some(match (self.path.last(), self.fork_height) {
+            (Some(oldest), None) if oldest.height <= min_height => {
+                let height = min_height.saturating_sub(MAX_ANCESTORS_PER_REQUEST);
+                step.mirror.final_chain.request_ancestors(height);
+                return Ok(None);
+            }
             (Some(oldest), None) => {
-                let count = self.path.len().min(MAX_ANCESTORS_PER_REQUEST);
+                let max_count = MAX_ANCESTORS_PER_REQUEST.min(oldest.height - min_height);
+                let count = self.path.len().min(max_count as usize);
                 NodeRequest::GetAncestors { hash: oldest.hash, count }
             }
             (Some(_), Some(_)) => {

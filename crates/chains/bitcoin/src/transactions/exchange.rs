@@ -51,7 +51,7 @@ struct OtherExchange {
     /// What the node has announced or listed, and has yet to be read from it.
     hashes: VecDeque<Hash>,
     list_at: Duration,
-    /// The height of the final-only node before the outstanding request.
+    /// [`TransactionStep::final_only_common_height`] before the outstanding request.
     request_height: u64,
 }
 
@@ -60,8 +60,8 @@ pub(super) struct Exchanges {
     enforcing: EnforcingExchange,
     border: OtherExchange,
     final_only: OtherExchange,
-    /// The finalized height at the newest listing of the enforcing node's mempool.
-    pub listed_height: u64,
+    /// The inputs of every cached transaction are unspent up to the final block at this height.
+    pub cache_checked_height: u64,
     repair: LinkRepair,
     /// The members to ask for their templates.
     members: LinkRotation,
@@ -190,8 +190,11 @@ impl Transactions {
             _ => {}
         }
         let exchange = &mut self.exchanges.final_only;
-        if let Some(tip) = step.final_only_tip.filter(|_| sessions.is_idle(ROLE, LANE)) {
-            exchange.request_height = tip.height;
+        // Below the anchor, the node's mempool can have final transactions that no index has.
+        let height =
+            step.final_only_common_height.filter(|it| *it >= mirror.final_chain.anchor.height);
+        if let Some(height) = height.filter(|_| sessions.is_idle(ROLE, LANE)) {
+            exchange.request_height = height;
             if !exchange.hashes.is_empty() && self.outbox.has_capacity(Origin::Acknowledged) {
                 let count = exchange.hashes.len().min(MAX_REQUESTED_TRANSACTIONS);
                 let hashes = exchange.hashes.drain(..count).collect();
@@ -250,17 +253,18 @@ impl Transactions {
         if let Some(exchange) = step.sessions.take_response(ROLE, LANE) {
             self.handle_enforcing_response(step, exchange)?;
         }
-        let (now, TransactionStep { context, sessions, is_synchronized, .. }) =
-            (step.context.now, step);
+        let (now, common_height) = (step.context.now, step.enforcing_common_height);
+        let TransactionStep { context, sessions, is_synchronized, .. } = step;
         if sessions.has_queued_invalidation()
             && self.exchanges.enforcing.invalidation_deadline.is_none()
         {
             self.exchanges.enforcing.invalidation_deadline = Some(now + INVALIDATION_TIMEOUT);
             self.exchanges.enforcing.is_listing_urgent = self.mempool.is_listing_due(now, true);
         }
-        if sessions.is_idle(ROLE, LANE)
+        if let Some(height) = common_height.filter(|_| sessions.is_idle(ROLE, LANE))
             && let Some(request) = self.select_enforcing_request(context, *is_synchronized)?
         {
+            self.exchanges.cache_checked_height = self.exchanges.cache_checked_height.min(height);
             sessions.send_request(ROLE, LANE, request);
         }
         let exchange = &mut self.exchanges.enforcing;
@@ -328,8 +332,11 @@ impl Transactions {
         let (mut new_hashes, lost) = self.mempool.set_listing(context.now, mirror, hashes)?;
         new_hashes.truncate(MAX_READS_PER_LISTING);
         self.relay.queue_reads(purpose, new_hashes);
-        let height =
-            mem::replace(&mut self.exchanges.listed_height, mirror.tree.get_checkpoint().height);
+        let height = self.exchanges.cache_checked_height;
+        if let Some(common_height) = step.enforcing_common_height {
+            self.exchanges.cache_checked_height =
+                common_height.min(mirror.tree.get_checkpoint().height);
+        }
         if !lost.is_empty() && self.outbox.has_capacity(Origin::Evicted) {
             self.scan.queue_rescan(mirror, height)?;
             let terms = (Origin::Evicted, compute_expiry_time_ms(context));

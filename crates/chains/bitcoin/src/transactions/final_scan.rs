@@ -17,7 +17,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const PAUSE_PER_BLOCK: Duration = Duration::from_millis(2);
 const PAUSE_PER_BYTE: Duration = Duration::from_nanos(200);
 
-/// No row conflicts with a final block, except possibly with those that this names.
+/// No final block has a row or a conflict of one, except possibly those that this names. The anchor and
+/// its ancestors are final too.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Cursors {
     /// The blocks from this height on.
@@ -66,9 +67,16 @@ impl FinalScan {
         self.cursors.next_height - 1
     }
 
-    /// Precedes the entry of rows whose inputs are known to be unspent only up to `checked_height`.
+    /// Returns whether a block up to `height` has yet to be compared with some row.
+    pub(super) fn has_unscanned_block(&self, height: u64) -> bool {
+        let Cursors { rescan_heights, queued_height, .. } = &self.cursors;
+        rescan_heights.clone().take(1).chain(*queued_height).any(|it| it <= height)
+    }
+
+    /// Precedes the entry of rows whose inputs are known to be unspent only up to the final block at
+    /// `checked_height`.
     pub(super) fn queue_rescan(&mut self, mirror: &Mirror, checked_height: u64) -> StoreResult<()> {
-        let height = checked_height.max(mirror.final_chain.anchor.height) + 1;
+        let height = checked_height.max(mirror.final_chain.get_min_height()) + 1;
         if height >= self.cursors.queued_height.unwrap_or(self.cursors.next_height) {
             return Ok(());
         }

@@ -50,7 +50,8 @@ pub enum TransactionState {
     Failed(Hash),
     /// In the outbox, or in a block that is about to enter it.
     Pending,
-    /// The enforcing node may have it in a displaced block that has yet to be read.
+    /// A block that has yet to be read may have it: a displaced one of the enforcing node, or one up to
+    /// the anchor.
     Undecided,
     /// At most the enforcing node's mempool has it.
     Absent,
@@ -68,7 +69,10 @@ pub(crate) struct TransactionStep<'a> {
     pub is_caught_up: bool,
     /// The border node's tip, if its active chain forks below the base.
     pub refused_tip: Option<BlockId>,
-    pub final_only_tip: Option<BlockId>,
+    /// For these two nodes, the height of the newest block that the active chain shares with the mirror.
+    /// `None` until that is located.
+    pub enforcing_common_height: Option<u64>,
+    pub final_only_common_height: Option<u64>,
 }
 
 pub(crate) struct Transactions {
@@ -96,7 +100,7 @@ impl Transactions {
             template: TemplateTracker::default(),
         };
         transactions.relay.batch_delay = batch_delay;
-        transactions.exchanges.listed_height = mirror.tree.get_checkpoint().height;
+        transactions.exchanges.cache_checked_height = mirror.tree.get_checkpoint().height;
         transactions.migrate_retained_transactions(mirror).map(|()| transactions)
     }
 
@@ -113,7 +117,12 @@ impl Transactions {
     pub fn find_state(&self, mirror: &Mirror, hash: &Hash) -> StoreResult<TransactionState> {
         Ok(if let Some(conflict) = self.outbox.load_conflict(hash)? {
             TransactionState::Failed(conflict)
-        } else if self.outbox.contains(hash) || !mirror.load_containing_hashes(hash)?.is_empty() {
+        } else if self.outbox.contains(hash) {
+            // No index has the transactions up to the anchor, so only the scan shows that one is final.
+            let may_be_final = !self.outbox.is_acknowledged(hash)
+                && self.scan.has_unscanned_block(mirror.final_chain.anchor.height);
+            if may_be_final { TransactionState::Undecided } else { TransactionState::Pending }
+        } else if !mirror.load_containing_hashes(hash)?.is_empty() {
             TransactionState::Pending
         } else if self.branch_readers[0].is_reading() {
             TransactionState::Undecided

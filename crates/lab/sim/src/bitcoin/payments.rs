@@ -7,7 +7,7 @@ use pawl_bitcoin_model::{FAUCET_AMOUNT, create_open_script, create_payment};
 use pawl_certificate::Hash;
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::{BitcoinSimulation, MachineKind, Task};
+use super::{BitcoinSimulation, MachineKind, Task, wallets::Wallets};
 use crate::{Trigger, cost, input_queue::Turn};
 
 /// A payment has under 100 bytes, so a mempool with [`FULL_MEMPOOL_FEE_RATE`] refuses the first of these.
@@ -40,6 +40,15 @@ fn create_locked_payment(outpoint: (Hash, u32), amount: Amount, lock_height: u64
     payment
 }
 
+pub(super) fn create_faucet_payment(
+    wallets: &mut Wallets,
+    fee: u64,
+    lock_height: u64,
+) -> Transaction {
+    let amount = FAUCET_AMOUNT - Amount::from_sat(fee);
+    create_locked_payment(wallets.take_outpoint(), amount, lock_height)
+}
+
 /// Returns a payment of the first output of `parent`.
 pub fn create_child(parent: &Transaction, fee: u64, lock_height: u64) -> Transaction {
     let amount = parent.output[0].value - Amount::from_sat(fee);
@@ -56,8 +65,7 @@ pub fn create_conflict(payment: &Transaction, added_fee: u64) -> Transaction {
 impl BitcoinSimulation {
     /// Returns an unsent payment of a new coin, which is valid on a tip from `lock_height` on.
     pub fn create_payment(&mut self, fee: u64, lock_height: u64) -> Transaction {
-        let amount = FAUCET_AMOUNT - Amount::from_sat(fee);
-        create_locked_payment(self.chain.wallets.take_outpoint(), amount, lock_height)
+        create_faucet_payment(&mut self.chain.wallets, fee, lock_height)
     }
 
     /// Calls `pawl_sendTransaction` on `machine`, and returns the id for [`Self::get_submission_result`].

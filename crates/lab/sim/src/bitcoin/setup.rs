@@ -13,9 +13,12 @@ use super::{
     BitcoinChain, BitcoinSimulation, Machine, START_TIME, Task,
     checker::Checker,
     driver::NodeProcess,
+    payments::create_faucet_payment,
     wallets::{Wallets, create_owner},
 };
 use crate::{Config, Medium, node::Node};
+
+const HISTORY_FEE: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum MachineKind {
@@ -53,6 +56,8 @@ pub struct BitcoinConfig {
     pub machines: Vec<MachineConfig>,
     /// The height of the anchor. At least 1.
     pub anchor_height: u64,
+    /// The anchor and its nearest ancestors, this many blocks in all, have one payment each.
+    pub history_payment_count: u64,
     /// The simulated time for which the genesis schedules the activation.
     pub genesis_time: Duration,
     /// Attempts to pay through `pawl_sendTransaction` or a final-only node, besides the deposits.
@@ -65,6 +70,7 @@ impl From<Config> for BitcoinConfig {
             machines: vec![MachineConfig::default(); base.nodes.len()],
             base,
             anchor_height: 120,
+            history_payment_count: 0,
             genesis_time: Duration::ZERO,
             payments_per_second: 0.0,
         }
@@ -105,11 +111,16 @@ fn create_stakes(config: &BitcoinConfig, nodes: &[Node<BitcoinChain>]) -> Vec<Ge
 }
 
 fn create_chain(config: &BitcoinConfig, nodes: &[Node<BitcoinChain>]) -> BitcoinChain {
-    let mut anchor = ModelNode::default().get_tip();
-    let mut history = Vec::new();
-    for _ in 0..config.anchor_height {
+    let (mut anchor, first_block) =
+        BlockBuilder::new(ModelNode::default().get_tip(), 0).mine_block();
+    let (mut wallets, mut history) = (Wallets::new(&first_block), vec![first_block]);
+    while anchor.height < config.anchor_height {
+        let has_payment = anchor.height + config.history_payment_count >= config.anchor_height;
+        let payment = has_payment.then(|| create_faucet_payment(&mut wallets, HISTORY_FEE, 0));
+        let transactions = Vec::from_iter(payment);
         let block;
-        (anchor, block) = BlockBuilder::new(anchor, 0).mine_block();
+        (anchor, block) =
+            BlockBuilder { transactions, ..BlockBuilder::new(anchor, 0) }.mine_block();
         history.push(block);
     }
     let genesis = BitcoinGenesis {
@@ -129,7 +140,7 @@ fn create_chain(config: &BitcoinConfig, nodes: &[Node<BitcoinChain>]) -> Bitcoin
         payments_per_second: config.payments_per_second,
         machines: config.machines.iter().map(|it| create_machine(it, &history)).collect(),
         miners: Default::default(),
-        wallets: Wallets::new(&history[0]),
+        wallets,
         payments: Default::default(),
         delivery: Default::default(),
         checker: Checker::new(&history, nodes.len()),

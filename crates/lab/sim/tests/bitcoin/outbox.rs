@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bitcoin::{ScriptBuf, Transaction};
 use pawl_bitcoin::{
-    BitcoinMessage, NodeRequest, NodeRole, RawTransaction, SubmissionResult, TransactionState,
-    convert_hash,
+    BitcoinMessage, NodeRequest, NodeResponse, NodeRole, RawTransaction, SubmissionResult,
+    TransactionState, convert_hash,
 };
 use pawl_bitcoin_model::MempoolPolicy;
 use pawl_certificate::{BlockId, Hash};
@@ -21,6 +21,7 @@ const PAYER: usize = 4;
 const MINER: usize = 0;
 const FEE: u64 = 1000;
 const PENDING: Answer = Answer::Unfinalized(TransactionState::Pending);
+const ABSENT: Answer = Answer::Unfinalized(TransactionState::Absent);
 const FULL_MEMPOOL: MempoolPolicy = MempoolPolicy { min_fee_rate: 1000, has_replacement: false };
 
 fn compute_hash(transaction: &Transaction) -> Hash {
@@ -37,7 +38,13 @@ struct Network {
 
 impl Network {
     fn new() -> Self {
+        Self::with_history_payments(0)
+    }
+
+    fn with_history_payments(payment_count: u64) -> Self {
         let mut config = create_config(seconds(10), 1);
+        config.history_payment_count = payment_count;
+        config.anchor_height += payment_count;
         config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
         config.base.traffic.deposits_per_second = 0.0;
         config.base.hardware.sync_latency = Duration::from_millis(50);
@@ -154,6 +161,36 @@ impl Network {
             disk: NodeDisk::Flushed,
         });
         self.start_pawl(machine);
+    }
+
+    fn restart_node_without_pawl(&mut self, role: NodeRole, disk: NodeDisk) {
+        self.stop_pawl(PAYER);
+        self.simulation.apply_action(BitcoinAction::KillNode { machine: PAYER, role });
+        self.simulation.apply_action(BitcoinAction::StartNode { machine: PAYER, role, disk });
+    }
+
+    /// Returns the ancestor of the miner's tip that has `depth` descendants, and their payments, oldest first.
+    fn read_history(&self, depth: u64) -> (BlockId, Vec<Transaction>) {
+        let node = self.simulation.get_node(MINER, NodeRole::Enforcing);
+        let get_hash = |height| node.get_active_hash(height).unwrap();
+        let height = node.get_tip().height - depth;
+        let payments = (height + 1..=height + depth)
+            .map(|it| self.simulation.list_transactions(&get_hash(it)).remove(1).body);
+        (BlockId { height, hash: get_hash(height) }, payments.collect())
+    }
+
+    /// Runs for 20 s, and checks that the payer never reports one of `payments` as pending and then drops them.
+    #[track_caller]
+    fn expect_absence(&mut self, payments: &[Transaction]) {
+        for _ in 0..20_000 {
+            self.simulation.run_for(Duration::from_millis(1));
+            for payment in payments {
+                let answer = self.simulation.get_answer(PAYER, &compute_hash(payment));
+                assert_ne!(answer, Some(PENDING));
+            }
+        }
+        get_status(&self.simulation, PAYER);
+        payments.iter().for_each(|it| assert_eq!(self.get_answer(it), ABSENT));
     }
 
     /// Stops the payer's pawl, finalizes a block with `transactions`, and gives the payer's node with
@@ -388,6 +425,66 @@ fn payment_of_a_border_fork_fails_by_a_conflict_that_was_final_before_it_was_rea
     network.mine_branch((PAYER, NodeRole::Border), parent, bodies);
     network.run_for(5);
     assert_eq!([&payment, &child].map(|it| network.get_answer(it)), [create_failure(&conflict); 2]);
+}
+
+/// A recovery leaves such forks. The one that is 300 deep exceeds a request for ancestors.
+#[test]
+fn payments_of_a_fork_from_below_the_anchor_are_compared_with_the_blocks_up_to_it() {
+    for role in [NodeRole::Enforcing, NodeRole::Border] {
+        // The payments are in the fork's last block: below the anchor's height, at it, or above it.
+        for (depth, fork_length) in [(2, 2), (9, 3), (9, 12), (300, 2), (300, 310)] {
+            let mut network = Network::with_history_payments(depth);
+            let (parent, history) = network.read_history(depth);
+            let (paid, spent) = (history[depth as usize - 1].clone(), &history[0]);
+            let (conflict, unpaid) = (create_conflict(spent, FEE), create_child(&paid, FEE, 0));
+            let mut bodies = vec![Vec::new(); fork_length - 1];
+            bodies.push(vec![paid.clone(), conflict.clone(), unpaid.clone()]);
+            println!("{role:?} node, depth {depth}, fork_length {fork_length}");
+            network.finalize_mempool(1);
+            network.restart_node_without_pawl(role, NodeDisk::Flushed);
+            network.mine_branch((PAYER, role), parent, bodies);
+            network.start_pawl(PAYER);
+            network.expect_absence(&[paid]);
+            network.finalize_mempool(2);
+            assert_eq!(
+                [&conflict, &unpaid].map(|it| network.get_answer(it)),
+                [create_failure(spent), Answer::Final]
+            );
+        }
+    }
+}
+
+#[test]
+fn mempool_of_an_enforcing_node_on_a_discarded_history_leaves_no_final_payment_pending() {
+    let (mut network, role) = (Network::with_history_payments(5), NodeRole::Enforcing);
+    let (parent, history) = network.read_history(5);
+    network.finalize_mempool(1);
+    network.restart_node_without_pawl(role, NodeDisk::Flushed);
+    network.mine_branch((PAYER, role), parent, vec![Vec::new(); 8]);
+    history.iter().for_each(|it| network.send_to_node(PAYER, role, it));
+    network.start_pawl(PAYER);
+    network.expect_absence(&history);
+}
+
+/// The node has lost blocks, so its wallet has returned their payments to the mempool.
+#[test]
+fn mempool_of_a_final_only_node_below_the_anchor_leaves_no_final_payment_pending() {
+    let (mut network, role) = (Network::with_history_payments(5), NodeRole::FinalOnly);
+    let (parent, history) = network.read_history(5);
+    network.restart_node_without_pawl(role, NodeDisk::Empty);
+    for height in 1..=parent.height {
+        let response = network.simulation.call_node(MINER, NodeRole::Enforcing, |node| {
+            node.execute_request(NodeRequest::GetBlocks(Vec::from_iter(
+                node.get_active_hash(height),
+            )))
+        });
+        let NodeResponse::Blocks(mut blocks) = response else { panic!("expected blocks") };
+        let block = blocks.remove(0).unwrap();
+        network.simulation.call_node(PAYER, role, |node| node.submit_block(&block));
+    }
+    history.iter().for_each(|it| network.send_to_node(PAYER, role, it));
+    network.start_pawl(PAYER);
+    network.expect_absence(&history);
 }
 
 #[test]
