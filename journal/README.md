@@ -43,11 +43,13 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [The backend for Bitcoin-family nodes](bitcoin-backend.md)
 - [An outbox that only finality empties](outbox.md)
+- [The anchor's ancestors are final for the outbox too](outbox-below-the-anchor.md)
 - [Only the wallet resubmits its payments](wallet-resubmission.md)
 - [The cost of a relayed and a stored Litecoin transaction](transaction-cost-beside-litecoin.md)
 - [Large blocks are relayed before their validation](compact-blocks.md)
-- [Pools mine through a gateway](mining-gateway.md)
+- [Pools mine through a gateway](mining-gateway.md) (partly replaced by [A border node does not replace a peer](isolated-gateway.md))
 - [Pools fail over through a stock proxy](pool-failover.md)
+- [A border node does not replace a peer](isolated-gateway.md)
 - [A network is a profile that the chain id covers](chain-profiles.md)
 - [Stake from a cold key, open registrations, and what certificates show about a signer](cold-stake.md)
 - [Nothing is certified before the activation](activation.md)

@@ -1,5 +1,7 @@
 # Pools mine through a gateway
 
+> Partly replaced by [A border node does not replace a peer](isolated-gateway.md).
+
 Replaces the open part of `templates-while-pawl-hangs.md` and of `checkpoint-executed-before-an-announced-tip-was-read.md`.
 
 ## Problem

@@ -69,6 +69,7 @@ pub(crate) struct Activation {
     scheduled_time: Duration,
     is_time_reached: bool,
     is_activated: bool,
+    is_recovery: bool,
     /// The number of signals in the window that ends at this tip.
     signals: Option<(BlockId, u64)>,
 }
@@ -87,6 +88,7 @@ impl Activation {
             scheduled_time: Duration::from_millis(genesis.time_ms),
             is_time_reached: false,
             is_activated: tree.get_checkpoint() != genesis.anchor,
+            is_recovery: genesis.recovery.is_some(),
             signals: None,
         }
     }
@@ -94,6 +96,11 @@ impl Activation {
     /// Returns whether this node has a certificate.
     pub fn is_activated(&self) -> bool {
         self.is_activated
+    }
+
+    /// Returns whether this node knows of a certificate, of this network or of the one that it continues.
+    pub fn has_certified_history(&self) -> bool {
+        self.is_activated || self.is_recovery
     }
 
     /// Returns false while no honest signer can have signed a checkpoint.

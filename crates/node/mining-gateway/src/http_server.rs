@@ -144,13 +144,18 @@ impl HttpServer {
                 }
                 Err((status, reason)) => create_text_response(status, reason),
             },
-            (&Method::GET, "/ready") => match self.methods.templates.check_readiness().await {
-                Ok(()) => create_text_response(StatusCode::OK, "ready"),
-                Err(error) => create_text_response(StatusCode::SERVICE_UNAVAILABLE, error.message),
-            },
-            _ => {
-                create_text_response(StatusCode::METHOD_NOT_ALLOWED, "expected POST, or GET /ready")
+            (&Method::GET, path @ ("/ready" | "/current")) => {
+                match self.methods.templates.check_readiness(path == "/current").await {
+                    Ok(()) => create_text_response(StatusCode::OK, &path[1..]),
+                    Err(error) => {
+                        create_text_response(StatusCode::SERVICE_UNAVAILABLE, error.message)
+                    }
+                }
             }
+            _ => create_text_response(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "expected POST, GET /ready or GET /current",
+            ),
         }
     }
 }

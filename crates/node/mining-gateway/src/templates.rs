@@ -75,12 +75,18 @@ impl TemplateSource {
         Ok(encode_result(&template.fields))
     }
 
-    /// Succeeds as soon as the backend grants a template.
-    pub async fn check_readiness(&self) -> Result<(), RpcError> {
+    /// Succeeds as soon as the backend grants a template, which with `requires_lease` must be current.
+    pub async fn check_readiness(&self, requires_lease: bool) -> Result<(), RpcError> {
         let mut error = RpcError::unavailable("pawl does not answer");
         let wait_for_grant = async {
-            while let Err(refusal) = self.backend.decide_grant().await {
-                error = refusal;
+            loop {
+                error = match self.backend.decide_grant().await {
+                    Ok(grant) if grant.is_current() || !requires_lease => return,
+                    Ok(_) => RpcError::unavailable(
+                        "the gateway gives templates, but pawl is not current and may lack a certificate",
+                    ),
+                    Err(refusal) => refusal,
+                };
                 sleep(RETRY_INTERVAL).await;
             }
         };

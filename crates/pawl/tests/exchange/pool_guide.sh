@@ -124,6 +124,7 @@ wait_until is_ready "$GATEWAY_URL"
 kill -KILL "${pawl_ids[0]}"
 mine_at_pool 2
 pawl node --config pawl.toml 2>> pawl.log &
+pawl_ids[0]=$!
 
 # Stack A takes over again, and also mines without its border node.
 kill -KILL "${pawl_ids[1]}"
@@ -136,6 +137,7 @@ start_pool_border 2
 stop_process "${enforcing_ids[0]}"
 wait_until is_unavailable
 (cd ../stack-1 && pawl node --config pawl.toml 2>> pawl.log) &
+pawl_ids[1]=$!
 mine_at_pool 2
 wait_until has_status ".finalized_height == $height"
 
@@ -147,3 +149,23 @@ wait_until has_height 4 $((height + 4))
 run_pool mine 1
 wait_until has_status ".finalized_height == $((height + 1))"
 test "$(call_node 0 getblockhash "$height")" = "$certified_hash"
+
+# With a new data directory and no peer, stack A knows of no certificate, and follows that fork. The proxy prefers B.
+stop_process "${pawl_ids[0]}"
+rm -r data
+sed -i "s/127.0.0.1:\($signer_port\|$(get_stack_port 0)\)/127.0.0.2:\1/" pawl.toml
+litecoind -datadir=enforcing >> enforcing.log &
+litecoin-cli -datadir=enforcing -rpcwait getblockcount
+pawl node --config pawl.toml 2>> pawl.log &
+wait_until is_ready "$GATEWAY_URL"
+test "$(curl -s -o /dev/null -w '%{http_code}' --user pool:secret "$GATEWAY_URL/current")" = 503
+POOL_URL=$GATEWAY_URL show_template | jq -e ".height == $((height + 5))"
+for _ in {1..6}; do
+  sleep 1
+  show_template | jq -e ".height == $((height + 2))"
+done
+
+# If no stack has a lease, the pool uses one that is ready.
+kill -KILL "${pawl_ids[1]}"
+height=$((height + 4))
+wait_until is_template_current

@@ -18,6 +18,13 @@ pub struct TemplateGrant {
     pub signal: Option<ActivationSignal>,
 }
 
+impl TemplateGrant {
+    /// Returns whether a lease shows that `parent` extends the network's newest certificate.
+    pub fn is_current(&self) -> bool {
+        self.signal.is_some()
+    }
+}
+
 /// Why miners get no template at present.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TemplateRefusal {
@@ -32,6 +39,10 @@ pub enum TemplateRefusal {
     )]
     ExpiredHistory,
     #[error("pawl has no peer and no border node, so it would hear of no other miner's block")]
+    NoBlockSource,
+    #[error(
+        "pawl has no peer, so it would hear of no certificate; check network.bootstrap_addresses and the firewall"
+    )]
     Isolated,
     #[error("pawl lacks blocks that its border node has")]
     BehindBorderNode,
@@ -41,13 +52,15 @@ pub(crate) struct MinerAdmission {
     is_admitted: bool,
     /// Whether a trusted peer has claimed a later checkpoint since the history has expired.
     is_history_outdated: bool,
+    /// When pawl last had no contact with a peer, unless it has had a lease since.
+    isolated_at: Option<Duration>,
     grant: Result<TemplateGrant, TemplateRefusal>,
 }
 
 impl MinerAdmission {
     pub fn new() -> Self {
         let grant = Err(TemplateRefusal::NodeNotSynchronized);
-        Self { is_admitted: false, is_history_outdated: false, grant }
+        Self { is_admitted: false, is_history_outdated: false, isolated_at: None, grant }
     }
 
     /// Unlike a grant, an admission lasts while the node switches to a new tip.
@@ -90,6 +103,10 @@ impl MinerAdmission {
         // Rule U6. Such a node accepts no certificate, and would follow any fork.
         let is_expired = checkpoints.get_certificates().get_expiry().is_some();
         self.is_history_outdated = is_expired && (self.is_history_outdated || is_peer_ahead());
+        let has_lease = peers.get_leases().is_valid(context.lease_time);
+        let is_isolated = !has_lease && !peers.get_leases().has_contact(context.lease_time);
+        self.isolated_at =
+            is_isolated.then_some(context.now).or(self.isolated_at).filter(|_| !has_lease);
         if certified.get_max_height() > Some(mirror.tree.get_base().height) {
             self.is_admitted = false;
             return Err(TemplateRefusal::MissingCertifiedBlock);
@@ -105,7 +122,6 @@ impl MinerAdmission {
         if !is_synchronized {
             return Err(TemplateRefusal::NodeNotSynchronized);
         }
-        let has_lease = peers.get_leases().is_valid(context.lease_time);
         if !self.is_admitted && certified.admits_uncertified(context) {
             self.is_admitted = checkpoints.is_halted()
                 || has_lease
@@ -118,12 +134,19 @@ impl MinerAdmission {
         if !self.is_admitted {
             return Err(TemplateRefusal::NotCurrent);
         }
-        let has_block_source = has_lease
-            || peers.get_leases().has_contact(context.lease_time)
-            || sessions.is_connected(NodeRole::Border);
+        // A border node supplies blocks but no certificate, so it replaces a peer only until the activation.
+        match self.isolated_at.filter(|_| activation.has_certified_history()) {
+            Some(_) if is_isolated => return Err(TemplateRefusal::Isolated),
+            Some(time) if context.now < time + LEASE_TIMEOUT => {
+                return Err(TemplateRefusal::NotCurrent);
+            }
+            None if is_isolated && !sessions.is_connected(NodeRole::Border) => {
+                return Err(TemplateRefusal::NoBlockSource);
+            }
+            _ => {}
+        }
         let signal =
             (has_lease && !is_expired && !checkpoints.is_halted()).then_some(mirror.signal);
-        let grant = TemplateGrant { parent: mirror.tree.get_tip(), signal };
-        has_block_source.then_some(grant).ok_or(TemplateRefusal::Isolated)
+        Ok(TemplateGrant { parent: mirror.tree.get_tip(), signal })
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use pawl_bitcoin::{MinedBlockResult, NodeRole, RawBlock};
 use pawl_bitcoin_model::BlockBuilder;
 use pawl_certificate::BlockId;
+use pawl_peers::LEASE_DURATION;
 use pawl_sim::{
     Medium, Partition,
     bitcoin::{BitcoinAction, BitcoinSimulation, NodeDisk},
@@ -216,7 +217,8 @@ fn check_wait_for_lease_after_pause(is_node_down: bool) {
         let disk = NodeDisk::Flushed;
         simulation.apply_action(BitcoinAction::StartNode { machine: POOL, role: ENFORCING, disk });
     }
-    let partition = Partition::isolate_group(SIGNER_COUNT + 1, &[POOL]);
+    // One signer is a peer, but has too few seats for a lease.
+    let partition = Partition::isolate_group(SIGNER_COUNT + 1, &[0, POOL]);
     simulation.apply_action(BitcoinAction::SetPartition(Some(partition)));
     simulation.run_for(seconds(10));
     for _ in 0..29 {
@@ -229,8 +231,12 @@ fn check_wait_for_lease_after_pause(is_node_down: bool) {
 }
 
 #[test]
-fn pool_mines_without_a_committee_but_not_without_any_source_of_blocks() {
-    let mut simulation = start_network(seconds(3));
+fn pool_mines_without_a_committee_but_not_without_a_peer() {
+    const PEER: usize = POOL + 1;
+    let mut config = create_config(seconds(3), 2);
+    config.machines[POOL].has_border_node = true;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(23));
     for machine in (0..SIGNER_COUNT).chain([POOL]) {
         simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
     }
@@ -238,11 +244,69 @@ fn pool_mines_without_a_committee_but_not_without_any_source_of_blocks() {
     simulation.run_for(seconds(29));
     assert_eq!(simulation.request_template(POOL), None);
     simulation.run_for(seconds(3));
+    for _ in 0..600 {
+        assert!(!simulation.request_template(POOL).unwrap().is_current());
+        simulation.run_for(seconds(1));
+    }
+    simulation.apply_action(BitcoinAction::Kill { machine: PEER, is_power_loss: false });
+    simulation.run_for(LEASE_DURATION + SHORT_WAIT);
+    assert_eq!(simulation.request_template(POOL), None);
+    finish_run(simulation);
+}
+
+#[test]
+fn pool_without_a_certificate_needs_a_peer_or_a_border_node() {
+    let mut config = create_config(seconds(3), 1);
+    config.machines[POOL].has_border_node = true;
+    config.machines.iter_mut().for_each(|machine| machine.is_activation_approved = Some(false));
+    let mut simulation = BitcoinSimulation::new(config);
+    for machine in 0..SIGNER_COUNT {
+        simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
+    }
+    simulation.run_for(seconds(32));
     assert!(simulation.request_template(POOL).is_some());
     simulation.apply_action(BitcoinAction::KillNode { machine: POOL, role: NodeRole::Border });
     simulation.run_for(SHORT_WAIT);
     assert_eq!(simulation.request_template(POOL), None);
-    finish_run(simulation);
+}
+
+/// The committee certifies further blocks, and the pool's border node follows a heavier fork from below them.
+#[test]
+fn pool_without_a_peer_gets_no_template_on_a_refused_fork() {
+    for is_restarted in [false, true] {
+        let mut simulation = start_network(seconds(3));
+        let (machine, mut fork_tip) = (POOL, get_tip(&simulation, ENFORCING));
+        let partition = Partition::isolate_group(SIGNER_COUNT + 1, &[POOL]);
+        simulation.apply_action(BitcoinAction::SetPartition(Some(partition)));
+        if is_restarted {
+            simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
+            simulation.apply_action(BitcoinAction::Start { machine, disk: Medium::Intact });
+        }
+        simulation.run_for(seconds(20));
+        let fork_height = fork_tip.height;
+        assert!(get_status(&simulation, 0).finalized_height > fork_height);
+        for _ in 0..300 {
+            let block;
+            (fork_tip, block) = simulation.create_block(fork_tip, Vec::new());
+            simulation.call_node(POOL, NodeRole::Border, |node| node.submit_block(&block));
+        }
+        for _ in 0..60 {
+            simulation.run_for(seconds(1));
+            assert_eq!(simulation.request_template(POOL), None);
+        }
+        assert_eq!(get_tip(&simulation, ENFORCING), fork_tip);
+
+        // The first frame of a peer precedes its certificates.
+        simulation.apply_action(BitcoinAction::SetPartition(None));
+        let grant = (0..100_000).find_map(|_| {
+            simulation.run_for(Duration::from_micros(200));
+            simulation.request_template(POOL)
+        });
+        let parent = grant.unwrap().parent;
+        let signer_node = simulation.get_node(0, ENFORCING);
+        assert!(parent.height > fork_height && signer_node.is_candidate(&parent.hash));
+        finish_run(simulation);
+    }
 }
 
 #[test]
