@@ -51,7 +51,7 @@ An independent tester (a model) followed the guide in 7 commands, and found that
 | The webhook started before `--own-addresses` applied, and pushed the hot wallet's old credits in 9 of 10 starts. | A page is read only from a snapshot that has the instance's own addresses, as a scan is. |
 | A page omits an invalid credit, so one that became valid again was never pushed. | Regaining the role `deposit` moves the webhooks back. A reader of the API must ask for that address. |
 | `set-role` of a descriptor overrode a listed own address. | Such an entry is marked as the operator's choice. |
-| After a restore, a credit is pushed with its descriptor's label before the customer's is registered again. | Pages show a label that is set later. The first push still has the descriptor's. |
+| After a restore, a credit is pushed with its descriptor's label before the customer's is registered again. | Pages show a label that is set later. The first push still had the descriptor's, because one field had both meanings. Now `descriptor_label` is separate, and `label` is the registered one or null. Waiting for the label is no option: a restored database cannot know that it had one. |
 
 ## Figures
 

@@ -28,9 +28,11 @@ pub(crate) struct Transfer {
     recipient: Address,
     /// The recipient in Base58 or Bech32, if it was registered so.
     address: Option<String>,
-    /// The label of the recipient, or else of its descriptor. A restore can lose the former for a while, so
-    /// find the customer by `address`, `recipient` or `derivation_index`.
+    /// The label with which the recipient was registered. A restore can lose it until that is repeated, so
+    /// without one, find the customer by `address`, `recipient` or `derivation_index`.
     label: Option<String>,
+    /// The label of the recipient's descriptor.
+    descriptor_label: Option<String>,
     /// The index of the recipient in its descriptor.
     derivation_index: Option<u32>,
     sender: Address,
@@ -78,7 +80,7 @@ fn load_rows(
         "SELECT CAST(id AS text) AS id_text, transaction_hash, CAST(output_index AS text), CAST(amount AS text),
              recipient, coalesce(label, ''), coalesce(CAST(derivation_index AS text), ''), sender, {memo},
              CAST(checkpoint_height AS text), CAST(receipt_index AS text), coalesce({time}, ''),
-             coalesce(CAST(block_height AS text), ''), coalesce(block_hash, '')
+             coalesce(CAST(block_height AS text), ''), coalesce(block_hash, ''), coalesce(descriptor_label, '')
          FROM {source} WHERE id > {after_id} {condition} ORDER BY id LIMIT {}",
         limit + 1
     );
@@ -94,6 +96,7 @@ fn load_rows(
             recipient: parse_address(&row[4])?,
             address: None,
             label: get_text(5),
+            descriptor_label: get_text(14),
             derivation_index: row[6].parse().ok(),
             sender: parse_address(&row[7])?,
             memo: String::from_utf8_lossy(&const_hex::decode(&row[8])?).into(),

@@ -18,7 +18,7 @@ pub(crate) const TRANSFER_TABLES: [&str; 2] = [CREDITS_TABLE, INTERNAL_TRANSFERS
 /// The columns of a table of transfers.
 pub(crate) const INSERTED_COLUMNS: &str = "id, transaction_hash, checkpoint_height, receipt_index, \
     sender, recipient, amount, memo, output_index, certified_at, label, derivation_index, \
-    block_height, block_hash";
+    block_height, block_hash, descriptor_label";
 
 /// The `transaction_hash` and `output_index` that identify a row of a table of transfers.
 pub type TransferKey = (Hash, u32);

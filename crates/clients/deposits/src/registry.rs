@@ -104,10 +104,6 @@ impl Entry {
         self
     }
 
-    pub fn get_row_label(&self) -> Option<String> {
-        self.label.as_ref().or(self.descriptor_label.as_ref()).cloned()
-    }
-
     pub fn get_derivation_index(&self) -> Option<u32> {
         self.derivation.map(|it| it.index)
     }

@@ -37,9 +37,11 @@ pub struct Credit {
     /// The recipient as it was registered, if that is in the format of a Bitcoin-family chain.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
-    /// The label of the recipient, or of its descriptor.
+    /// The label with which the recipient was registered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub label: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub descriptor_label: Option<String>,
     /// The index of the recipient in its descriptor.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub derivation_index: Option<u32>,
@@ -179,7 +181,8 @@ pub(crate) fn scan_batch(
         let entry = recipients.get(&deposit.receipt.recipient);
         Credit {
             address: texts.get(&deposit.receipt.recipient).cloned(),
-            label: entry.and_then(Entry::get_row_label),
+            label: entry.and_then(|it| it.label.clone()),
+            descriptor_label: entry.and_then(|it| it.descriptor_label.clone()),
             derivation_index: entry.and_then(Entry::get_derivation_index),
             block_height: find_block(&deposit).map(|block| block.height),
             block_hash: find_block(&deposit).map(|block| block.hash),

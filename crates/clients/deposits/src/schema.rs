@@ -63,7 +63,7 @@ pub(crate) const ROLES_QUERY: &str = "
 /// `INSERTED_COLUMNS`, with their types in PostgreSQL.
 const TYPED_TRANSFER_COLUMNS: &str = "id bigint, transaction_hash text, checkpoint_height bigint, receipt_index bigint, \
     sender text, recipient text, amount numeric, memo bytea, output_index bigint, certified_at timestamptz, \
-    label text, derivation_index bigint, block_height bigint, block_hash text";
+    label text, derivation_index bigint, block_height bigint, block_hash text, descriptor_label text";
 
 /// The value of `is_reviewed` for a transfer that a recovery has lost.
 pub(crate) const LOST_REVIEW_VALUE: u64 = 2;
@@ -88,6 +88,8 @@ const ADDED_COLUMNS: &[[&str; 3]] = &[
     [CREDITS_TABLE, "block_hash", "text"],
     [INTERNAL_TRANSFERS_TABLE, "block_height", "bigint"],
     [INTERNAL_TRANSFERS_TABLE, "block_hash", "text"],
+    [CREDITS_TABLE, "descriptor_label", "text"],
+    [INTERNAL_TRANSFERS_TABLE, "descriptor_label", "text"],
 ];
 
 /// Returns the definition of `pawl_held_transfers`. The service reads no view, so that its role needs

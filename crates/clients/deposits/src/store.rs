@@ -348,10 +348,11 @@ fn create_row(
         receipt.memo.as_bytes().to_vec().into(),
         get_transfer_key(transfer).1.into(),
         certified_time_ms.map(pawl_audit::format_time).into(),
-        recipient.and_then(Entry::get_row_label).into(),
+        recipient.and_then(|it| it.label.clone()).into(),
         recipient.and_then(Entry::get_derivation_index).into(),
         block.map(|block| block.height as i64).into(),
         block.map(|block| block.hash.to_string()).into(),
+        recipient.and_then(|it| it.descriptor_label.clone()).into(),
     ]
 }
 

@@ -145,8 +145,9 @@ struct RegisteredAddress {
     role: Role,
     /// The checkpoint from which its transfers count.
     from: String,
-    /// The label of the address, or else of its descriptor.
+    /// The label with which the address was registered.
     label: Option<String>,
+    descriptor_label: Option<String>,
     descriptor_id: Option<i64>,
     derivation_index: Option<u32>,
 }
@@ -169,9 +170,10 @@ impl Endpoint for GetAddress {
             recipient,
             role: entry.role,
             from: state.name_position(entry.first_position.max(state.first_position)).to_string(),
-            label: entry.get_row_label(),
             descriptor_id: entry.derivation.map(|it| it.descriptor_id),
             derivation_index: entry.get_derivation_index(),
+            label: entry.label,
+            descriptor_label: entry.descriptor_label,
         })
     }
 }

@@ -111,8 +111,8 @@ fn edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond(
         [20]
     );
     assert_eq!(run_wallet(&setup, &database, 4, 13), [27, 40]);
-    let query = "SELECT label, CAST(count(*) AS text) FROM pawl_credits JOIN pawl_addresses USING (recipient)
-        WHERE CAST(derivation_index AS text) = CAST(amount AS text) AND address LIKE 'rltc1q%' GROUP BY label";
+    let query = "SELECT descriptor_label, CAST(count(*) AS text) FROM pawl_credits JOIN pawl_addresses USING (recipient)
+        WHERE CAST(derivation_index AS text) = CAST(amount AS text) AND address LIKE 'rltc1q%' GROUP BY descriptor_label";
     assert_eq!(database.query_rows(query), [["main", "7"]]);
 }
 

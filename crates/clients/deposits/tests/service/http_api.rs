@@ -131,8 +131,8 @@ fn addresses_credits_and_held_transfers_are_served(database: TestDatabase) {
     service.wait_for_credits(2);
     let page = service.get_json("/v1/credits?limit=1");
     let credit = &page["credits"][0];
-    let actual =
-        ["key", "amount", "label", "derivation_index", "memo"].map(|name| credit[name].clone());
+    let actual = ["key", "amount", "descriptor_label", "derivation_index", "memo"]
+        .map(|name| credit[name].clone());
     assert_eq!(
         json!(actual),
         json!([format!("{}:0", first[0].transaction_hash), "2", "main", 2, "nul \0 é"])

@@ -21,6 +21,7 @@ test_on_each_database!(
     two_instances_deliver_each_credit_once,
     credit_of_an_own_address_is_omitted_from_the_start_and_delivered_after_a_correction,
     credits_that_a_restore_has_lost_are_delivered_again,
+    label_that_a_restore_has_lost_is_not_replaced_by_that_of_the_descriptor,
 );
 
 const KEYS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
@@ -224,6 +225,33 @@ fn credits_that_a_restore_has_lost_are_delivered_again(database: TestDatabase) {
     assert_eq!(run_until(2), [1]);
     restore_backup(&database, 0);
     assert_eq!(run_until(2), [1]);
+}
+
+fn label_that_a_restore_has_lost_is_not_replaced_by_that_of_the_descriptor(database: TestDatabase) {
+    let (setup, receiver) = (create_deposits(&[&[], &[1]]), Receiver::start());
+    let receive_labels = || {
+        let config = receiver.create_config(&setup, &database, 2, 600);
+        let service = thread::spawn(|| run_with(config, |_| {}).unwrap());
+        let delivery = receiver.receive_delivery();
+        let credit = delivery.page["credits"][0].clone();
+        delivery.send_response(200);
+        service.join().unwrap();
+        json!([credit["label"], credit["descriptor_label"]])
+    };
+    run_with(create_config(&setup, &database, 1, 300), |_| {}).unwrap();
+    create_backup(&database, 0);
+    let address = derive_address(0, 1);
+    let (addresses, labels) = (vec![(address, None)], vec![(address, "customer".into())]);
+    open_operator(&database)
+        .register_labeled_addresses(addresses, labels, Role::Deposit, RegistrationStart::Unused)
+        .unwrap();
+    let labels = receive_labels();
+    restore_backup(&database, 0);
+    assert_eq!([receive_labels(), labels], [json!([null, "main"]), json!(["customer", "main"])]);
+    assert_eq!(
+        database.query_rows("SELECT descriptor_label FROM pawl_credits WHERE label IS NULL"),
+        [["main"]]
+    );
 }
 
 #[test]
