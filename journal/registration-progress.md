@@ -12,7 +12,7 @@ a descriptor in the options or in `register`, a large `--addresses` or `--own-ad
 
 ## The invariant
 
-A scan knows every address of each stored descriptor, of its instance's files, and of any other list that has an entry. Otherwise it waits.
+A scan knows every address of each stored descriptor and of the last read of its instance's files, and every sender of any other list that has an entry. Otherwise it waits.
 
 ## Options
 
@@ -24,10 +24,10 @@ A scan knows every address of each stored descriptor, of its instance's files, a
 | Look up senders in the file's addresses in memory | Other instances, and the service beside `register`, do not have them. |
 | Let a list's entries count as recipients only at its end | Sweeps to earlier addresses are still credited, and an abandoned list hides deposits. |
 | **Lists: store 8 bytes of each address first** | Chosen. `pawl_staged_addresses` has them in 65,536 buckets, and a row is deleted once its addresses have entries. A staged address counts as a sender. An abandoned list stays staged, which can only hold transfers, as its completion would have. |
-| Descriptors: stage them too | Not built. Staging needs the derivation, which took about 30 of the 41 s below, and above a million addresses it would run twice. It is also not exact: an index without an entry is not marked as used, so the lookahead is shorter than it will be. |
+| Descriptors: stage them too | Not built. Staging needs the derivation, which took about 30 of 41 s on one core, and above a million addresses it would run twice. It is also not exact: an index without an entry is not marked as used, so the lookahead is shorter than it will be. |
 | **Descriptors: wait** | Chosen. Any instance completes a descriptor, so the wait ends. It replaces five conditions and a field of the state. Descriptors exist only beside chains with minutes between blocks. |
 
-An instance also waits while it reads a file that has changed, or that it has not read since its start. If a file changes during its registration, the instance first completes that and reads the file again.
+An instance also waits while it reads a file that has changed, or that it has not read since its start.
 
 ## Figures
 
@@ -42,7 +42,19 @@ One run each, three at a time on 3 cores of a machine with a load of 350 to 1,10
 
 The model passes 16 seeds on each database. Its first run on the new code ended in the service's 60 s timeout for SQLite, with no wrong row, while the machine had a load of 1,500 and 80% of I/O pressure.
 
-## What remains
+## What a review and a tester found
 
-A sender beyond the lookahead is not registered. When a used wallet is added, the backfill finds its used indexes only in the order of the chain, and new checkpoints do not wait for that, since it can take hours or lack a source.
-An export with `next_index` has no such window.
+Two independent testers (models) examined the first version.
+
+| Find | Now |
+|---|---|
+| One appended row stopped crediting until a long registration had ended, for 24 s with 2 million addresses. I had accepted that as rare, but an exchange appends all the time. | Such rows are read and staged at once, and registered afterwards. |
+| A used wallet without `next_index` shows its used indexes only in the backfill, so new checkpoints still credited sweeps from beyond the first lookahead. I had filed that as a limit, though it breaks the invariant. | The state has the positions that a new or widened descriptor has yet to see, and no later one is scanned before them, unless they have no source. |
+| A long list that was refused stayed staged, so a wrong file held its addresses' deposits for good. | It is checked whole before it is staged. |
+| A mistyped lookahead stopped crediting for hours, and nothing could lower it. | `pawl deposits limit-lookahead`. The addresses that have entries stay required, or a later `set-role` would miss them. |
+
+## What it costs, and what remains
+
+- Adding a descriptor to a used database stops new credits for its registration and its backfill. With many cores the derivation is a small part of the first, so staging descriptors would gain more there than above.
+- Each change of a large file delays the next credit by one read of the file. A row that is appended during a read counts from the next one, since waiting for an unchanged file could take for ever.
+- Under `--all-addresses`, a transfer to an address that a running `register` has yet to reach is a credit, as it would be before the command.

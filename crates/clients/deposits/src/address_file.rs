@@ -29,7 +29,9 @@ use crate::{
         Entry, REGISTRATION_CHUNK_SIZE, pause_registration, sort_addresses, update_entries,
     },
     spreadsheet::{Layout, is_blank_list},
-    staging::{STAGING_CHUNK_SIZE, select_staged_part, stage_addresses, unstage_addresses},
+    staging::{
+        STAGING_CHUNK_SIZE, select_staged_part, stage_addresses, stage_list, unstage_addresses,
+    },
     state::State,
     store::Store,
 };
@@ -80,6 +82,16 @@ enum Status {
     Invalid(Instant),
 }
 
+/// The rows that a file gains during a long registration. They are staged at once, and registered after it.
+#[derive(Default)]
+struct LaterRows {
+    /// The last version that was read for them.
+    version: Option<FileVersion>,
+    /// The last contents whose addresses are staged.
+    record: Option<FileRecord>,
+    reader: Option<JoinHandle<Result<Additions>>>,
+}
+
 pub(crate) struct AddressFile {
     pub role: Role,
     path: PathBuf,
@@ -93,6 +105,7 @@ pub(crate) struct AddressFile {
     status: Status,
     /// The record of `version`, while the file is read again only because of `is_version_read`.
     unchanged_record: Option<FileRecord>,
+    later_rows: LaterRows,
     /// The failure of the last completed read.
     error: Option<anyhow::Error>,
 }
@@ -229,6 +242,7 @@ impl AddressFile {
             is_version_read: false,
             status: Status::Unread,
             unchanged_record: None,
+            later_rows: LaterRows::default(),
             error: None,
         })
     }
@@ -248,9 +262,10 @@ impl AddressFile {
         if let Status::Registered(record) = self.status { Some(record) } else { None }
     }
 
-    /// Returns whether a scan with `state` knows every address of the file. A restore can undo that.
+    /// Returns whether a scan with `state` knows every address of the file's last read. A restore can undo that.
     pub fn is_known_to_scans(&self, state: &State) -> bool {
         match &self.status {
+            _ if self.later_rows.reader.is_some() => false,
             Status::Registering(additions) => additions.is_staged(state),
             _ => (self.get_record().or(self.unchanged_record))
                 .is_some_and(|record| state.file_records.contains(&record)),
@@ -262,18 +277,18 @@ impl AddressFile {
         state.file_records.iter().any(|it| it.role == self.role && it.progress.is_none())
     }
 
-    /// Returns the version of the file if it differs from `self.version`.
-    fn find_new_version(&self) -> Option<FileVersion> {
+    /// Returns the version of the file if it differs from `known_version`.
+    fn find_new_version(&self, known_version: FileVersion) -> Option<FileVersion> {
         let version = fs::metadata(&self.path).map_or(FileVersion::default(), |it| FileVersion {
             inode: it.ino(),
             length: it.len(),
             change_time: (it.ctime(), it.ctime_nsec()),
         });
-        (version != self.version && !self.is_pipe).then_some(version)
+        (version != known_version && !self.is_pipe).then_some(version)
     }
 
     fn should_read(&mut self, state: &State) -> bool {
-        if let Some(version) = self.find_new_version() {
+        if let Some(version) = self.find_new_version(self.version) {
             (self.version, self.version_time, self.is_version_read) =
                 (version, Instant::now(), false);
             self.unchanged_record = None;
@@ -288,10 +303,16 @@ impl AddressFile {
             || matches!(self.status, Status::Invalid(time) if is_unconfirmed && is_due(time))
     }
 
-    fn start_read(&mut self, state: &State, nodes: &Nodes) -> Result<Status> {
-        self.is_version_read = self.version_time.elapsed() > TIMESTAMP_RESOLUTION;
+    /// Starts a thread that returns the rows of the file that neither `state` nor `extra_records` covers.
+    fn spawn_reader(
+        &self,
+        state: &State,
+        extra_records: &[FileRecord],
+        nodes: &Nodes,
+    ) -> Result<JoinHandle<Result<Additions>>> {
         let (role, file, nodes) = (self.role, self.file.clone(), nodes.clone());
-        let (records, network_name) = (state.file_records.clone(), state.network_name.clone());
+        let records = [&state.file_records, extra_records].concat();
+        let network_name = state.network_name.clone();
         let mut bytes = Vec::with_capacity(self.version.length as usize);
         let read = move || {
             file.create_reader()?.read_to_end(&mut bytes)?;
@@ -300,7 +321,29 @@ impl AddressFile {
             confirm_network(&additions.addresses, network_name.as_deref(), &nodes)?;
             Ok(additions)
         };
-        Ok(Status::Reading(thread::Builder::new().name("address-file".into()).spawn(read)?))
+        Ok(thread::Builder::new().name("address-file".into()).spawn(read)?)
+    }
+
+    /// Takes one step toward staging the rows that the file has gained during its registration.
+    fn stage_later_rows(&mut self, store: &mut Store, state: &State, nodes: &Nodes) -> Result<()> {
+        let Status::Registering(additions) = &self.status else { return Ok(()) };
+        if !additions.is_staged(state) {
+            self.later_rows = LaterRows::default();
+        } else if let Some(reader) = self.later_rows.reader.take_if(|it| it.is_finished()) {
+            // The read that follows the registration reports an invalid file.
+            if let Ok(later) = reader.join().ok().context("the reader of a file panicked")? {
+                stage_list(store, &later.addresses)?;
+                self.later_rows.record = Some(later.record);
+            }
+        } else if self.later_rows.reader.is_none()
+            && let Some(version) =
+                self.find_new_version(self.later_rows.version.unwrap_or(self.version))
+        {
+            let record = self.later_rows.record.unwrap_or(additions.record);
+            self.later_rows.reader = Some(self.spawn_reader(state, &[record], nodes)?);
+            self.later_rows.version = Some(version);
+        }
+        Ok(())
     }
 
     fn finish_read(&mut self, result: Result<Additions>, state: &State) -> Status {
@@ -328,7 +371,11 @@ impl AddressFile {
         nodes: &Nodes,
     ) -> Result<()> {
         self.status = match mem::replace(&mut self.status, Status::Unread) {
-            Status::Unread => self.start_read(state, nodes)?,
+            Status::Unread => {
+                self.is_version_read = self.version_time.elapsed() > TIMESTAMP_RESOLUTION;
+                self.later_rows = LaterRows::default();
+                Status::Reading(self.spawn_reader(state, &[], nodes)?)
+            }
             Status::Reading(thread) => self
                 .finish_read(thread.join().ok().context("the reader of a file panicked")?, state),
             Status::Registering(additions) => {
@@ -358,10 +405,7 @@ impl AddressFile {
         state: &mut State,
         nodes: &Nodes,
     ) -> Result<()> {
-        // Newer rows are read only after this registration, and no scan may precede that.
-        while matches!(self.status, Status::Registering(_)) && self.find_new_version().is_some() {
-            self.advance_status(store, state, nodes)?;
-        }
+        self.stage_later_rows(store, state, nodes)?;
         if !matches!(self.status, Status::Reading(_) | Status::Registering(_))
             && self.should_read(state)
         {
@@ -374,7 +418,8 @@ impl AddressFile {
             && (is_foreground || !matches!(&self.status, Status::Reading(it) if !it.is_finished()))
         {
             self.advance_status(store, state, nodes)?;
-            if !is_foreground && self.is_known_to_scans(state) {
+            if !is_foreground && (self.later_rows.reader.is_some() || self.is_known_to_scans(state))
+            {
                 break;
             }
         }

@@ -88,13 +88,15 @@ fn derive_range(record: &DescriptorRecord) -> Result<DerivedRange> {
 }
 
 impl DerivedRange {
-    /// Registers the next addresses, and returns whether some remain. Does nothing if another instance or
-    /// a restore has moved the record to other indexes.
+    /// Registers the next addresses, and returns whether some remain. Does nothing if another instance, a
+    /// command or a restore has moved the record to other indexes.
     fn register_chunk(&self, store: &mut Store, state: &mut State) -> Result<bool> {
         let (descriptor_id, Range { start, end }) = (self.descriptor_id, self.indexes.clone());
         let Some(record) = state.find_descriptor(descriptor_id) else { return Ok(false) };
         let (stored_end, done_count) = record.progress.unwrap_or((end, 0));
-        if (record.registered_count, stored_end) != (start, end) {
+        if (record.registered_count, stored_end) != (start, end)
+            || end > record.get_required_count()
+        {
             return Ok(false);
         }
         let chunk = self.addresses.iter().skip(done_count).take(REGISTRATION_CHUNK_SIZE);

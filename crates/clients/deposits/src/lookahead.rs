@@ -3,11 +3,13 @@
 //!
 //! An index is *used* once a transfer pays it, or the exchange registers its address. Invariant: a checkpoint
 //! is scanned only while each descriptor is registered for its lookahead beyond every index that is used up to
-//! and including that checkpoint. A checkpoint is scanned again if a backfill shows an earlier use.
+//! and including that checkpoint. So after a descriptor is added, the checkpoints that have a source are
+//! scanned in order. A checkpoint is scanned again if a later backfill still shows an earlier use.
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin_types::Network;
 use pawl_certificate::Address;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -134,7 +136,9 @@ impl State {
             record.role
         );
         // A wallet that has merely issued more of the registered addresses needs no scan.
-        if lookahead > record.lookahead || used_count.max(min_count) > record.get_required_count() {
+        let is_widened =
+            lookahead > record.lookahead || used_count.max(min_count) > record.get_required_count();
+        if is_widened {
             record.request_rescan(start);
         }
         record.label =
@@ -142,8 +146,31 @@ impl State {
         record.lookahead = record.lookahead.max(lookahead);
         record.used_count = record.used_count.max(used_count);
         record.min_count = record.min_count.max(min_count);
+        let backlog = start..self.get_next_position();
+        if is_widened && !backlog.is_empty() {
+            self.descriptor_backlog.insert(backlog);
+        }
         self.apply_complete_descriptors();
         Ok(())
+    }
+
+    /// Lowers the lookahead of the descriptor `id` to `max_lookahead`. Each address that has an entry stays
+    /// required, so that a change of role reaches it.
+    pub fn limit_lookahead(&mut self, id: i64, max_lookahead: u32) -> Result<()> {
+        let record =
+            self.find_descriptor(id).context("the database does not have the descriptor")?;
+        let started_count = record.progress.map_or(record.registered_count, |(end, _)| end);
+        record.min_count = record.min_count.max(started_count);
+        record.lookahead = record.lookahead.min(max_lookahead);
+        self.apply_complete_descriptors();
+        Ok(())
+    }
+
+    /// Returns whether a checkpoint before `start` must be scanned first, because it may show a sender to be
+    /// within a lookahead. The `unavailable` ones have no source.
+    pub fn has_backlog_before(&self, start: Position, unavailable: &RangeSet<Position>) -> bool {
+        (self.descriptor_backlog.intersection(&self.unscanned))
+            .any(|range| unavailable.gaps(&range).any(|gap| gap.start < start))
     }
 
     /// Has each address of the descriptor `id` registered again with `role`, unless it has a role of its own.

@@ -1,7 +1,7 @@
 //! The operator's changes to a database. Each is one of the service's transactions, needs no node, and
 //! is safe to repeat.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, num::NonZero};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::Address;
@@ -19,7 +19,7 @@ use crate::{
         sort_addresses, update_entries,
     },
     schema::LOST_REVIEW_VALUE,
-    staging::{STAGING_CHUNK_SIZE, select_staged_part, stage_addresses, unstage_addresses},
+    staging::{STAGING_CHUNK_SIZE, select_staged_part, stage_list, unstage_addresses},
     state::{State, count_checkpoints},
     store::Store,
     watchdog::Watchdog,
@@ -69,6 +69,31 @@ fn index_labels(labels: Vec<(Address, String)>) -> Result<HashMap<Address, Strin
     Ok(index)
 }
 
+/// Fails unless the `entry` of an address admits a registration with `role` and `labels`.
+fn check_entry(
+    (address, text): &ListedAddress,
+    entry: &Entry,
+    role: Role,
+    labels: &HashMap<Address, String>,
+) -> Result<()> {
+    let get_name = || text.as_deref().map_or(address.to_string(), Into::into);
+    ensure!(
+        entry.role == role,
+        Refusal::Conflict(format!(
+            "{} has the role {}, expected {role}; only `pawl deposits set-role` changes it",
+            get_name(),
+            entry.role
+        ))
+    );
+    if let Some((stored, label)) = entry.label.as_ref().zip(labels.get(address)) {
+        ensure!(
+            stored == label,
+            Refusal::Conflict(format!("{} already has the label {stored:?}", get_name()))
+        );
+    }
+    Ok(())
+}
+
 fn is_on_placeholder(name: CheckpointName, state: &State) -> bool {
     state.halted_chains.iter().any(|it| it.is_placeholder && Some(it.chain_id) == name.chain_id)
 }
@@ -96,7 +121,7 @@ impl Operator {
     /// Gives `role` to the unknown ones of `addresses`, and makes all count from `start` at the latest.
     /// Returns a position from which a repetition covers all that this registration does.
     ///
-    /// Fails at an address with another role. A long list takes several transactions, so a failure may
+    /// Fails at an address with another role. A long list takes several transactions, so an interruption may
     /// leave a part of it registered, and the rest staged.
     pub fn register_addresses(
         &mut self,
@@ -123,10 +148,15 @@ impl Operator {
         let mut lowest_position =
             if addresses.is_empty() { state.get_next_position() } else { Position::MAX };
         start.find_position(&state)?;
-        let staged = if role == Role::Foreign { &[] } else { select_staged_part(&addresses) };
-        for chunk in staged.chunks(STAGING_CHUNK_SIZE) {
-            self.store.run_transaction(true, |store| stage_addresses(store, chunk, false))?;
-            pause_registration();
+        // A long list is refused before it has any effect.
+        for chunk in select_staged_part(&addresses).chunks(STAGING_CHUNK_SIZE) {
+            let load = |store: &mut Store| load_entries(store, &state, chunk.iter().map(|it| it.0));
+            let entries = self.store.run_transaction(false, load)?;
+            let mut known = chunk.iter().filter_map(|it| Some((it, entries.get(&it.0)?)));
+            known.try_for_each(|(listed, entry)| check_entry(listed, entry, role, &labels))?;
+        }
+        if role != Role::Foreign {
+            stage_list(&mut self.store, select_staged_part(&addresses))?;
         }
         let offsets = (0..).step_by(REGISTRATION_CHUNK_SIZE);
         for (offset, chunk) in offsets.zip(addresses.chunks(REGISTRATION_CHUNK_SIZE)) {
@@ -136,21 +166,10 @@ impl Operator {
             ((), state) = self.store.update_state(|store, state| {
                 let (position, mut derivations) = (start.find_position(state)?, Vec::new());
                 state.has_own_addresses |= role == Role::Own;
-                update_entries(store, state, chunk, |(address, text), entry| {
+                update_entries(store, state, chunk, |listed, entry| {
                     let entry = entry.unwrap_or(Entry::new(role, position));
-                    let get_name = || text.as_deref().map_or(address.to_string(), Into::into);
-                    ensure!(
-                        entry.role == role,
-                        Refusal::Conflict(format!(
-                            "{} has the role {}, expected {role}; only `pawl deposits set-role` changes it",
-                            get_name(),
-                            entry.role
-                        ))
-                    );
-                    let label = labels.get(address).cloned().or(entry.label.clone());
-                    if let Some(stored) = entry.label.as_ref().filter(|it| label.as_ref() != Some(it)) {
-                        bail!(Refusal::Conflict(format!("{} already has the label {stored:?}", get_name())));
-                    }
+                    check_entry(listed, &entry, role, &labels)?;
+                    let label = labels.get(&listed.0).cloned().or(entry.label.clone());
                     derivations.extend(entry.derivation);
                     let first_position = entry.first_position.min(position);
                     lowest_position = lowest_position.min(first_position);
@@ -193,6 +212,18 @@ impl Operator {
             descriptors.iter().try_for_each(|it| state.set_descriptor_role(it.id, it.role))
         };
         self.store.update_state(set_roles).map(drop)
+    }
+
+    /// Lowers the lookahead of each of the stored `descriptors` to `max_lookahead`.
+    pub fn limit_lookaheads(
+        &mut self,
+        descriptors: &[WalletDescriptor],
+        max_lookahead: NonZero<u32>,
+    ) -> Result<()> {
+        let limit = |_: &mut Store, state: &mut State| {
+            descriptors.iter().try_for_each(|it| state.limit_lookahead(it.id, max_lookahead.get()))
+        };
+        self.store.update_state(limit).map(drop)
     }
 
     /// Gives `role` to `address`. Returns its held transfers if that is `deposit`, and otherwise its credits.

@@ -107,6 +107,7 @@ pub(crate) fn scan_batch(
     }
     if start < end {
         state.unscanned.remove(start..end);
+        state.descriptor_backlog.remove(start..end);
     }
 
     let recipients =

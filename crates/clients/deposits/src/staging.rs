@@ -9,7 +9,11 @@ use std::collections::HashMap;
 use anyhow::{Context, Result};
 use pawl_certificate::Address;
 
-use crate::{ListedAddress, registry::REGISTRATION_CHUNK_SIZE, store::Store};
+use crate::{
+    ListedAddress,
+    registry::{REGISTRATION_CHUNK_SIZE, pause_registration},
+    store::Store,
+};
 
 pub(crate) const STAGING_TABLE: &str = "pawl_staged_addresses";
 pub(crate) const STAGING_COLUMNS: &str = "
@@ -82,6 +86,15 @@ pub(crate) fn stage_addresses(
     });
     let columns = "bucket, is_own_file, prefixes";
     store.call_database(|it| it.insert_rows(STAGING_TABLE, columns, &mut rows))
+}
+
+/// Stages the sorted `addresses` as senders, in transactions of its own.
+pub(crate) fn stage_list(store: &mut Store, addresses: &[ListedAddress]) -> Result<()> {
+    addresses.chunks(STAGING_CHUNK_SIZE).try_for_each(|chunk| {
+        store.run_transaction(true, |store| stage_addresses(store, chunk, false))?;
+        pause_registration();
+        Ok(())
+    })
 }
 
 /// Deletes the rows, of any list, that have only addresses of the sorted and `registered` beginning of a

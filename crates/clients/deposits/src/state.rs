@@ -57,6 +57,10 @@ pub(crate) struct State {
     pub file_records: Vec<FileRecord>,
     #[serde(default)]
     pub descriptors: Vec<DescriptorRecord>,
+    /// The positions that have not been scanned since a descriptor was added or widened. They may show more
+    /// of its indexes to be used.
+    #[serde(default)]
+    pub descriptor_backlog: RangeSet<Position>,
     /// Whether the operator has named the exchange's own addresses, if only by an empty file.
     pub has_own_addresses: bool,
     /// Whether nothing may be scanned without `has_own_addresses`.
@@ -144,6 +148,7 @@ impl State {
             address_count: 0,
             file_records: Vec::new(),
             descriptors: Vec::new(),
+            descriptor_backlog: RangeSet::new(),
             has_own_addresses: false,
             needs_own_addresses: false,
             network_name: None,

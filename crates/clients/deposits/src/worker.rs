@@ -372,9 +372,14 @@ impl Worker {
         batch: &mut Batch,
         confirmed: ConfirmedPrefix,
     ) -> Result<Option<Vec<Credit>>> {
-        let mut held_count = 0;
+        let (mut held_count, unavailable) = (0, self.backfill.unavailable.borrow().clone());
         let credits = self.commit_batch(|store, _, _, state| {
             let start = find_start(batch, state)?;
+            // The backfill reads the batch again in its next pass, after the earlier checkpoints.
+            if state.has_backlog_before(start, &unavailable) {
+                batch.transfers.clear();
+                return Ok(None);
+            }
             let recipients = batch.transfers.iter().flatten().map(|it| it.receipt.recipient);
             if !admit_recipients(store, state, start, recipients)? {
                 return Ok(None);
@@ -412,13 +417,16 @@ impl Worker {
             return Ok(None);
         };
         let (mut last_checkpoint, mut is_held) = (None, false);
+        let unavailable = self.backfill.unavailable.borrow().clone();
         let credits = self.commit_batch(|store, live, config, state| {
             network_names.map(|names| state.credit_limit.select_default(&names)).transpose()?;
             let height = live.get_passed_height() + 1;
             let checkpoints = live.pending[..count].iter();
             let start = Position::new(state.chain_index, height);
             let recipients = checkpoints.clone().flat_map(|it| &it.receipts).map(|it| it.recipient);
-            if !admit_recipients(store, state, start, recipients)? {
+            if state.has_backlog_before(start, &unavailable)
+                || !admit_recipients(store, state, start, recipients)?
+            {
                 return Ok(None);
             }
             let checkpoints =
@@ -518,6 +526,20 @@ impl Worker {
         errors.map(|error| format!("{error:#}")).chain(ranges).chain(webhook).collect()
     }
 
+    /// Returns why the pending checkpoints wait for a descriptor, if they do.
+    fn describe_descriptor_wait(&self) -> Option<String> {
+        let (state, unavailable) = (self.state.borrow(), self.backfill.unavailable.borrow());
+        match state.count_missing_addresses() {
+            _ if self.live.pending.is_empty() => None,
+            0 => (state.has_backlog_before(Position::MAX, &unavailable))
+                .then(|| "crediting waits for the backfill of a descriptor".into()),
+            count => Some(format!(
+                "crediting waits until {count} more addresses of descriptors are registered; \
+                 `pawl deposits limit-lookahead` corrects a lookahead that is too large"
+            )),
+        }
+    }
+
     /// Returns whether it logged a warning.
     fn report_problems(&self) -> bool {
         let (mut problems, health) = (self.list_problems(), self.live.stream.get_health());
@@ -532,12 +554,7 @@ impl Worker {
         if self.live.is_awaiting_origin(&self.state.borrow()) {
             problems.push("crediting has stalled: no node has proven the chain's genesis; a new database needs a node of release 0.4.0".into());
         }
-        let missing_count = self.state.borrow().count_missing_addresses();
-        if missing_count > 0 && !self.live.pending.is_empty() {
-            problems.push(format!(
-                "crediting waits until {missing_count} more addresses of descriptors are registered"
-            ));
-        }
+        problems.extend(self.describe_descriptor_wait());
         problems.extend(self.metrics.find_abnormal_hold());
         problems.iter().for_each(|problem| tracing::warn!("{problem}"));
         !problems.is_empty()

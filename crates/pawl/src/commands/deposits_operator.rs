@@ -88,6 +88,15 @@ pub enum Command {
         #[command(flatten)]
         database: DatabaseArguments,
     },
+    /// Lower the stored lookahead of a descriptor. Correct the options of the service first
+    LimitLookahead {
+        /// A descriptor, or a wallet's export
+        descriptor: String,
+        /// The greatest lookahead that each of its paths keeps
+        count: std::num::NonZero<u32>,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
     /// Decide a row of pawl_held_transfers, and print the resulting row
     Resolve {
         #[arg(value_name = "HASH:INDEX", value_parser = parse_transfer_key)]
@@ -204,6 +213,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::SetRole { address, role, database } => {
             print_json_lines(&database.open_operator()?.set_role(parse_address(&address)?, role)?)?;
+        }
+        Command::LimitLookahead { descriptor, count, database } => {
+            let descriptors = read_descriptors(&descriptor, Role::Own)?;
+            database.open_operator()?.limit_lookaheads(&descriptors, count)?;
         }
         Command::Resolve { key, decision, database } => {
             let row =

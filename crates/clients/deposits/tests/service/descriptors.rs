@@ -22,6 +22,8 @@ test_on_each_database!(
     credit_limit_counts_the_payments_beyond_the_first_lookahead,
     bulk_registration_resumes_in_other_instances,
     sweep_within_a_descriptor_is_held_also_during_its_registration,
+    sweep_from_an_index_that_only_the_backfill_reaches_is_held,
+    pruned_checkpoints_of_a_new_descriptor_delay_no_later_credit,
     only_set_role_changes_the_role_of_a_descriptor,
     listed_own_address_stays_so_when_its_descriptor_changes_its_role,
     lost_rows_of_derived_addresses_are_registered_again,
@@ -212,6 +214,34 @@ fn sweep_within_a_descriptor_is_held_also_during_its_registration(database: Test
     assert_eq!(read_state(&database)["held_count"], 100);
 }
 
+/// Checkpoints 1 to 12 use the indexes up to 48. The next one pays a listed address from that index and from a customer.
+fn create_used_wallet(database: &TestDatabase) -> Setup {
+    let history = (1..=12).map(|height| vec![create_payment(CUSTOMER, 0, 4 * height, "")]);
+    let create_transfer = |(sender, amount)| Receipt {
+        recipient: Address([1; 32]),
+        ..create_payment(sender, 0, amount, "listed")
+    };
+    let transfers = [(derive_address(0, 48), 100), (CUSTOMER, 101)].map(create_transfer);
+    let setup = create_setup(history.chain([transfers.into()]));
+    setup.run_until(database, 12).unwrap();
+    setup
+}
+
+fn sweep_from_an_index_that_only_the_backfill_reaches_is_held(database: TestDatabase) {
+    let setup = create_used_wallet(&database);
+    let expected = Vec::from_iter((4..=48).step_by(4).chain([101]));
+    assert_eq!(run_wallet(&setup, &database, 13, 5), expected);
+    assert_eq!(read_state(&database)["held_count"], 1);
+}
+
+fn pruned_checkpoints_of_a_new_descriptor_delay_no_later_credit(database: TestDatabase) {
+    let setup = create_used_wallet(&database);
+    setup.node.set_first_retained_height(10);
+    assert_error(run_config(create_config(&setup, &database, 13, 50)), "are unscanned");
+    let amounts = database.read_credits().into_iter().map(|it| it.amount.0);
+    assert_eq!(Vec::from_iter(amounts), [40, 44, 48, 101]);
+}
+
 fn only_set_role_changes_the_role_of_a_descriptor(database: TestDatabase) {
     let setup = create_deposits(&[&[4, 9], &[14]]);
     let own_wallet =
@@ -268,6 +298,23 @@ fn unused_descriptor_needs_no_backfill(database: TestDatabase) {
         open_operator(&database).register_descriptors(&create_wallet(5), RegistrationStart::Unused);
     assert_eq!(start.unwrap().height, 4);
     assert_eq!(run_wallet(&setup, &database, 4, 5), [4, 9]);
+}
+
+#[test]
+fn limited_lookahead_ends_the_wait_and_a_role_still_reaches_every_entry() {
+    let (setup, database) =
+        (create_deposits(&[&[0], &[1, 40], &[45]]), TestDatabase::create_sqlite());
+    assert_eq!(run_wallet(&setup, &database, 1, 50), [0]);
+    let mut operator = open_operator(&database);
+    operator.register_descriptors(&create_wallet(1 << 30), RegistrationStart::Earliest).unwrap();
+    operator.limit_lookaheads(&create_wallet(1), 3.try_into().unwrap()).unwrap();
+    assert_eq!(run_wallet(&setup, &database, 2, 3), [1, 40]);
+    let mut descriptors = create_wallet(3);
+    descriptors[0].role = Role::Own;
+    operator.set_descriptor_roles(&descriptors).unwrap();
+    let config = ServiceConfig { descriptors, ..create_config(&setup, &database, 3, 3) };
+    assert_eq!(run_config(config).unwrap(), [0; 0]);
+    assert_eq!(database.read_transfers("pawl_internal_transfers").len(), 1);
 }
 
 #[test]

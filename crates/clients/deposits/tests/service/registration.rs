@@ -426,15 +426,33 @@ fn row_that_is_appended_during_the_registration_of_a_large_file_counts_as_a_send
     setup.run_until(&database, 1).unwrap();
     let addresses = (0..200_000u64).map(|index| Address(hash_value("test/address", &index).0));
     write_addresses(&setup.address_file, addresses.clone());
+    let mut address_count = None;
     let append_sender = |commit_count| {
-        if commit_count == 1 {
-            assert!(read_state(&database)["address_count"].as_u64() < Some(200_000));
+        let state = read_state(&database);
+        if state["checkpoint_height"] == 2 {
+            address_count = address_count.or(state["address_count"].as_u64());
+        } else if commit_count == 1 {
             write_addresses(&setup.address_file, addresses.clone().chain([sender]));
             setup.node.set_final_height(2);
         }
     };
     assert_eq!(run_with(setup.create_config(&database, 2), append_sender).unwrap(), []);
     assert_eq!(read_state(&database)["held_count"], 1);
+    assert!(address_count.unwrap() < 200_000, "checkpoint 2 has waited for the registration");
+    assert!(database.query_rows("SELECT bucket FROM pawl_staged_addresses").is_empty());
+}
+
+#[test]
+fn refused_long_list_changes_nothing() {
+    let (setup, database) = (create_setup(1, &[0xff]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    let addresses = (0..9000u64).map(|index| Address(hash_value("test/address", &index).0));
+    let addresses = addresses.chain([Address([0xff; 32])]).map(|it| (it, None)).collect();
+    let start = RegistrationStart::Earliest;
+    let result = open_operator(&database).register_addresses(addresses, Role::Own, start);
+    assert_error(result, "has the role deposit, expected own");
+    assert_eq!(read_state(&database)["address_count"], 1);
+    assert!(database.query_rows("SELECT bucket FROM pawl_staged_addresses").is_empty());
 }
 
 #[test]
