@@ -58,3 +58,5 @@ An independent tester (a model) followed the guide in 7 commands, and found that
 `docs/performance.md` has them: one run for each database, on processes, with a development build on a shared and overloaded machine. On SQLite, 10 million addresses took 27 µs each. Derivation and registration alternate
 instead of overlapping, and two instances both derive each range. I did not separate their shares, so the distance from the roofline is unknown.
 On PostgreSQL the cursor once stood still for 11.5 s during the registration, while two threads of derivation, the server, the nodes and my tests shared 2 cores. I did not find out which of them caused it.
+I could not reproduce it. With 10 million listed addresses on 3 cores, and with 6 million derived ones on 2, PostgreSQL logged no statement of over 0.4 s, though its default `max_wal_size` forced a checkpoint every 6 to 50 s.
+For the list, the cursor stood still for 12.9 s while the file was read and staged, and afterwards for at most 1.9 s. The descriptor took 317 s. So the machine's load remains the probable cause.
