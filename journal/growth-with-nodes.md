@@ -21,7 +21,27 @@ The links of large members and the directory's repair had been fixed one by one,
 - A member's cost grows with its subscribers until its 576 links are taken, at about 800 KiB/s. The largest members are near that at 2,500 nodes already. The collectors of leases are among the signers, and so within those maxima.
 - A bootstrap node's cost grows, by 1.8 for four times the nodes. In the first 20 s it has 108 ms/s and 504 KiB/s, against 43 and 237.
 - **Beyond the members' total capacity, leases lapse.** Ten members have 5,760 links, and 3,600 nodes want 7,200. Costs stay bounded, but 1 to 3% of the nodes are not current at any time, with a rising trend.
-  The likely cause is that an evicted node draws another full member, which evicts the next; that was not traced. It is a known issue. 10,000 nodes need 35 members to avoid it.
+  The likely cause is that an evicted node draws another full member, which evicts the next; that was not traced. It is [fixed](#leases-without-a-link-to-a-member).
+
+## Leases without a link to a member
+
+The evictions do cascade, but they are only the trigger. A node requested proofs from trusted links alone, so one that had lost both of its members had no source until a member admitted it again.
+A proof needs no trust in its source, and every node already answers its peers' requests.
+
+**Invariant.** A node that the members have no link for stays current through the peers that it has chosen.
+
+A small model has the same effect: 10 members with `max_link_count` of 24 or 20, and 90 other nodes, with 33 to 37 evictions a second. Each cell has 120,000 samples of the status, from 4 seeds.
+
+| Rule | Not current, with 24 links | With 20 |
+|---|---|---|
+| 0dde0570 | 1,938 | 4,392 |
+| Ask the chosen relay peers while there is no link to a member | 6 | 9 |
+| **Ask them, and take their certificates, for 5 minutes after an eviction** | 0 | 1 |
+
+- The second rule probably failed when a new link to a member lasted too briefly to bring an answer. With the third, a node asks its other peers once its lease is 2.7 s old, whatever links it has.
+- With `scale_figures 10 3600 0 relays`, all nodes are current from the ninth second to the sixtieth, the last that I ran.
+- The cost is 1.7 and 3.4 times as many lease messages in the two models. A node that was never evicted behaves as before.
+- Not built: a node with one member stops dialing full ones. That would end the cascade up to 576 nodes per member, but a miner whose one member censors it must keep dialing. So the evictions continue.
 
 ## Not established
 

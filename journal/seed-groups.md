@@ -50,4 +50,21 @@ That is the price of drawing every term without a threshold signature. I know no
 Measured in the simulator by a reviewer (a model), with 100 equal signers of which 33 are connected but silent. Of 37 seed heights that needed a group, 36 took at most 2.4 s and one 4.9 s. The ten earlier heights of those runs took up to 4.5 s.
 
 The tail is longer than at other heights. Three rounds in five fail in place of one in three, and the timer doubles from the seventh round change (A11). An honest proposer without a group is also marked as failed.
-With seven earlier proposals dropped as well, one of 8 seeds took 24 rounds and 22 s: the only two honest proposers with a group were marked. Exempting such rounds from the backoff and the marks is not built.
+With seven earlier proposals dropped as well, one of 8 seeds took 24 rounds and 22 s: the only two honest proposers with a group were marked.
+
+### The cause of the 22 s, and its fix
+
+The same setup with 400 seeds reproduces it at seed 7. I first built what the text above suggests, and a trace then showed a larger cause.
+Only a proposal carries the timeout quorum of the round before. A proposer without a group sent none, so the signers stayed in round 0, waited for up to eight later proposers, and then retransmitted.
+A backup collector answered with an old timeout quorum, after which they waited for the same proposers again, up to three times. They also sent their shares only to the proposers near their own round.
+
+**Invariant.** A failed round of a seed height costs about one timeout.
+
+| Each row adds to the one above | Seed 7, with 24 rounds | The next two of 400 seeds |
+|---|---|---|
+| 0dde0570 | 25.4 s | 8.5; 6.4 s |
+| No marks at a seed height, and no backoff for 14 round changes | 17.8 s | Not run |
+| Each proposer of that height sends its timeout quorum at once | 12.5 s | 6.3; 4.7 s |
+
+What remains is the number of rounds, which the groups of rule C20 fix: 14 of those 24 proposers were silent. Each round takes at least 0.3 s.
+My first test withheld all shares for 14 rounds in a committee of 10. Its worst seed took 11.0 s before and 10.0 s after the first change, which is how I noticed that the backoff was not the main cause. The test now uses seed 7.

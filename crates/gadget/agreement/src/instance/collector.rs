@@ -120,7 +120,7 @@ impl VoteCollector {
 }
 
 /// Sends a quorum that this voter has aggregated to all, if it is one of its collectors. Timeouts,
-/// which have no `checkpoint`, are sent only from a `stalled_round`. Rule A13.
+/// which have no `checkpoint`, are sent only from a `stalled_round` or at a seed height. Rules A13 and A16.
 pub(super) fn publish_quorum(
     view: &View,
     checkpoint: Option<&Checkpoint>,
@@ -139,6 +139,11 @@ pub(super) fn publish_quorum(
         }
         (None, Some(round)) => {
             (view.list_backup_collectors(round), VoterMessage::TimeoutQuorum(Box::new(quorum)))
+        }
+        // The next proposer may lack a seed group, and then sends no proposal that carries the timeouts.
+        (None, None) if view.context.needs_seed_group() => {
+            let proposer = view.get_proposer(round.saturating_add(1));
+            (vec![proposer], VoterMessage::TimeoutQuorum(Box::new(quorum)))
         }
         (None, None) => return,
     };

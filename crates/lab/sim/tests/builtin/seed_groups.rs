@@ -40,15 +40,20 @@ fn run_until_height(simulation: &mut Simulation, height: u64) -> Duration {
     duration
 }
 
-/// Returns a network at its first seed height, in which 3 of the 10 signers are silent.
-fn create_network(seed: u64) -> Simulation {
-    let mut config = Config::with_equal_signers(10, Duration::from_secs(2));
+/// Returns a network in which less than a third of the signers, the last ones, are silent.
+fn create_config(signer_count: usize, seed: u64) -> Config {
+    let mut config = Config::with_equal_signers(signer_count, Duration::from_secs(2));
     (config.seed, config.parameters.term_length) = (seed, TERM_LENGTH);
-    for node in &mut config.nodes[7..] {
+    for node in &mut config.nodes[signer_count - (signer_count - 1) / 3..] {
         let behaviors = vec![Behavior::Silent];
         node.role = Role::MaliciousSigner(SignerConfig { behaviors, ..SignerConfig::default() });
     }
-    let mut simulation = Simulation::new(config);
+    config
+}
+
+/// Returns a network at its first seed height, in which 3 of the 10 signers are silent.
+fn create_network(seed: u64) -> Simulation {
+    let mut simulation = Simulation::new(create_config(10, seed));
     drop_proposals(&mut simulation, true);
     run_until_height(&mut simulation, SEED_HEIGHT - 1);
     assert!(simulation.get_engine(0).unwrap().get_election().get_context().needs_seed_group());
@@ -71,4 +76,21 @@ fn seed_height_ends_after_a_restart_of_all_honest_signers() {
         assert!(duration < Duration::from_secs(10), "seed {seed}, {disk:?}: {duration:?}");
         assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
     }
+}
+
+/// Of the seeds 0 to 399, this one has the most rounds without a working proposer or a complete group.
+#[test]
+fn each_failed_round_of_a_seed_height_costs_about_one_timeout() {
+    let mut config = create_config(100, 7);
+    config.traffic.deposits_per_second = 0.0;
+    let mut simulation = Simulation::new(config);
+    drop_proposals(&mut simulation, false);
+    run_until_height(&mut simulation, SEED_HEIGHT - 1);
+    let duration = run_until_height(&mut simulation, SEED_HEIGHT);
+    let round = simulation.get_engine(0).unwrap().get_election().get_context().parent.round;
+    assert!(
+        round >= 16,
+        "the seed height has ended in round {round}, so the test needs another seed"
+    );
+    assert!(duration < round * Duration::from_millis(600), "{round} rounds in {duration:?}");
 }

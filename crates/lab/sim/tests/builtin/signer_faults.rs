@@ -67,6 +67,55 @@ fn false_times_do_not_extend_the_delay_of_a_restarted_quorum() {
     }
 }
 
+/// The limit is that of `scenarios/quorum-loss.toml`.
+#[test]
+#[ignore = "the returning signers need that CPU time to catch up"]
+#[should_panic(expected = "after the return of the quorum")]
+fn open_defect_backlog_waits_10_s_after_a_loss_of_quorum_with_2_percent_of_a_core() {
+    let [delay, start, end, duration] = [180, 200, 800, 900].map(Duration::from_secs);
+    let outcome = SignerFaults {
+        signer_count: 13,
+        outages: vec![Outage { nodes: 0..7, period: start..end, disk: Medium::Intact }],
+        cpu_share: Some(0.02),
+        delay,
+        duration,
+        ..SignerFaults::default()
+    }
+    .run_simulation();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    let wait_s = outcome.report.compute_excess_wait((end - delay).as_micros() as u64..).max;
+    assert!(wait_s <= 10.0, "a deposit waited {wait_s} s after the return of the quorum");
+}
+
+/// The signers are near saturation without any fault.
+#[test]
+#[ignore = "each quorum then waits for the slowest honest signer"]
+#[should_panic(expected = "with 33 malicious signers")]
+fn open_defect_malice_adds_at_most_half_to_the_wait_with_2_percent_of_a_core() {
+    use Behavior::{BadShares, EquivocatingProposer, EquivocatingVoter, SilentProposer};
+    let measure_wait = |malicious_count| {
+        let [delay, start, duration] = [20, 60, 80].map(Duration::from_secs);
+        let behaviors = vec![EquivocatingProposer, EquivocatingVoter, SilentProposer, BadShares];
+        let outcome = SignerFaults {
+            signer_count: 100,
+            malicious_count,
+            malicious_config: SignerConfig { start, end: None, behaviors },
+            cpu_share: Some(0.02),
+            delay,
+            duration,
+            ..SignerFaults::default()
+        }
+        .run_simulation();
+        assert_eq!(outcome.list_failures(), Vec::<String>::new());
+        outcome.report.compute_excess_wait((start - delay).as_micros() as u64..).p99
+    };
+    let [calm_wait_s, wait_s] = [0, 33].map(measure_wait);
+    assert!(
+        wait_s <= 1.5 * calm_wait_s,
+        "the p99 wait is {wait_s} s with 33 malicious signers, and {calm_wait_s} s without"
+    );
+}
+
 #[test]
 fn slow_proposers_are_skipped_or_cost_little() {
     for behavior in [Behavior::SlowProposer, Behavior::ThresholdProposer] {
