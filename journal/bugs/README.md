@@ -230,6 +230,7 @@ The [journal](../README.md) has the design decisions.
 - [A volume without free inodes gave exit status 1](sqlite-volume-without-inodes.md)
 - [One account took the mempool's capacity for stake transactions](stake-flood.md)
 - [Stake transactions get 1004 after a recovery by release 0.2.0](stake-transactions-after-old-recovery.md)
+- [A stale block replaced the only valid copy of a payment](stale-block-replaced-a-valid-copy.md)
 - [Stale blocks start defense, and a real censor starts it late](stale-blocks-start-defense.md)
 - [Headers of a stale fork kept the final-only node from being ready](stale-fork-delayed-final-only-readiness.md)
 - [A stale flag replaced a node's history by a snapshot](stale-initial-sync-flag.md)

@@ -48,18 +48,19 @@ pub(super) enum Origin {
 /// The origin and the expiry time of an acknowledged row.
 pub(super) const ACKNOWLEDGED: (Origin, u64) = (Origin::Acknowledged, u64::MAX);
 
-/// Where the bytes of a row come from. The hash covers neither a witness nor an MWEB part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// Where the bytes of a row come from, in descending order of precedence. The hash covers neither a witness
+/// nor an MWEB part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum CopyKind {
     /// The mempool of the enforcing or the final-only node has returned them, so they are valid.
     Verified,
-    /// Any later copy replaces them.
+    /// They have no MWEB part. Any such copy may be the only valid one, so only a verified one replaces it.
     Unverified,
     /// As [`Self::Unverified`], for the transaction that integrates an extension block. No mempool takes it.
     Integration,
 }
 
-/// A row is this and the transaction.
+/// A row is this and the transaction's copies: a verified one, or else each distinct one.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Header {
     /// The origin, and the order of entry into it. The least is submitted first, so usually a parent.
@@ -89,6 +90,8 @@ struct Entry {
     /// In seconds, like `retry_time_s`.
     change_time_s: u64,
     retry_time_s: u64,
+    /// The copy with which the next attempt starts, if the last one did not fit all into its batch.
+    next_copy_index: usize,
 }
 
 impl Entry {
@@ -196,24 +199,35 @@ impl Outbox {
         Ok(self.store.load(Table::OutboxSpenders, &output.0)?.unwrap_or_default())
     }
 
-    fn load_row(&self, hash: &Hash) -> StoreResult<(RawTransaction, DecodedTransaction)> {
-        let row: Option<(Header, RawTransaction)> = self.store.load(Table::Outbox, &hash.0)?;
-        row.and_then(|(_, raw)| DecodedTransaction::decode(&raw).map(|it| (raw, it)))
-            .ok_or_else(|| StoreError::corrupt_row(Table::Outbox, &hash.0, "it has no transaction"))
+    fn load_row(&self, hash: &Hash) -> StoreResult<(Vec<RawTransaction>, DecodedTransaction)> {
+        let row: Option<(Header, Vec<RawTransaction>)> = self.store.load(Table::Outbox, &hash.0)?;
+        row.and_then(|(_, copies)| {
+            DecodedTransaction::decode(copies.first()?).map(|it| (copies, it))
+        })
+        .ok_or_else(|| StoreError::corrupt_row(Table::Outbox, &hash.0, "it has no transaction"))
     }
 
     fn insert_entry(
         &mut self,
         hash: Hash,
-        (header, transaction): (Header, RawTransaction),
+        (header, copies): (Header, Vec<RawTransaction>),
         state: State,
     ) {
-        let byte_count = ROW_BYTES + transaction.0.len();
+        let byte_count = ROW_BYTES + copies.iter().map(|it| it.0.len()).sum::<usize>();
         self.used_bytes[header.rank.0 as usize] += byte_count;
         self.next_sequence = self.next_sequence.max(header.rank.1 + 1);
         self.remove_entry(&hash);
-        self.entries
-            .insert(hash, Entry { header, byte_count, state, change_time_s: 0, retry_time_s: 0 });
+        self.entries.insert(
+            hash,
+            Entry {
+                header,
+                byte_count,
+                state,
+                change_time_s: 0,
+                retry_time_s: 0,
+                next_copy_index: 0,
+            },
+        );
     }
 
     fn remove_entry(&mut self, hash: &Hash) {
@@ -243,12 +257,12 @@ impl Outbox {
     }
 
     /// Stores `transaction` and makes it due, unless it is final or has failed. An existing row keeps the
-    /// origin with the higher priority, and a verified copy.
+    /// origin with the higher priority, and loses a copy only to its first verified one.
     pub(super) fn add_transaction(
         &mut self,
         (origin, expiry_time_ms): (Origin, u64),
         kind: CopyKind,
-        mut transaction: RawTransaction,
+        transaction: RawTransaction,
     ) -> StoreResult<()> {
         let Some(mut decoded) = DecodedTransaction::decode(&transaction) else { return Ok(()) };
         let hash = decoded.hash;
@@ -260,23 +274,29 @@ impl Outbox {
                 return self.remove_descendants(&decoded, Some(conflict));
             }
         }
-        let min_tip_height =
-            if kind == CopyKind::Integration { u64::MAX } else { decoded.get_min_tip_height() };
         let (rank, mut batch) = ((origin, self.next_sequence), Batch::default());
-        let mut header = Header { rank, expiry_time_ms, min_tip_height, kind };
+        let (mut header, mut copies) =
+            (Header { rank, expiry_time_ms, min_tip_height: u64::MAX, kind }, vec![transaction]);
         if let Some(&Entry { header: old, .. }) = self.entries.get(&hash) {
-            let old_copy = self.load_row(&hash)?;
-            self.index_inputs(&old_copy.1, false, &mut batch)?;
-            if old.kind == CopyKind::Verified {
-                (header, (transaction, decoded)) = (old, old_copy);
+            let (mut old_copies, old_decoded) = self.load_row(&hash)?;
+            self.index_inputs(&old_decoded, false, &mut batch)?;
+            header.kind = old.kind.min(kind);
+            if header.kind != CopyKind::Verified && !old_copies.contains(&copies[0]) {
+                old_copies.append(&mut copies);
+            }
+            if old.kind == CopyKind::Verified || kind != CopyKind::Verified {
+                (copies, decoded) = (old_copies, old_decoded);
             }
             (header.rank, header.expiry_time_ms) =
                 (old.rank.min(rank), old.expiry_time_ms.max(expiry_time_ms));
         }
+        if header.kind != CopyKind::Integration {
+            header.min_tip_height = decoded.get_min_tip_height();
+        }
         // The last write of a key wins.
         self.index_inputs(&decoded, true, &mut batch)?;
-        batch.put(Table::Outbox, &hash.0, &(header, &transaction));
-        self.insert_entry(hash, (header, transaction), State::Missing);
+        batch.put(Table::Outbox, &hash.0, &(header, &copies));
+        self.insert_entry(hash, (header, copies), State::Missing);
         self.store.write(batch)
     }
 
@@ -438,7 +458,7 @@ impl Outbox {
         self.select_at = now + SELECTION_INTERVAL;
     }
 
-    /// Returns the next rows to submit, and removes those that have expired at the certified `time_ms`.
+    /// Returns the next copies to submit, each with its hash, and removes those that have expired at the certified `time_ms`.
     pub fn take_due_rows(
         &mut self,
         (now, time_ms): (Duration, u64),
@@ -458,14 +478,21 @@ impl Outbox {
                 entry.set_state(now, State::Mined);
                 continue;
             }
-            let (header, (transaction, decoded)) = (entry.header, self.load_row(&hash)?);
+            let (header, (copies, decoded)) = (entry.header, self.load_row(&hash)?);
             // Children expire first, so no ancestor of an acknowledged row does.
             if time_ms >= header.expiry_time_ms && self.list_children(&decoded)?.is_empty() {
                 warn!(%hash, origin = ?header.rank.0, "an unmined transaction of the outbox has expired");
                 self.remove_row(&hash, Batch::default())?;
-            } else if !self.is_withheld(&transaction)? {
-                hashes.push(hash);
-                batch.extend([Queued::new(transaction)]);
+            } else if !self.is_withheld(&copies[0])? {
+                let index = &mut self.entries.get_mut(&hash).expect("it is due").next_copy_index;
+                for _ in 0..copies.len() {
+                    hashes.push(hash);
+                    batch.extend([Queued::new(copies[*index].clone())]);
+                    *index = (*index + 1) % copies.len();
+                    if batch.has_full_batch() {
+                        break;
+                    }
+                }
             }
         }
         Ok((hashes, batch.into_transactions()))

@@ -22,6 +22,13 @@ fn create_chain(index: u32, count: usize) -> Vec<Transaction> {
     std::iter::successors(Some(first), create_child).take(count).collect()
 }
 
+/// All results have one hash.
+fn create_copy(witness_item: &[u8]) -> Transaction {
+    let mut copy = create_chain(0, 1).remove(0);
+    copy.input[0].witness = Witness::from_slice(&[witness_item]);
+    copy
+}
+
 fn compute_hash(transaction: &Transaction) -> Hash {
     convert_hash(transaction.compute_txid())
 }
@@ -75,19 +82,40 @@ fn acknowledged_row_is_submitted_after_any_downtime() {
 }
 
 #[test]
-fn verified_copy_replaces_any_other_and_is_never_replaced() {
+fn only_a_verified_copy_replaces_another_and_is_never_replaced() {
+    use CopyKind::*;
+    let store = Arc::new(MemoryStore::default());
+    let mut outbox = Outbox::open(store.clone()).unwrap();
+    let copies = [0, 1, 2, 3].map(|byte| create_copy(&[byte]));
+    // Each step adds the copy at an index, and lists the indexes of those that are then submitted.
+    let steps: [(_, _, &[usize]); 8] = [
+        (Integration, 0, &[]),
+        (Unverified, 0, &[0]),
+        (Unverified, 1, &[0, 1]),
+        (Unverified, 0, &[0, 1]),
+        (Integration, 1, &[0, 1]),
+        (Verified, 2, &[2]),
+        (Unverified, 3, &[2]),
+        (Integration, 3, &[2]),
+    ];
+    for (now_s, (kind, index, expected_indexes)) in (0..).zip(steps) {
+        add_row(&mut outbox, Origin::Displaced, kind, &copies[index]);
+        outbox = Outbox::open(store.clone()).unwrap();
+        outbox.record_listing(Duration::from_secs(now_s), |_| false);
+        let expected = expected_indexes.iter().map(|it| RawTransaction::encode(&copies[*it]));
+        assert_eq!(refuse_due_rows(&mut outbox, now_s, 0), Vec::from_iter(expected), "{now_s}");
+    }
+}
+
+#[test]
+fn copies_that_exceed_a_batch_take_turns_and_count_against_the_capacity() {
     let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
-    let copies = [0, 1, 2, 3].map(|byte| {
-        let mut copy = create_chain(0, 1).remove(0);
-        copy.input[0].witness = Witness::from_slice(&[[byte]]);
-        copy
-    });
-    let kinds =
-        [CopyKind::Unverified, CopyKind::Unverified, CopyKind::Verified, CopyKind::Integration];
-    for (index, expected_index) in [0, 1, 2, 2].into_iter().enumerate() {
-        add_row(&mut outbox, Origin::Displaced, kinds[index], &copies[index]);
-        let expected = RawTransaction::encode(&copies[expected_index]);
-        assert_eq!(refuse_due_rows(&mut outbox, index as u64, 0), [expected]);
+    let copies = [0, 1, 2].map(|byte| create_copy(&vec![byte; 1 << 20]));
+    copies.iter().for_each(|it| add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, it));
+    assert!(outbox.used_bytes[Origin::Displaced as usize] > 3 << 20);
+    for now_s in 0..6 {
+        let expected = RawTransaction::encode(&copies[now_s as usize % 3]);
+        assert!(refuse_due_rows(&mut outbox, now_s, 0) == [expected], "at {now_s} s");
     }
 }
 
