@@ -35,3 +35,5 @@ Three simulator tests expected a template from a node without any peer, which is
 |---|---|
 | Both `pause_restarts_the_wait_for_a_lease` | The same times, with one signer of four on the pool's side of the partition |
 | `pool_mines_without_a_committee_but_not_without_any_source_of_blocks` | `pool_mines_without_a_committee_but_not_without_a_peer` has the same times and one observer, and checks 10 minutes. `pool_without_a_certificate_needs_a_peer_or_a_border_node` keeps the loss of the border node. |
+
+The guide's test has a stack with a new data directory and no peer beside a healthy one. With the former `haproxy.cfg`, its pool gets the fork's template.

@@ -176,6 +176,19 @@ mod tests {
     use crate::{BitcoinRecovery, Network, genesis::tests::create_genesis};
 
     #[test]
+    fn recovery_has_a_certified_history_before_its_first_certificate() {
+        let mut genesis = create_genesis();
+        let tree = BlockTree::open(&pawl_store::MemoryStore::default(), genesis.anchor).unwrap();
+        let create_activation =
+            |it: &_| Activation::new(it, &BitcoinConfig::default(), false, &tree);
+        assert!(!create_activation(&genesis).has_certified_history());
+        let (guard_hashes, immature_receipts) = Default::default();
+        genesis.recovery = Some(BitcoinRecovery { guard_hashes, immature_receipts });
+        let activation = create_activation(&genesis);
+        assert!(activation.has_certified_history() && !activation.is_activated());
+    }
+
+    #[test]
     fn only_regtest_and_a_recovery_need_neither_approval_nor_signals() {
         let (defaults, strict_config) = (
             BitcoinConfig::default(),
