@@ -41,6 +41,7 @@ A small model has the same effect: 10 members with `max_link_count` of 24 or 20,
 - The second rule probably failed when a new link to a member lasted too briefly to bring an answer. With the third, a node asks its other peers once its lease is 2.7 s old, whatever links it has.
 - With `scale_figures 10 3600 0 relays`, all nodes are current from the ninth second to the sixtieth, the last that I ran.
 - The cost is 1.7 and 3.4 times as many lease messages in the two models. A node that was never evicted behaves as before.
+- A reviewer (a model) found that the status then reported the height of an untrusted peer's unverified proof, as `syncing` in place of `paused`. It now counts only those of trusted links, as before.
 - Not built: a node with one member stops dialing full ones. That would end the cascade up to 576 nodes per member, but a miner whose one member censors it must keep dialing. So the evictions continue.
 
 ## Not established

@@ -368,7 +368,7 @@ impl<B: ChainBackend> Gadget<B> {
             signing: self.signing.as_ref(),
             not_ready_reason: self.find_not_ready_reason(self.context.now),
             lease_time: self.links.get_lease_time(self.context.now),
-            pending_lease_height: self.lease_proofs.get_pending_height(),
+            pending_lease_height: self.lease_proofs.get_pending_height(&self.context),
             tip: self.backend.get_tip(),
             chain: self.backend.create_summary()?,
             confirmation_delay: parameters.get_confirmation_delay(),

@@ -97,8 +97,11 @@ impl LeaseProofs {
     }
 
     /// Returns the least height that this node must execute to use a proof that it has received.
-    pub fn get_pending_height(&self) -> Option<u64> {
-        self.requester.get_pending_height(self.executed_height)
+    pub fn get_pending_height<M: BorshSerialize + Clone>(
+        &self,
+        context: &Context<M>,
+    ) -> Option<u64> {
+        self.requester.get_pending_height(context)
     }
 
     pub fn remove_link(&mut self, connection: ConnectionId) {

@@ -156,11 +156,18 @@ impl Requester {
             .min()
     }
 
-    /// Returns the least height that this node must execute to use a proof that it has received.
-    pub fn get_pending_height(&self, executed_height: u64) -> Option<u64> {
-        let answers = self.batches.values().flat_map(|sent| sent.answers.values());
-        let heights = answers.filter_map(|state| match state {
-            AnswerState::Pending(answer) => Some(answer.proof.height),
+    /// Returns the least height that this node must execute to use a proof that it has received. Such a
+    /// proof is not verified yet, so those of untrusted links do not count.
+    pub fn get_pending_height<M: BorshSerialize + Clone>(
+        &self,
+        context: &Context<M>,
+    ) -> Option<u64> {
+        let executed_height = context.checkpoints.get_executed().height;
+        let is_trusted =
+            |route: &Route| route.get_link().is_none_or(|link| context.peers.is_trusted(link));
+        let answers = self.batches.values().flat_map(|sent| &sent.answers);
+        let heights = answers.filter_map(|(route, state)| match state {
+            AnswerState::Pending(answer) if is_trusted(route) => Some(answer.proof.height),
             _ => None,
         });
         heights.filter(|height| *height > executed_height).min()

@@ -14,6 +14,7 @@ use pawl_sim::{Action, BuiltinChain, Config, NodeConfig, Partition, SimulatedCha
 const SIGNER_COUNT: usize = 30;
 const NODE_COUNT: usize = 40;
 const WIDE_NODE_COUNT: usize = 90;
+const CROWDED_NODE_COUNT: usize = 100;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 fn start_simulation(block_rate: f64) -> Simulation {
@@ -81,21 +82,53 @@ fn no_lease_ends_when_collectors_withhold_their_answers_and_the_members_share_th
     }
 }
 
-/// Each member has about 11 links for 90 nodes, which each dial two members.
+/// Each of the 10 members, which come last, has about 11 links for 90 nodes that each dial two members.
+fn start_crowded_simulation(seed: u64) -> Simulation {
+    let mut config = Config::with_equal_signers(10, Duration::from_secs(2));
+    config.nodes.resize(CROWDED_NODE_COUNT, NodeConfig::create_observer());
+    config.nodes.reverse();
+    config.nodes.iter_mut().for_each(|node| node.block_rate = 2.0 / CROWDED_NODE_COUNT as f64);
+    (config.traffic.deposits_per_second, config.parameters.term_length) = (0.0, 3600);
+    (config.seed, config.max_link_count) = (seed, Some(24));
+    config.site_delays = vec![vec![Duration::from_millis(60)]];
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(20));
+    simulation
+}
+
 #[test]
 fn no_lease_ends_when_the_members_lack_links_for_all_nodes() {
-    const NODE_COUNT: usize = 100;
     for seed in 0..2 {
-        let mut config = Config::with_equal_signers(10, Duration::from_secs(2));
-        config.nodes.resize(NODE_COUNT, NodeConfig::create_observer());
-        config.nodes.reverse();
-        config.nodes.iter_mut().for_each(|node| node.block_rate = 2.0 / NODE_COUNT as f64);
-        (config.traffic.deposits_per_second, config.parameters.term_length) = (0.0, 3600);
-        (config.seed, config.max_link_count) = (seed, Some(24));
-        config.site_delays = vec![vec![Duration::from_millis(60)]];
-        let mut simulation = Simulation::new(config);
-        simulation.run_for(Duration::from_secs(20));
-        expect_current_for(&mut simulation, &Vec::from_iter(0..NODE_COUNT), 30);
+        let nodes = Vec::from_iter(0..CROWDED_NODE_COUNT);
+        expect_current_for(&mut start_crowded_simulation(seed), &nodes, 30);
+    }
+}
+
+/// The nodes in `NODES` get no certificate, and no message from a bootstrap node or a member.
+#[test]
+fn status_does_not_report_the_unverified_height_of_an_untrusted_peer() {
+    const NODES: Range<usize> = 20..30;
+    let mut simulation = start_crowded_simulation(0);
+    let answer_count = Arc::new(Mutex::new(0));
+    let count = answer_count.clone();
+    simulation.set_frame_filter(Some(Box::new(move |_, sender, receiver, message| {
+        if NODES.contains(&receiver) {
+            match message {
+                _ if !(3..CROWDED_NODE_COUNT - 10).contains(&sender) => return None,
+                Message::Certificate(_) | Message::Certificates { .. } => return None,
+                Message::LeaseProof(LeaseProofMessage::Answer(_)) => *count.lock().unwrap() += 1,
+                _ => {}
+            }
+        }
+        Some(Duration::ZERO)
+    })));
+    simulation.run_for(Duration::from_secs(10));
+    *answer_count.lock().unwrap() = 0;
+    simulation.run_for(Duration::from_secs(3));
+    assert!(*answer_count.lock().unwrap() > 0, "no untrusted peer has sent a proof");
+    for node in NODES {
+        let reason = simulation.query_status(node).unwrap().reason;
+        assert!(!reason.contains("a peer is at checkpoint"), "node {node}: {reason}");
     }
 }
 
