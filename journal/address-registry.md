@@ -25,7 +25,7 @@ SQLite has no queue of writers, and its busy handler backs off to 100 ms, so our
 
 ## Figures
 
-Measured on processes, on 4 cores of a shared machine with a load of 50 to 100, with 10 million hexadecimal addresses. `docs/performance.md` has the restart, the second instance and `register`.
+Measured on processes, on 4 cores of a shared machine with a load of 50 to 100, with 10 million hexadecimal addresses. `docs/performance.md` has the second instance and `register`, and [the figures before 0.4.0](figures-before-0.4.0.md#crediting) the restart.
 These are credits a second, in three alternating runs of 300,000 into a growing table. Every receipt is a credit and has its own sender, which is the worst case.
 
 | Database | Recipients | b94fd333 | Now |

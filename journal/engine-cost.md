@@ -4,7 +4,7 @@
 
 The target was 100,000 transfers a second on 16 nodes in four sites. Signatures are verified on a pool, and the store merges on its own threads. Gossip, the mempool, selection and execution share the engine's thread with the voter.
 The target leaves that thread 6.5 µs per transfer. It took 20 to 40 after the first round of changes, and takes 11 to 20 after [the second](#second-round-the-engines-thread), so **the target is missed**.
-[Performance](../docs/performance.md#throughput) has the rates that hold. The next three sections describe the first round, which also measured the three rows at 4 blocks/s there.
+[The figures before 0.4.0](figures-before-0.4.0.md#sixteen-machines) have the rates that held. The next three sections describe the first round, which also measured the three rows at 4 blocks/s there.
 
 ## Method
 

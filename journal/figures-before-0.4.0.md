@@ -252,3 +252,204 @@ These are short runs, without a sanitizer.
 
 A counting allocator measures memory. Decoding the worst long list takes at most 3.0 times its wire size. Small messages add up to 1.7 KiB each, and a 0.5 MB frame of empty bodies takes 3.2 MB.
 While the chain stands still, 104,000 arbitrary frames do not grow the engine's heap.
+
+## Figures of `docs/performance.md`
+
+These left the page because the code that they measured was replaced, or because they are from a build of 0.3.0 or earlier and were not repeated. The text is that of 7608a9ae, and the commits are those of `git blame`.
+
+### Relay, with a third of the nodes killed
+
+A build of 0.3.0 (1a3c4f6c, 7004b54b), before [signed leases](signed-leases.md) and [the fetch queue](fetch-queue.md).
+
+    pawl testnet run scenarios/relay-failure.toml --hosts FILE --digest ...
+
+2,000 nodes with 300 signers on 6 machines with 8 cores, and a 20 s delay. At peak, 567 relays and 99 seats are killed. Three runs credited all 5,111 deposits.
+The table has the median run, and the range in parentheses.
+
+| Measure | Measured |
+|---|---|
+| Wait before the peak, p99 | 3.7 s (3.7 to 6.2) |
+| Wait after the kill, p99 | 5.0 s (4.6 to 5.1) |
+| CPU off peak, median node that does not sign | 6.8 ms/s (6.7 to 6.9) |
+| CPU off peak, median signer | 24.4 ms/s (23.8 to 24.7) |
+| Sent after the kill, median node that does not sign | 23 KiB/s (18 to 24) |
+| Sent after the kill, median signer | 213 KiB/s (193 to 225) |
+| Memory, largest node that does not sign | 29.4 MiB (29.4 to 29.8) |
+
+The measured nodes had three outbound links and passed no member's block to each other, so the default's CPU time and traffic are somewhat higher. With 200 nodes, a `checkpoint_interval` of 1.5 s saves a further quarter of the CPU time, and adds 0.4 to 0.7 s to the median wait.
+The journal compares [relay designs](member-relay.md) and [ways to cut the idle cost](idle-cost.md).
+
+### The checkpoint interval
+
+A build of 0.1.0 (979e7f4b). The method is that of the [comparison with GRANDPA](../docs/performance.md#agreement-against-grandpa).
+
+    cargo run --release -p pawl-bench --example compare -- --voter-counts 30 --block-count 400 --checkpoint-intervals 0ms,500ms,750ms,1s,2s
+
+| `checkpoint_interval` | Mean wait | p99 wait | Certificates/s, which every node verifies |
+|---|---:|---:|---:|
+| 0 | 0.65 s | 0.95 s | 1.45 |
+| 500 ms | 0.66 s | 0.97 s | 1.42 |
+| 750 ms (default) | 0.79 s | 1.21 s | 1.13 |
+| 1 s | 0.94 s | 1.47 s | 0.91 |
+| 2 s | 1.49 s | 2.46 s | 0.50 |
+
+The journal compares [collectors with votes to all, and overlapping heights](agreement-speed.md), and [relay policies](relay.md).
+
+### Sixteen machines
+
+Builds of 0.3.0 or earlier (d02b4d45, 20fc56fd, eba2f736). They admitted and executed on the engine's thread, which [the state job](state-job.md) replaced.
+
+    pawl testnet run scenarios/throughput.toml --hosts FILE --digest --set 'traffic.duration="300s"' --set 'duration="495s"' \
+      --set 'faults.outage.start="240s"' --set 'windows.steady={start="185s",end="300s"}' --set 'sites.round_trips_ms=[]' ...
+
+Sixteen nodes have a machine with 4 virtual cores each, in four sites up to 200 ms apart, and a further machine runs the clients. The target's nodes have 8 cores, and its traffic lasts 10 minutes.
+There are 10 million accounts, a 180 s delay, 10 blocks/s, 131,072 transactions per checkpoint and 5 minutes of skewed traffic. CPU and memory are the highest of any node while transfers both arrive and become final.
+
+| Measure | Target | Measured |
+|---|---:|---:|
+| Transfers per second | 100,000 | **25,000** |
+| Credited once, of 7,530,000 | All | All |
+| Nodes that keep up | 16 | **15** |
+| Wait, p99 | 10 s | 7.8 s |
+| Deposits' wait, p99, while a signer's node is killed for 30 s | | 4.5 s |
+| A proof, p99, from the busy client machine | 20 ms | 9.5 ms |
+| A page, p99, from the same | 20 ms | **23 ms** |
+| CPU per transfer | | 58 µs |
+| Memory | | 1.9 GiB |
+
+- **A node that falls behind fetches at most 7 MiB of blocks per link and round trip** (S20). The measured build fetched 1 to 3 MiB in all. One relay ended 80 checkpoints behind, which fails the check of P6 and is a [known issue](../docs/known-issues.md).
+- **Past the capacity, throughput falls.** Offered 35,000 a second, seven of these nodes fell behind after a burst and stayed there.
+
+Three nodes have one signer, no added latency, the default size limits, and 10 minutes of 25,000 transfers a second, which is their target. At 4 blocks/s each has a machine with 8 cores. At 2 blocks/s all share one.
+
+| Traffic | Blocks/s | Final per second | Wait, p99 | Target | CPU per transfer | Memory |
+|---|---:|---:|---:|---:|---:|---:|
+| Skewed | 4 | All | 9.6 s | 10 s | 49 µs | 1.5 GiB |
+| Uniform | 4 | All | 4.7 s | 10 s | 51 µs | 1.9 GiB |
+| One sender | 4 | All | 4.3 s | 10 s | 37 µs | 1.3 GiB |
+| Skewed | 2 | 25,500 | **81 s** | 10 s | 45 µs | 2.2 GiB |
+
+The wait is the greater of the deposits' and the other transfers'. Where all became final, each was credited once. A transfer writes 0.7 to 1.2 KB.
+
+- At 2 blocks/s this rate fills 90% of the blocks. Even an ideal queue then has a p99 wait of about 12 s, and [rank](../docs/protocol/ledger.md) leaves the backlog to the busiest senders.
+- The last row's machine ran out of disk after 12 of 15 million credits, so its wait is that of the first 7 minutes' deposits. With uniform traffic on one machine, the nodes accepted only about 23,600 a second.
+- In the first row's run, `pawl deposits --all-addresses --defer-indexes` on SQLite read from 25 ms away, and was at most 3 checkpoints behind.
+
+### Overload before the windows of nonces
+
+All precede [the windows of nonces](nonce-windows.md) (08f004db). The tables on processes are from builds of 0.3.0 (69c900d0, ea1645af). The simulator's figures are from a development build of 0.4.0 (29e8a895), before the fetch queue.
+
+Links that are full cost more: in the simulator, four miners with 600 kB/s each finalize 130 to 800 of the 3,000 transfers a second that their links carry, with gaps of 6 to 12 s (8 seeds). That was a known issue. [The journal](flow-control.md) has those runs, and the figures without flow control.
+
+    pawl testnet run scenarios/overload-rate.toml ...    # also overload-recovery
+
+Twelve nodes share one virtual core at 20 blocks/s, and finalize about 1,400 transfers a second at best, the mean of two runs at 3,000 offered. In a *flood*, 2,000 senders ignore retry hints for 34 s, while 26 other senders make one deposit each.
+
+| Load | Runs | Measure | Target | Measured |
+|---|---|---|---|---|
+| A flood of 10,000 a second | 3 | Final per second in the last 24 s, median | 1,130, which is 80% of the best | 1,180 |
+| The same | 3 | Longest wait of a deposit | 10 s | 3.9 to 9.2 s |
+| A flood of 30,000 a second | 3 | Final per second in the last 24 s, median | 1,130 | 1,240 |
+| The same | 3 | Longest wait of a deposit | 10 s | 5.1 to 6.4 s |
+| `overload-rate`: 4,500 a second, from senders that follow the hints | 3 | Final per second | 1,350 | **870** to 1,560 |
+| The same | 3 | Longest gap between checkpoints | 10 s | 1.9 to 3.9 s |
+
+These figures depend on the core's speed, and the machine was busy with other work. The slowest of the six floods finalized **1,030** a second, and the slowest of five more **460**.
+[The journal](admission-signal.md) has each rule's effect.
+
+The next rows ran on two virtual cores, and the first two on four.
+
+| Condition | Runs | Measure | Target | Measured |
+|---|---|---|---|---|
+| 1,600 transfers a second; blocks lag by 3.2 s and votes by 2.5 s | 3 | Wait of the last deposits, p99 | 22 s | 18.9 to **22.3 s** |
+| The same with 100 transfers a second | 3 | The same | | 17.4 to 22.2 s |
+| 600 transfers a second; votes lag by 1.8 s | 3 | Refused transfers | 0 | 0 |
+| A node that does not mine holds 20,000 acknowledged transfers | 3 | Time until all are final | 6 s, twice that of new ones | 1.4 to 2.3 s |
+| Checkpoints repeat their pivot block, and 60,000 transfers are not final | 5 | CPU of a signer | 65 ms/s | 26 to 42 ms/s |
+| 16 nodes in four sites, 10 blocks and 600 transfers a second; blocks lag by 0.6 s | 2 | Blocks that hold a transfer | | 1.7 to 2.0 |
+
+The 17 nodes of the first row need two cores at their peak, and with only two the wait is about 30 s. **The repeated pivot failed in one run of ten,** which the table omits: it had no checkpoint in the measured window, and a signer used 212 ms/s.
+
+    cargo run --release -p pawl-sim --example overload_figures 0.083 15 8
+
+In the simulator, twelve nodes on one core get 400 deposits a second, and 15 times as many from second 8 to 14. These are 8 seeds.
+
+| Measure | Target | Measured |
+|---|---|---|
+| Longest gap between checkpoints | 10 s | 2.0 to 3.6 s |
+| Blocks that hold a deposit | 2 | 1.3 to 1.5 |
+| Second from which no deposit waits over 5 s | 54 | 51 to 52, in 4 seeds |
+
+### A deep fork at peak load
+
+A build of 0.3.0 (ab108fdb, 7004b54b), before protocol version 5 and the fetch queue.
+
+    pawl testnet run scenarios/peak-attack.toml --hosts FILE --digest ...
+
+1,000 nodes with 300 signers on 13 machines with 8 cores, 1,200 other transfers a second, and a fork of more than 200 full blocks. The machines are near CPU saturation.
+
+| Measure | Target | Measured |
+|---|---|---|
+| Wait, p99 | 10 s | **11.9 s** |
+| Longest gap between checkpoints | 10 s | **10.1 s** |
+
+All 8,723 deposits were credited. While the pool withholds, only 0.6 blocks a second are public, so the floor of the wait is about 9.6 s.
+
+### Crediting
+
+A build of 0.3.0 (978deaad), before the crediting service was rewritten. With the command and the machine of [Crediting](../docs/performance.md#crediting), PostgreSQL with `--defer-indexes`, `max_wal_size = 8GB` and `shared_buffers = 4GB` stored a million transfers at 99,000 a second, and at 98,000 in the slowest of three runs.
+
+With 10 million rows and a cold page cache, `pawl deposits` needs this long from its start:
+
+| Until | SQLite | PostgreSQL |
+|---|---:|---:|
+| Its first new credit, slowest of three | 0.08 s | 0.5 s |
+| It has found one missing row | 19 s | 2.6 s |
+
+The next rows are from development builds of 0.4.0 (1936ca62, 37ca63de, 57fd604b), with the methods that the page gives. Since then, a restart waits for one read of the address file, and crediting stops while a descriptor's addresses are registered.
+
+| With 10 million addresses | SQLite | PostgreSQL |
+|---|---:|---:|
+| From a file: restart, until a checkpoint is stored; worst of three | 0.19 s | 0.47 s |
+| From a descriptor: longest stop of the cursor during the registration, and before | 0.74 s, 0.32 s | 11.5 s, 0.35 s |
+
+The 11.5 s did not recur in a later run, in which no statement took over 0.4 s. With 100 million addresses on SQLite, a restart took 0.11 s, a second instance stopped the cursor for 0.22 s, and `register --unused` took 145 addresses a second with one per command. The Bloom filter was not run at that size.
+
+These details of the same runs still hold, and left the page for its length:
+
+- With 10 million addresses, the slowest `register --unused` took 0.07 s on either database.
+- With 2,000 addresses, a payment's pending row took 0.28 s on SQLite and 0.16 s on PostgreSQL, and 0.35 s and 0.39 s in the slowest of ten.
+- On the built-in chain at 2,000 credits a second, `--pending-deposits` changed the median time to a checkpoint's first row by at most 1 ms, on either database.
+
+### Reads under load
+
+A build of 0.3.0 (978deaad), before [shared readers](shared-readers.md) and the state job.
+
+    scripts/sample_reads.py RPC_URL 35    # beside a run of scenarios/throughput.toml with these sizes
+
+Three nodes on 8 cores each finalize 25,000 transfers a second among a million accounts. A client on one node's machine makes 15 calls a second of each method, open-loop, for random final deposits.
+The verified stream and `pawl deposits --all-addresses` read from the same node. The figures are the worst of three runs.
+
+| Call | p50 | p99 |
+|---|---:|---:|
+| `pawl_getDepositProof` | 2.8 ms | 9.2 ms |
+| `pawl_getDeposits`, 1,000 a page | 5.7 ms | 13.8 ms |
+
+In those runs, `pawl wallet balances` read a million balances from 25 ms away in 5.7 s. Each equaled the balance that the credited transfers imply at its checkpoint.
+
+### Commands
+
+Builds of 0.1.0 to 0.3.0 (979e7f4b, 90e89769).
+
+One run each under `time`, on 2 cores of a busy machine, so these are upper bounds.
+
+| Command | Input | Time | Memory |
+|---|---|---:|---:|
+| `demo` | | 41 s | 28 MiB |
+| `testnet init` | 4 nodes | 0.3 s | 21 MiB |
+| | 2,000 nodes | 2.2 s | 23 MiB |
+| | A million accounts | 15 s | 195 MiB |
+| `genesis new` | A million balances | 2.2 s | 195 MiB |
+| `genesis check` | The same | 1.8 s | 58 MiB |
+| `key new` | scrypt, slow on purpose | 0.9 s | 267 MiB |
+| `wallet new` | | Under 0.01 s | 11 MiB |
