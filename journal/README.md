@@ -189,6 +189,9 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 - [Review of the outbox, the gateway, activation and the supervision of nodes](review-of-the-litecoin-features.md)
 - [Check of the manual of release 0.4.0](release-0.4.0-manual-check.md)
+- [An independent check of release 0.4.0 on the built-in chain](release-0.4.0-check-built-in.md)
+- [An independent check of release 0.4.0 beside Litecoin](release-0.4.0-check-litecoin.md)
+- [Promises that the manual of 0.4.0 states more weakly](release-0.4.0-weaker-promises.md)
 - [Audit of the protocol code](audit-protocol.md)
 - [Audit: storage, network, RPC, checkers and design](audit-io-and-design.md)
 - [Audit: a new user's day, the interfaces and the packages](audit-new-user.md)
