@@ -14,4 +14,10 @@
 
 The marker of an integration transaction is not covered by the hash either, and the newest copy's marker decided whether a row was ever submitted. Now one copy without it suffices.
 
+**Bounds.** A reviewer (a model) found that a copy did not cost a block. A node checks no input of a side block, so one block can have thousands of copies, or thousands of spenders of one output. Each rewrote a longer row, in one step: by calculation 12 GB for one copy of 3 MB and 4,000 small ones.
+Copies from the border node also count against the row's origin, which their reader does not check, so nothing limited a row.
+
+- A block now adds one spender per output. A block with two is invalid, so it has displaced no payment.
+- A row discards its largest copies beyond 4 MiB, which weakens the invariant. To displace a valid copy takes 10 blocks if it has the largest standard size, and 16,000 if it has 250 bytes. Discarding the newest would take one.
+
 **Tests.** `verified_copy_replaces_any_other_and_is_never_replaced` asserted the replacement. `only_a_verified_copy_replaces_another_and_is_never_replaced` has its steps and more. The model node accepts every witness, which is why no seed found this.

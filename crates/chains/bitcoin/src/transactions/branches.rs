@@ -7,6 +7,7 @@ use pawl_store::{Batch, StoreResult, Table};
 
 use super::{
     TransactionStep, Transactions,
+    decoded::list_input_ids,
     outbox::{CopyKind, EXPIRY_TIME, Origin, compute_expiry_time_ms, is_mined},
 };
 use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, RawTransaction, mirror::Mirror};
@@ -211,7 +212,12 @@ impl Transactions {
         if origin == Origin::BorderFork && transactions.iter().skip(1).all(|it| it.is_integration) {
             return Ok(());
         }
-        let copies = transactions.iter().map(|it| {
+        // No node has validated a side block. One spender per output keeps its cost linear in its size.
+        let mut inputs = BTreeSet::new();
+        let first_spenders = transactions
+            .iter()
+            .filter(|it| list_input_ids(&it.body).into_iter().all(|input| inputs.insert(input)));
+        let copies = first_spenders.map(|it| {
             let kind = if it.is_integration { CopyKind::Integration } else { CopyKind::Unverified };
             (it.hash, Some((kind, RawTransaction::encode(&it.body))))
         });

@@ -139,7 +139,7 @@ impl Transactions {
             return Ok(None);
         }
         // No node checks the client's copy of a mined transaction. If its block is displaced, the block's
-        // copy replaces the stripped one, but a block has no copy of an MWEB part.
+        // copy joins the stripped one, but a block has no copy of an MWEB part.
         let (kind, copy) = match (self.mempool.get_copy(hash), transaction.decode_parts()) {
             (Some(copy), _) => (CopyKind::Verified, copy.clone()),
             (None, Some((mut body, None))) => {

@@ -23,6 +23,8 @@ pub(super) const EXPIRY_TIME: Duration = Duration::from_secs(14 * 24 * 3600);
 /// For each [`Origin`]. A row counts with its size and [`ROW_BYTES`], and takes about 200 bytes of memory.
 const CAPACITY_BYTES: usize = 256 << 20;
 const ROW_BYTES: usize = 1 << 10;
+/// Bounds a row that has several copies. It is over ten times the largest transaction that nodes relay.
+const MAX_COPIES_BYTES: usize = 4 << 20;
 /// Bounds the store reads of one slice.
 const MAX_READS_PER_STEP: usize = 256;
 const SELECTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -125,6 +127,18 @@ pub(crate) struct Outbox {
     select_at: Duration,
 }
 
+fn count_copy_bytes(copies: &[RawTransaction]) -> usize {
+    copies.iter().map(|it| it.0.len()).sum()
+}
+
+/// Removes the largest of `copies` until they fit [`MAX_COPIES_BYTES`], or one is left.
+fn limit_copies(copies: &mut Vec<RawTransaction>) {
+    while copies.len() > 1 && count_copy_bytes(copies) > MAX_COPIES_BYTES {
+        let largest_index = (0..copies.len()).max_by_key(|index| copies[*index].0.len());
+        copies.remove(largest_index.expect("copies is not empty"));
+    }
+}
+
 /// Returns whether the transaction `hash` is final or in a pivot block.
 pub(super) fn is_mined(mirror: &Mirror, hash: &Hash) -> StoreResult<bool> {
     Ok(mirror.find_mining_block(hash)?.is_some() || load_position(&*mirror.store, hash)?.is_some())
@@ -213,7 +227,7 @@ impl Outbox {
         (header, copies): (Header, Vec<RawTransaction>),
         state: State,
     ) {
-        let byte_count = ROW_BYTES + copies.iter().map(|it| it.0.len()).sum::<usize>();
+        let byte_count = ROW_BYTES + count_copy_bytes(&copies);
         self.used_bytes[header.rank.0 as usize] += byte_count;
         self.next_sequence = self.next_sequence.max(header.rank.1 + 1);
         self.remove_entry(&hash);
@@ -257,7 +271,7 @@ impl Outbox {
     }
 
     /// Stores `transaction` and makes it due, unless it is final or has failed. An existing row keeps the
-    /// origin with the higher priority, and loses a copy only to its first verified one.
+    /// origin with the higher priority, and loses a copy only to its first verified one or to [`limit_copies`].
     pub(super) fn add_transaction(
         &mut self,
         (origin, expiry_time_ms): (Origin, u64),
@@ -283,6 +297,7 @@ impl Outbox {
             header.kind = old.kind.min(kind);
             if header.kind != CopyKind::Verified && !old_copies.contains(&copies[0]) {
                 old_copies.append(&mut copies);
+                limit_copies(&mut old_copies);
             }
             if old.kind == CopyKind::Verified || kind != CopyKind::Verified {
                 (copies, decoded) = (old_copies, old_decoded);

@@ -108,6 +108,19 @@ fn only_a_verified_copy_replaces_another_and_is_never_replaced() {
 }
 
 #[test]
+fn row_at_its_size_limit_discards_its_largest_copies() {
+    let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+    let (small_copy, large_copies) =
+        (create_copy(&[0]), (0..8).map(|it| create_copy(&vec![it; 1 << 20])));
+    for copy in large_copies.clone().take(4).chain([small_copy.clone()]).chain(large_copies) {
+        add_row(&mut outbox, Origin::Acknowledged, CopyKind::Unverified, &copy);
+        assert!(outbox.used_bytes[Origin::Acknowledged as usize] <= ROW_BYTES + (4 << 20));
+    }
+    let submitted = Vec::from_iter((0..4).flat_map(|now_s| refuse_due_rows(&mut outbox, now_s, 0)));
+    assert!(submitted.contains(&RawTransaction::encode(&small_copy)));
+}
+
+#[test]
 fn copies_that_exceed_a_batch_take_turns_and_count_against_the_capacity() {
     let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
     let copies = [0, 1, 2].map(|byte| create_copy(&vec![byte; 1 << 20]));
