@@ -35,6 +35,8 @@ The mempool cache had the finalized height as its checked height, although the n
 
 A node stores a side block without validating it. So a miner who spends a block on repeating a transaction from before both the fork and the anchor makes that transaction `pending` for 14 days. It cannot become `failed`, since nothing else spends its inputs.
 
+After the loss of a data directory, a payment whose conflict was final before never becomes `failed`: the node refuses it, so it gets no row. The fix of either defect is an index of spent outputs, or a scan of the whole chain that any miner or client could start. Both have a test in `docs/known-issues.md`.
+
 ## Wrong guess
 
 My first tests ended in 1015, and I looked for a reader that waited for headers. Two checkers of the simulator had stopped the run: neither expects a node to leave the chain of the anchor. The tests now restart the node first, as a recovery does.

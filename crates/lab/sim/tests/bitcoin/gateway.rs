@@ -270,6 +270,37 @@ fn pool_without_a_certificate_needs_a_peer_or_a_border_node() {
     assert_eq!(simulation.request_template(POOL), None);
 }
 
+/// To these two nodes, the partition equals a committee that is down, which mining must outlast (P3).
+#[test]
+fn template_of_an_isolated_group_on_a_refused_fork_is_not_current() {
+    const PEER: usize = POOL + 1;
+    let mut config = create_config(seconds(3), 2);
+    config.machines[POOL].has_border_node = true;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(seconds(23));
+    let mut fork_tip = get_tip(&simulation, ENFORCING);
+    let partition = Partition::isolate_group(SIGNER_COUNT + 2, &[POOL, PEER]);
+    simulation.apply_action(BitcoinAction::SetPartition(Some(partition)));
+    simulation.run_for(seconds(20));
+    assert!(get_status(&simulation, 0).finalized_height > fork_tip.height);
+    for _ in 0..300 {
+        let block;
+        (fork_tip, block) = simulation.create_block(fork_tip, Vec::new());
+        simulation.call_node(POOL, NodeRole::Border, |node| node.submit_block(&block));
+    }
+    simulation.run_for(seconds(60));
+    let grant = simulation.request_template(POOL).unwrap();
+    assert_eq!((grant.parent, grant.is_current()), (fork_tip, false));
+
+    simulation.apply_action(BitcoinAction::SetPartition(None));
+    simulation.run_for(seconds(20));
+    let grant = simulation.request_template(POOL).unwrap();
+    assert!(
+        grant.is_current() && simulation.get_node(0, ENFORCING).is_candidate(&grant.parent.hash)
+    );
+    finish_run(simulation);
+}
+
 /// The committee certifies further blocks, and the pool's border node follows a heavier fork from below them.
 #[test]
 fn pool_without_a_peer_gets_no_template_on_a_refused_fork() {

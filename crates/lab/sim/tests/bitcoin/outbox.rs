@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bitcoin::{ScriptBuf, Transaction};
+use bitcoin::{ScriptBuf, Transaction, Witness};
 use pawl_bitcoin::{
     BitcoinMessage, NodeRequest, NodeResponse, NodeRole, RawTransaction, SubmissionResult,
     TransactionState, convert_hash,
@@ -123,6 +123,17 @@ impl Network {
 
     fn mine_block(&mut self, transactions: Vec<Transaction>) -> BlockId {
         self.mine_branch((MINER, NodeRole::Enforcing), self.get_tip(MINER), [transactions])
+    }
+
+    /// Mines an empty block, and gives the payer's enforcing node a sibling of it with `transactions`.
+    fn mine_side_block(&mut self, transactions: Vec<Transaction>) {
+        let parent = self.get_tip(MINER);
+        self.mine_block(Vec::new());
+        self.run_for(1);
+        self.mine_branch((PAYER, NodeRole::Enforcing), parent, [transactions]);
+        // A new session lists the inactive tips.
+        self.stop_pawl(PAYER);
+        self.start_pawl(PAYER);
     }
 
     /// Mines the miner's mempool in `block_count` blocks, 3 s apart, and waits until they are final.
@@ -485,6 +496,63 @@ fn mempool_of_a_final_only_node_below_the_anchor_leaves_no_final_payment_pending
     history.iter().for_each(|it| network.send_to_node(PAYER, role, it));
     network.start_pawl(PAYER);
     network.expect_absence(&history);
+}
+
+/// A node stores a side block without a check of its inputs. Each further spender would rewrite a longer row.
+#[test]
+fn side_block_adds_one_spender_of_each_output() {
+    let mut network = Network::new();
+    network.set_policy(FULL_MEMPOOL);
+    let [payment, other_payment] = [(); 2].map(|()| network.create_payment());
+    let mut transactions = vec![payment.clone()];
+    for index in 1..=100 {
+        let mut copy = payment.clone();
+        copy.input[0].witness = Witness::from_slice(&[[index]]);
+        transactions.extend([create_conflict(&payment, index.into()), copy]);
+    }
+    transactions.push(other_payment.clone());
+    network.mine_side_block(transactions);
+    network.finalize_mempool(1);
+    let status = get_status(&network.simulation, PAYER).work_chain.unwrap();
+    assert_eq!(status.outbox_transaction_count, 2);
+    assert_eq!([&payment, &other_payment].map(|it| network.get_answer(it)), [PENDING; 2]);
+}
+
+#[test]
+#[ignore = "no index has the transactions up to the anchor, and a node does not validate a side block"]
+#[should_panic(expected = "a payment from before the anchor is pending")]
+fn open_defect_side_block_leaves_no_payment_from_before_the_anchor_pending() {
+    let mut network = Network::with_history_payments(1);
+    let (_, history) = network.read_history(1);
+    network.mine_side_block(history.clone());
+    network.finalize_mempool(2);
+    let answer = network.get_answer(&history[0]);
+    assert_ne!(answer, PENDING, "a payment from before the anchor is pending");
+    assert_eq!(answer, ABSENT);
+}
+
+#[test]
+#[ignore = "no index has the outputs that final blocks spend"]
+#[should_panic(expected = "the payment has not failed on the new data directory")]
+fn open_defect_payment_fails_by_a_conflict_that_was_final_before_a_lost_disk() {
+    let mut network = Network::new();
+    let payment = network.create_payment();
+    let conflict = create_conflict(&payment, FEE);
+    network.acknowledge(&payment);
+    network.mine_block(vec![conflict.clone()]);
+    network.run_for(20);
+    assert_eq!(network.get_answer(&payment), create_failure(&conflict));
+    network.stop_pawl(PAYER);
+    network.simulation.apply_action(BitcoinAction::Start { machine: PAYER, disk: Medium::Empty });
+    network.run_for(20);
+    assert_eq!(network.get_answer(&conflict), Answer::Final);
+    let result = network.submit_transaction(&payment);
+    network.finalize_mempool(2);
+    assert_eq!(
+        network.get_answer(&payment),
+        create_failure(&conflict),
+        "the payment has not failed on the new data directory, which answered {result:?}"
+    );
 }
 
 #[test]
