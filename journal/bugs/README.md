@@ -101,6 +101,7 @@ The [journal](../README.md) has the design decisions.
 - [A rewritten row has a new id, and a restore can reuse a lost one](ids-after-a-restore.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
 - [Backups that lacked history](incomplete-backups.md)
 - [Copies with invalid witnesses exhausted the capacity for clients](invalid-witnesses-exhausted-the-client-capacity.md)
+- [A test killed the node before pawl had cached a relayed payment](kill-before-a-relayed-payment-was-cached.md)
 - [No deposit became final under `skip` with a lagging miner](lagging-miner-under-skip.md)
 - [A node that was behind made a recovery accept an early anchor](lagging-node-accepts-early-anchor.md)
 - [A large mempool delayed enforcement and votes](large-mempool-delayed-enforcement.md)

@@ -711,6 +711,11 @@ fn relayed_replacement_of_a_payment_from_mweb_survives_a_kill_of_the_node() {
     abandon_relayed_payment(&cluster, "mweb", |_| {});
     let hash = send_follower_balance(&cluster, "mweb");
     assert_within_timeout("the replacement is relayed", || is_in_mempool(miner, &hash));
+    // The signer caches a batch after its node has accepted it, and only then sends the next.
+    let transaction = create_payment(miner).as_str().unwrap().into();
+    let sent = call_pawl(cluster.get_rpc_url(1), SendRawTransaction { transaction }).unwrap();
+    let later_hash = json!(NodeHash(sent.transaction_hash));
+    wait_until("a later payment is relayed", || is_in_mempool(miner, &later_hash));
     stop_processes(vec![follower]);
     drop(miner_process);
 
