@@ -7,7 +7,9 @@ use pawl_certificate::Hash;
 use pawl_history::{Id, Percentiles};
 use serde::Serialize;
 
-use super::{Analysis, Extent, faults::Occurrences, observations::TipChange, to_seconds};
+use super::{
+    Analysis, Extent, faults::Occurrences, get_clock_error, observations::TipChange, to_seconds,
+};
 use crate::scenario::compute_transaction_hash;
 
 /// Counts and extents over the distinct releases.
@@ -53,6 +55,13 @@ fn get_tip_id(release: &Release) -> Id {
     Id::from_bytes(&release.tip.hash.0)
 }
 
+/// Returns the time from the announcement that a refusal at `time_us` answers. The clock of the
+/// node's host may put the refusal up to `clock_error_us` before that announcement.
+fn measure_refusal_us(announcement_times_us: &[u64], time_us: u64, clock_error_us: u64) -> u64 {
+    let candidates = announcement_times_us.iter().filter(|&&it| it <= time_us + clock_error_us);
+    candidates.min_by_key(|it| it.abs_diff(time_us)).map_or(0, |&it| time_us.saturating_sub(it))
+}
+
 /// Returns how long a node stayed on `fork` after it knew better. `None` if it was never on it.
 fn measure_recovery(changes: &[TipChange], fork: &HashSet<Id>, fork_height: u64) -> Option<f64> {
     let later = &changes[changes.iter().position(|change| fork.contains(&change.tip))?..];
@@ -77,10 +86,10 @@ impl Analysis<'_> {
             // A node with an old disk may rightly accept the fork at first.
             tips.contains(tip) && !self.observations.tip_changes.contains_key(node)
         });
+        let clock_error_us = get_clock_error(self.plan).as_micros() as u64;
         let measure_refusal = |(time_us, _, tip): &(u64, _, Id)| {
-            let announcements = self.observations.announcement_times_us[tip].iter();
-            // No announcement is earlier only if the hosts' clocks differ by more than the latency.
-            to_seconds(announcements.filter_map(|it| time_us.checked_sub(*it)).min().unwrap_or(0))
+            let announcements = &self.observations.announcement_times_us[tip];
+            to_seconds(measure_refusal_us(announcements, *time_us, clock_error_us))
         };
         refusals.map(measure_refusal).collect()
     }
@@ -160,5 +169,18 @@ impl Analysis<'_> {
             eclipsed_node_count: recovery_times.len(),
             eclipsed_recovery_s: Percentiles::from_samples(recovery_times),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_within_the_clock_error_before_a_replay_answers_that_replay() {
+        let measure = |time_us| measure_refusal_us(&[0, 10_000_000], time_us, 250_000);
+        assert_eq!(measure(9_996_000), 0);
+        assert_eq!(measure(9_700_000), 9_700_000);
+        assert_eq!(measure(10_300_000), 300_000);
     }
 }

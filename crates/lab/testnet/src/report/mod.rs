@@ -130,13 +130,18 @@ impl Extent {
     }
 }
 
+/// Returns the upper bound on the error of a difference between two records' times.
+fn get_clock_error(plan: &Plan) -> Duration {
+    if plan.is_distributed() { HOST_CLOCK_ERROR } else { PROCESS_CLOCK_ERROR }
+}
+
 /// Returns what the promise checkers are told about a run.
 pub(crate) fn create_run_header(plan: &Plan, network: &Network) -> RunHeader {
     let malicious_nodes = (0..plan.nodes.len()).filter(|&index| plan.is_malicious(index));
     let malicious_nodes: Vec<_> =
         malicious_nodes.map(|index| (index, network.manifest.nodes[index].public_key)).collect();
-    let clock_error = if plan.is_distributed() { HOST_CLOCK_ERROR } else { PROCESS_CLOCK_ERROR };
-    pawl_observer::describe_run(&network.genesis, &malicious_nodes, clock_error.as_millis() as u64)
+    let clock_error_ms = get_clock_error(plan).as_millis() as u64;
+    pawl_observer::describe_run(&network.genesis, &malicious_nodes, clock_error_ms)
 }
 
 impl Analysis<'_> {
