@@ -148,7 +148,7 @@ def main() -> None:
             with report_longest_stall("alone, with 10,000 addresses"):
                 time.sleep(5)
         with start_service(0, ADDRESS_COUNT) as service:
-            measure_wait(lambda: read_metric(0, "underived_addresses") and measure_start(0))
+            measure_wait(lambda: read_metric(0, "underived_addresses"))
             with report_longest_stall("registration"):
                 duration_s = measure_wait(lambda: not read_metric(0, "underived_addresses"))
             print(f"registration: {duration_s:.0f} s; {format_memory(service)}")
