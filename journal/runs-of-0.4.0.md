@@ -11,3 +11,5 @@ On 32 cores, 2,000 nodes take 28 cores at peak ([large-runs.md](large-runs.md)).
 | `ten-thousand` | Do waits, traffic and memory hold with five times the nodes, also with 95 seats dead and through the deep fork? Where does the time go? | 32 machines with 8 cores, at the 14 ms/s of a node at peak plus the tunnels |
 | A rehearsal of the next | Do ten nodes fit one core, and do the commands, power losses and the partition work as written? | 20 machines with one core |
 | `thousand-machines` | Do those figures hold when no two signers share a machine, and every link crosses a network? | 1,000 machines with one core, once |
+
+At most 500 machines were available, so the last run has 500 with two cores and 20 nodes each. No two signers share a machine there either, and 499 of 500 links cross the network.
