@@ -172,6 +172,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Checks that changed after they failed](changed-checks.md)
 - [Checks that could not fail](failing-checks.md)
 - [The reproductions after the redesigns](reproductions-after-the-redesigns.md)
+- [Release 0.4.0: regressions](release-0.4.0-regressions.md)
 
 ## Measurements
 
