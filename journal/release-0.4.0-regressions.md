@@ -17,12 +17,25 @@ All runs are of real processes on a shared machine, with optimized builds withou
 | | 1 | Fails its limit, as on b94fd333 |
 | The Rust test `merge_after_failure` | 1 | Passes unchanged |
 
-Other runs saturated the disk at first, and about 30 scripts ended in their setup, mostly because `pawl testnet init` took over 30 s. Those were run again on tmpfs, as were all later ones.
+Other runs saturated the disk at first, and about 30 script runs ended in their setup, mostly because `pawl testnet init` took over 30 s. Those were run again on tmpfs, as were all later ones.
 `empty_disk_answers` also failed once then: its transfer was not final within 10 s, while syncs took seconds. It gave no wrong answer, and passed three of three later runs. The controls were not run, but for those named here.
 
 ### The regression
 
-TBD
+Twelve nodes share one core, and 2,000 senders offer 30,000 transfers a second for 34 s. No gap between checkpoints may exceed 10 s.
+The script needs idle cores, so the earlier run had skipped it. The event loops of three signers fall 20 to 80 blocks behind the other nodes, where they trailed by under 10, and the miners continue.
+
+| Commit | Longest gap of each run, in s | Final per second |
+|---|---|---|
+| b94fd333 | 1.8, 1.8, 2.1 | 1,993 to 2,772 |
+| a34cd7e5 | 1.4, 1.9, 2.1 | 1,636 to 1,876 |
+| 7ddb79e5, its child, which runs more work on the engine's thread | 5.2, 5.9, 9.3 | 1,597 to 2,373 |
+| cee2a0f6 | 5.6, 9.4 | 1,732 to 1,943 |
+| 08f004db, which adds the windows of nonces | 7.5, **28.2** | 1,088 to 1,641 |
+| 0dde0570 | **13.1, 16.3, 18.9, 21.0** | 1,246 to 1,550 |
+
+Three of the runs on 0dde0570 were simultaneous with those on b94fd333. The table omits runs on cores that another measurement had taken, which accepted under 800 transfers a second.
+With so few runs, the two commits are leads and not proven causes.
 
 ### Adapted or replaced
 
@@ -133,7 +146,7 @@ Another 101 tests kept their names, and changed an assertion or a number. Nearly
 
 | Test | What was lost | Now |
 |---|---|---|
-| `send_through_pawl` | It repeated every error 1001 until a timeout, in 22 calls. | It waits until pawl has connected to its node, and sends once. The 49 tests of its modules passed one run. |
+| `send_through_pawl` | It repeated every error 1001 until a timeout. | It waits until pawl has connected to its node, and sends once. 49 tests beside litecoind passed one run with that. |
 | `flood_neither_refuses_nor_evicts_the_transfers_of_a_funded_sender` | An exact count became a range. | Memory holds exactly 64, the first 64 are admitted, and only a sender's next transfer can replace one. |
 | `links_that_reconnect_after_each_message_stay_within_the_share` | 140 to 155 s became 100 to 165 s. | The old limits, for both counts of links. The value is 150.15 s. |
 | The disputes | An abandoned fork, one of half the weight, and the check at every step | `short_or_unfollowed_fork_is_evidence_at_no_time` has all three. A fork of half the weight that a member follows is evidence [by design](disputes.md). |
@@ -202,7 +215,7 @@ Names are without the prefix `open_defect_`.
 | `ancestors_use_the_client_capacity_only_while_their_descendant_is_retained`, `distant_ancestor_in_the_client_capacity_does_not_expire`, `distant_ancestor_from_a_displaced_block_does_not_expire`, `parent_expires_only_without_an_acknowledged_child`, `parent_moves_to_the_client_capacity_and_keeps_its_origin` | Replaced | `displaced_row_expires_unless_it_has_an_acknowledged_descendant` | |
 | `refused_child_is_due_once_its_parent_is_accepted`, `refused_child_restores_its_parent_unless_a_restart_may_hide_a_replacement`, `child_acknowledged_in_a_block_survives_the_conflict_of_its_parent` | Replaced | `acknowledged_payment_and_its_parent_survive_a_power_loss_at_the_answer`, `payment_that_is_acknowledged_when_mined_is_paid_after_its_block_is_displaced` | They require finality, and not the time of the next attempt. |
 | `parent_precedes_its_conflict_unless_both_are_relayed`, `cancelled_payment_is_not_restored_while_its_replacement_is_non_final` | Replaced | `double_spend_of_a_border_fork_does_not_precede_an_acknowledged_payment`, `original_is_withheld_while_its_acknowledged_replacement_is_non_final` | |
-| `copy_with_the_same_hash_removes_no_transaction`, `copies_with_invalid_witnesses_neither_use_capacity_nor_replace_a_payment` | Replaced | `verified_copy_replaces_any_other_and_is_never_replaced`, `copies_with_invalid_witnesses_do_not_replace_a_payment` | |
+| `copy_with_the_same_hash_removes_no_transaction`, `copies_with_invalid_witnesses_neither_use_capacity_nor_replace_a_payment` | Replaced | `only_a_verified_copy_replaces_another_and_is_never_replaced`, `copies_with_invalid_witnesses_do_not_replace_a_payment` | |
 | `retained_payment_is_pending_until_a_conflicting_one_is_mined`, `retained_payment_whose_input_is_spent_is_not_found`, `retained_sweep_whose_last_input_is_spent_is_not_found` | Replaced | `evicted_payment_is_pending_until_a_conflict_is_final`, `payment_whose_input_is_spent_while_pawl_is_down_fails`, `sweep_whose_last_input_is_spent_fails` | `failed` replaces error 1004. |
 | `coinbase_and_double_spent_payments_of_a_side_block_are_not_found`, `payment_with_a_double_spent_139th_ancestor_is_not_found` | Replaced | `coinbase_and_double_spent_payments_of_a_side_block_are_pending`, `payment_whose_139th_ancestor_has_an_unfinalized_conflict_is_pending`, `payment_of_a_border_fork_fails_by_a_conflict_that_was_final_before_it_was_read` | `pending` until the conflict is final, and then `failed`. |
 | `only_the_oldest_fetches_beyond_the_limit_are_cancelled`, `block_above_the_request_limit_is_rejected_without_ending_the_session`, `invalidated_fork_does_not_displace_an_acknowledged_peg_in_during_its_backoff`, `reorg_whose_announcement_is_delayed_stops_the_execution_of_checkpoints` | Replaced | `only_the_oldest_untrusted_fetches_beyond_the_limit_are_cancelled`, `block_above_the_request_limit_is_stored_or_rejected_without_ending_the_session`, `invalidated_fork_does_not_displace_an_acknowledged_peg_in`, `reorg_by_a_miner_stops_the_execution_of_checkpoints` | The third no longer waits for a backoff, which the outbox's order makes irrelevant. The fourth has only blocks from the gateway. |
