@@ -40,6 +40,9 @@ const LAYOUT_PROBE_INTERVAL: u64 = 16;
 const LAYOUT_ENTRY_BYTES: u32 = 8;
 /// A slower link may no longer find transactions by their short ids when the request arrives.
 const MAX_REBUILD_RESPONSE_TIME: Duration = Duration::from_secs(5);
+/// A pass examines no further plan of a link whose transactions are queued once this many stay open. They
+/// arrive in order, and a node that trails would otherwise read all its missing blocks for each response.
+const MAX_OPEN_PLANS_PER_PASS: usize = 8;
 /// How long a link's offers wait after it has failed to deliver a body.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
 
@@ -314,9 +317,22 @@ impl BodySync {
                 }
             }
             let mut open_blocks = mem::take(&mut link.open_blocks);
-            open_blocks.retain(|(_, hash)| self.advance_plan(sync, connection, *hash));
+            let mut open_count = 0;
+            open_blocks.retain(|(_, hash)| {
+                let is_open = open_count >= MAX_OPEN_PLANS_PER_PASS
+                    && self.is_queued(connection, hash)
+                    || self.advance_plan(sync, connection, *hash);
+                open_count += usize::from(is_open);
+                is_open
+            });
             self.links.entry(connection).or_default().open_blocks = open_blocks;
         }
+    }
+
+    /// Returns whether the missing transactions of the block `hash` are in the fetch queue of `connection`.
+    fn is_queued(&self, connection: ConnectionId, hash: &Hash) -> bool {
+        let plan = self.links.get(&connection).and_then(|link| link.plans.get(hash));
+        matches!(plan, Some(Plan::Rebuild { is_queued: true, .. }))
     }
 
     /// Queues or starts what the plan of `connection` for the block `hash` needs next. Returns whether it stays open.
@@ -352,7 +368,11 @@ impl BodySync {
         }
         if let Plan::Rebuild { layout, held_count, is_queued } = plan {
             // Once they are queued, only the first missing transaction matters.
-            let missing = mirror.iter_missing_indexes(&layout.short_ids[*held_count..]);
+            let remaining = &layout.short_ids[*held_count..];
+            if *is_queued && mirror.iter_missing_indexes(&remaining[..1]).next().is_some() {
+                return true;
+            }
+            let missing = mirror.iter_missing_indexes(remaining);
             let missing = Vec::from_iter(missing.take(if *is_queued { 1 } else { usize::MAX }));
             let Some(&index) = missing.first() else {
                 let layout = layout.clone();
