@@ -38,10 +38,12 @@ impl ExecutionPoller {
         (dag, state): (&Dag, &mut StateCell),
         pivot: &Hash,
     ) -> StoreResult<Poll<ExecutionSummary>> {
-        if mem::take(&mut self.deferral) != Deferral::Expired && state.get_local().is_none() {
+        if self.deferral != Deferral::Expired && state.get_local().is_none() {
             self.deferral = Deferral::Waiting;
             return Ok(Poll::Pending);
         }
+        // If a getter has taken the ledger back, the end of the job would wake no deferred caller.
+        self.wakeup_count += u64::from(mem::take(&mut self.deferral) == Deferral::Waiting);
         let ledger = &mut state.get_mut()?.ledger;
         if let Some(prepared) = self.prepared.take() {
             ledger.complete_checkpoint_job(prepared);
