@@ -7,7 +7,7 @@ use std::{
 
 use pawl_engine::{Completion, Job, JobRunner, PAIRING_COST, Priority};
 use tokio::{
-    runtime::{Builder, Runtime},
+    runtime::{Builder, Handle, Runtime},
     task::JoinSet,
 };
 
@@ -17,6 +17,10 @@ const MAX_INLINE_COST: Duration = Duration::from_micros(500);
 const MAX_INLINE_VOTE_COST: Duration = PAIRING_COST;
 /// Upper bound on the threads per priority. Eight verify more transfers than the engine can execute.
 const MAX_VERIFICATION_THREADS: usize = 8;
+
+/// What the threads that verify transactions for admission add to the nice value. On a saturated core they
+/// would otherwise take the event loop's time, and admit more than a signer can store (`journal/time-at-capacity.md`).
+const ADMISSION_NICE_INCREMENT: i32 = 5;
 
 /// Jobs of one class start in order, and never wait for those of another class.
 #[derive(Clone, Copy)]
@@ -44,20 +48,35 @@ pub(crate) struct JobPool {
     inline_completions: VecDeque<Completion>,
     /// Its only thread runs the jobs of [`JobClass::State`], whose data thus stays in one cache and one arena.
     state_runtime: Option<Runtime>,
+    /// Runs the jobs of [`JobClass::AdmissionVerification`]. A thread cannot raise its priority again.
+    admission_runtime: Option<Runtime>,
 }
 
 impl Drop for JobPool {
     fn drop(&mut self) {
         // An asynchronous context may not wait for a runtime.
-        if let Some(runtime) = self.state_runtime.take() {
-            runtime.shutdown_background();
-        }
+        let runtimes = [self.state_runtime.take(), self.admission_runtime.take()];
+        runtimes.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }
 
 fn create_state_runtime() -> Runtime {
     let runtime =
         Builder::new_current_thread().max_blocking_threads(1).thread_name("state").build();
+    runtime.expect("a runtime without drivers opens nothing")
+}
+
+fn create_admission_runtime() -> Runtime {
+    // Only Linux has a nice value per thread. A failed call leaves the priority of the process.
+    let lower_priority = || {
+        if cfg!(target_os = "linux") {
+            _ = rustix::process::nice(ADMISSION_NICE_INCREMENT);
+        }
+    };
+    let runtime = Builder::new_current_thread()
+        .on_thread_start(lower_priority)
+        .thread_name("admission")
+        .build();
     runtime.expect("a runtime without drivers opens nothing")
 }
 
@@ -73,6 +92,7 @@ impl JobPool {
             running_jobs: JoinSet::new(),
             inline_completions: VecDeque::new(),
             state_runtime: None,
+            admission_runtime: None,
         }
     }
 
@@ -117,12 +137,16 @@ impl JobPool {
             queue.free_thread_count -= 1;
             let runner = self.runner.clone();
             let run_job = move || (class, runner.run_job(job));
-            if matches!(class, JobClass::State) {
-                let runtime = self.state_runtime.get_or_insert_with(create_state_runtime);
-                self.running_jobs.spawn_blocking_on(run_job, runtime.handle());
-            } else {
-                self.running_jobs.spawn_blocking(run_job);
-            }
+            let runtime = match class {
+                JobClass::State => {
+                    self.state_runtime.get_or_insert_with(create_state_runtime).handle()
+                }
+                JobClass::AdmissionVerification => {
+                    self.admission_runtime.get_or_insert_with(create_admission_runtime).handle()
+                }
+                _ => &Handle::current(),
+            };
+            self.running_jobs.spawn_blocking_on(run_job, runtime);
         }
     }
 }
@@ -144,6 +168,31 @@ mod tests {
     use pawl_store::MemoryStore;
 
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn only_admission_is_verified_at_a_lower_priority() {
+        let read_nice_value = || rustix::process::getpriority_process(None).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        runtime.block_on(async {
+            let mut pool = JobPool::new(JobRunner::new(Arc::new(MemoryStore::default()), None));
+            let (own_value, cost) = (read_nice_value(), 2 * MAX_INLINE_VOTE_COST);
+            let lower_value = (own_value + ADMISSION_NICE_INCREMENT).min(19);
+            for (priority, expected) in [
+                (Priority::Admission, lower_value),
+                (Priority::Chain, own_value),
+                (Priority::Vote, own_value),
+                (Priority::State, own_value),
+            ] {
+                pool.submit_job(Job::Verify(Verification::new(priority, cost, read_nice_value)));
+                let Completion::Verified(verdict) = pool.wait_for_completion().await else {
+                    panic!()
+                };
+                assert_eq!(verdict.downcast::<i32>().unwrap(), expected, "{priority:?}");
+            }
+            assert_eq!(read_nice_value(), own_value);
+        });
+    }
 
     #[test]
     fn votes_and_syncs_complete_while_chain_verification_is_saturated() {
