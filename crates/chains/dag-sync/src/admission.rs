@@ -22,8 +22,6 @@ use crate::{
 /// While this many batches are queued, pushed transactions wait in the inbox. Each takes up to 20 ms
 /// to verify, which bounds the wait of a block that names its transactions.
 const MAX_QUEUED_BATCHES: usize = 16;
-/// One work checks no further batch once it has this many transactions, about 6 ms.
-const MAX_CHECKED_TRANSACTIONS: usize = 4096;
 /// A batch that fails is verified again one by one, which takes 4.4 times as long in all.
 const FORGED_BATCH_COST_FACTOR: u32 = 5;
 
@@ -60,6 +58,14 @@ struct QueuedBatch {
     unverified_count: usize,
     cost: Duration,
     queued_at: Duration,
+}
+
+/// How much admission one work takes.
+#[derive(Clone, Copy)]
+pub(crate) struct WorkLimits {
+    pub max_admitted_batches: usize,
+    /// It checks no further batch once it has this many transactions.
+    pub max_checked_transactions: usize,
 }
 
 /// The steps of admission that need the ledger and the mempool.
@@ -165,7 +171,7 @@ impl AdmissionQueue {
         &mut self,
         now: Duration,
         mirror: &Mirror,
-        max_admitted_batches: usize,
+        WorkLimits { max_admitted_batches, max_checked_transactions }: WorkLimits,
     ) -> AdmissionWork {
         let Mirror { load, flow_control, checkpoint_capacity, .. } = mirror;
         let mut work = AdmissionWork {
@@ -186,7 +192,7 @@ impl AdmissionQueue {
                     work.verified.push((submission, length));
                     Stage::Admitting
                 }
-                Stage::Unchecked(transactions) if unchecked_count < MAX_CHECKED_TRANSACTIONS => {
+                Stage::Unchecked(transactions) if unchecked_count < max_checked_transactions => {
                     unchecked_count += length;
                     work.unchecked.push((batch.source, transactions));
                     Stage::Checking

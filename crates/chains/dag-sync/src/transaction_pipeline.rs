@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     ChainState, Context, DagConfig, Mirror, SubmissionId,
-    admission::{AdmissionQueue, Source},
+    admission::{AdmissionQueue, Source, WorkLimits},
     miner::FoundBlock,
     state_work::{InlineBudget, StateWork},
     transaction_relay::TransactionRelay,
@@ -20,8 +20,11 @@ use crate::{
 /// At a high rate, admission reads a latest state of up to this age, which skips most short reorgs.
 const MAX_LATEST_STATE_AGE: Duration = Duration::from_millis(500);
 
-/// A job admits up to this many batches, about 12 ms.
-const MAX_JOB_BATCHES: usize = 8;
+/// The engine's thread checks up to this many transactions at once, about 6 ms.
+const MAX_INLINE_CHECKED_TRANSACTIONS: usize = 4096;
+/// Up to 70 ms. A shorter job ends while the engine's thread stores a block, and the next one waits for that.
+const JOB_LIMITS: WorkLimits =
+    WorkLimits { max_admitted_batches: 32, max_checked_transactions: 16_384 };
 
 /// What a node that is not busy does besides checking new batches and observing new bodies.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -107,11 +110,14 @@ impl TransactionPipeline {
         step: InlineStep,
     ) -> StoreResult<Duration> {
         let (now, ChainState { ledger, mempool, .. }) = (context.now, mirror.state.get());
-        let max_admitted_batches = match self.budget.is_busy(now) {
-            true => MAX_JOB_BATCHES,
-            false => usize::from(step == InlineStep::AdmitBatch),
+        let limits = match self.budget.is_busy(now) {
+            true => JOB_LIMITS,
+            false => WorkLimits {
+                max_admitted_batches: usize::from(step == InlineStep::AdmitBatch),
+                max_checked_transactions: MAX_INLINE_CHECKED_TRANSACTIONS,
+            },
         };
-        let has_batches = self.admission.has_work(max_admitted_batches);
+        let has_batches = self.admission.has_work(limits.max_admitted_batches);
         // A busy node follows every block, or else the engine's thread would do so for the next query.
         let follows_blocks = self.budget.is_busy(now) && !mirror.is_catching_up;
         let needs_update = found_block.is_some()
@@ -135,7 +141,7 @@ impl TransactionPipeline {
         work.new_bodies = mem::take(&mut mirror.new_bodies);
         // Other miners repeat a block's transactions until they have it, so it waits for no admission.
         if work.found_block.is_none() {
-            work.admission = self.admission.take_work(now, mirror, max_admitted_batches);
+            work.admission = self.admission.take_work(now, mirror, limits);
         }
         let cost = work.estimate_cost();
         self.budget.add_cost(now, cost);
