@@ -447,6 +447,8 @@ impl ChainBackend for DagBackend {
     type DriverCommand = Infallible;
     type DriverEvent = Infallible;
 
+    /// A release with version 1 prunes the accumulator's leaves without updating their recorded range.
+    const SCHEMA_VERSION: u16 = 2;
     const STATE_TABLES: &'static [Table] = &[Table::Accounts, Table::Stakes, Table::WindowBlocks];
     const HAS_SNAPSHOTS: bool = true;
 

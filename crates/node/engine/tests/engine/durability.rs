@@ -1,4 +1,5 @@
-//! A signer's blocks are durable before its Prepare, at the cost of a sync only for new ones (rule A6).
+//! A signer's blocks are durable before its Prepare, at the cost of a sync only for new ones (rule A6), and no
+//! earlier release opens its store.
 
 use std::{sync::Arc, time::Duration};
 
@@ -6,7 +7,7 @@ use pawl_agreement::VoteKind;
 use pawl_certificate::Bls;
 use pawl_engine::*;
 use pawl_inline_host::InlineEngine;
-use pawl_store::{PowerLossStore, StoreReader, Table};
+use pawl_store::{MemoryStore, PowerLossStore, StoreReader, Table};
 
 use crate::network::*;
 
@@ -43,4 +44,22 @@ fn prepare_follows_a_sync_of_its_blocks_and_rarely_needs_its_own() {
     }
     let sync_count = store.get_sync_count();
     assert!(sync_count < 75, "{sync_count} syncs for 60 checkpoints");
+}
+
+#[test]
+fn earlier_releases_refuse_a_store_that_this_one_has_opened() {
+    let genesis = Network::new(0).genesis;
+    let (store, chain_id) = (Arc::new(MemoryStore::default()), genesis.compute_chain_id());
+    // Every earlier release has this check, with schema version 1.
+    let open_with_earlier_release = || pawl_gadget::check_identity(&*store, chain_id, 1);
+    open_with_earlier_release().unwrap();
+    let config = EngineConfig::new(get_node_id(0), get_address(0), [0; 32]);
+    let resources =
+        Resources { store: store.clone(), scheme: Arc::new(Bls::default()), signer: None };
+    InlineEngine::open(config, &genesis, resources, Duration::ZERO).unwrap();
+    let result = open_with_earlier_release();
+    assert!(
+        matches!(result, Err(EngineError::WrongSchema { actual: 2, expected: 1 })),
+        "{result:?}"
+    );
 }
