@@ -176,3 +176,14 @@ fn gossip_arrives_over_a_link_whose_round_trip_exceeds_the_first_timeout() {
         model.run_step();
     }
 }
+
+#[test]
+fn each_of_four_links_keeps_the_ids_of_a_burst_of_200_000() {
+    let mut queue = FetchQueue::default();
+    for connection in (0..4).map(ConnectionId) {
+        let entries = (0..200_000).map(|short_id| HashedShortId::from(short_id).into());
+        queue.add_entries(Duration::ZERO, (connection, Need::Gossip), entries);
+        let gossip = &queue.links[&connection].queues[Need::Gossip as usize];
+        assert_eq!(gossip.count_entries(), 200_000);
+    }
+}

@@ -2,6 +2,8 @@
 
 use pawl_chain::{Transaction, mempool::TransactionState};
 use pawl_engine::*;
+use pawl_finality::WorkChain;
+use pawl_gadget::ChainBackend;
 use pawl_signer::SignRequest;
 
 use crate::network::*;
@@ -86,6 +88,27 @@ fn block_is_rebuilt_while_a_job_has_the_mempool_and_a_query_sees_it() {
     // The first job ends after the query has done its work.
     network.engines[0].resume_jobs(network.now).unwrap();
     assert_eq!(query_state(&mut network, &late_transfer[0]), Some(TransactionState::Pending));
+}
+
+#[test]
+fn execution_is_deferred_for_one_job_and_then_waits_for_the_next() {
+    let mut network = create_network();
+    let block = create_block(network.engines[0].get_dag().get_tip(), &[], Vec::new());
+    network.send_message(0, create_announcement(&block));
+    submit_burst(&mut network);
+    let (engine, pivot) = (&mut network.engines[0], get_block_id(&block).hash);
+    let backend = engine.get_engine().get_backend_mut();
+    let revision = backend.get_revision();
+    for _ in 0..2 {
+        assert!(backend.poll_execution(&pivot).unwrap().is_pending());
+    }
+
+    engine.run_oldest_deferred_job(network.now).unwrap();
+    engine.run_due_work(network.now).unwrap();
+    assert_eq!(engine.count_deferred_jobs(), 1);
+    let backend = engine.get_engine().get_backend_mut();
+    assert!(backend.get_revision() > revision);
+    assert!(backend.poll_execution(&pivot).unwrap().is_ready());
 }
 
 /// Promise P5 excludes a block that bypasses the node's checkpoint.
