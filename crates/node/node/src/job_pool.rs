@@ -136,7 +136,6 @@ impl JobPool {
         {
             queue.free_thread_count -= 1;
             let runner = self.runner.clone();
-<<<<<<< HEAD
             let run_job = move || (class, runner.run_job(job));
             let runtime = match class {
                 JobClass::State => {
@@ -148,20 +147,6 @@ impl JobPool {
                 _ => &Handle::current(),
             };
             self.running_jobs.spawn_blocking_on(run_job, runtime);
-=======
-            let run_job = move || {
-                let start = std::time::Instant::now();
-                let completion = runner.run_job(job);
-                pawl_chain::trace_line!("job {} {}", class as usize, start.elapsed().as_micros());
-                (class, completion)
-            };
-            if matches!(class, JobClass::State) {
-                let runtime = self.state_runtime.get_or_insert_with(create_state_runtime);
-                self.running_jobs.spawn_blocking_on(run_job, runtime.handle());
-            } else {
-                self.running_jobs.spawn_blocking(run_job);
-            }
->>>>>>> d75d8ce4 (Trace the phases of sampled transfers and the time of each thread)
         }
     }
 }

@@ -31,13 +31,10 @@ pub(super) struct CommitteeView {
     pub own_seats: Seats,
     pub quorum: Seats,
     pub total_seats: Seats,
-    /// Whether no quorum has certified a block that has long been eligible. Under a third of the seats cannot
-    /// keep that up, so one member's lack of a block is then credible.
-    pub is_finality_late: bool,
 }
 
 impl CommitteeView {
-    pub fn new(context: &Context, own_key: Option<PublicKey>, is_finality_late: bool) -> Self {
+    pub fn new(context: &Context, own_key: Option<PublicKey>) -> Self {
         let committee = context.checkpoints.get_committee();
         let get_seats =
             |key: &PublicKey| Some(committee.get_member(committee.find_member(key)?).ok()?.seats);
@@ -62,13 +59,12 @@ impl CommitteeView {
             own_seats: own_key.as_ref().and_then(get_seats).unwrap_or(0),
             quorum: committee.get_quorum(),
             total_seats: committee.get_total_seats(),
-            is_finality_late,
         }
     }
 
     /// Returns whether the committee lacks a block that this node and `holders` have stored: the members
-    /// without it prevent a quorum, or no quorum is known to have it and they are the whole sample, or any part
-    /// of it while finality is late. A member counts as without it only if it has sent a message since `min_time`.
+    /// without it prevent a quorum, or they are the whole sample and no quorum is known to have it. A member
+    /// counts as without it only if it has sent a message since `min_time`.
     pub fn lacks_block(&self, holders: &BTreeSet<PublicKey>, min_time: Duration) -> bool {
         let (mut holding_seats, mut lacking_seats) = (self.own_seats, 0);
         let (mut has_drawn_holder, mut drawn_lacking_count) = (false, 0);
@@ -81,10 +77,10 @@ impl CommitteeView {
                 drawn_lacking_count += usize::from(member.is_drawn);
             }
         }
-        let is_lacking_in_sample = drawn_lacking_count >= MIN_SAMPLE_SIZE && !has_drawn_holder
-            || drawn_lacking_count > 0 && self.is_finality_late;
         lacking_seats > self.total_seats - self.quorum
-            || is_lacking_in_sample && holding_seats < self.quorum
+            || (drawn_lacking_count >= MIN_SAMPLE_SIZE
+                && !has_drawn_holder
+                && holding_seats < self.quorum)
     }
 }
 
@@ -103,13 +99,7 @@ pub(super) mod tests {
         let members = members.iter().enumerate().map(|(index, &(seats, is_drawn))| {
             (create_key(index), LinkedMember { seats, is_drawn, heard_at: Duration::MAX })
         });
-        CommitteeView {
-            members: members.collect(),
-            own_seats,
-            quorum: 201,
-            total_seats: 300,
-            is_finality_late: false,
-        }
+        CommitteeView { members: members.collect(), own_seats, quorum: 201, total_seats: 300 }
     }
 
     fn lacks_block(view: &CommitteeView, holder_indexes: &[usize]) -> bool {
@@ -127,16 +117,6 @@ pub(super) mod tests {
         let view = create_view(0, &[(1, true), (1, true), (97, false)]);
         assert!(lacks_block(&view, &[2]));
         assert!(!lacks_block(&view, &[0]));
-    }
-
-    #[test]
-    fn one_drawn_member_limits_a_node_while_finality_is_late() {
-        let create_late_view =
-            |members| CommitteeView { is_finality_late: true, ..create_view(0, members) };
-        assert!(!lacks_block(&create_view(0, &[(75, true), (75, true)]), &[0]));
-        assert!(lacks_block(&create_late_view(&[(75, true), (75, true)]), &[0]));
-        assert!(!lacks_block(&create_late_view(&[(75, true), (75, false)]), &[0]));
-        assert!(!lacks_block(&create_late_view(&[(201, true), (75, true)]), &[0]));
     }
 
     #[test]

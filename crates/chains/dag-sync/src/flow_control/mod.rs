@@ -10,15 +10,12 @@ mod window;
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
-    time::Duration,
 };
 
 use committee_view::CommitteeView;
 use pawl_certificate::{BlockId, Hash, Header, Parameters, PublicKey};
 use pawl_chain::dag::Dag;
-use pawl_finality::pivot_time::PivotChain;
 use pawl_peers::ConnectionId;
-use pawl_store::StoreResult;
 use window::Window;
 
 use crate::{Context, DagMessage, MAX_ACKNOWLEDGED_BLOCKS};
@@ -26,8 +23,6 @@ use crate::{Context, DagMessage, MAX_ACKNOWLEDGED_BLOCKS};
 /// Small blocks carry up to this many transactions per second. They are neither limited nor acknowledged.
 const SMALL_BLOCK_RATE: f64 = 512.0;
 const MIN_SMALL_BLOCK_LENGTH: usize = 16;
-/// Finality is *late* while the oldest unfinalized pivot block has been eligible for this long.
-const MAX_FINALITY_LAG: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct FlowControl {
@@ -101,15 +96,12 @@ impl FlowControl {
     }
 
     /// Must precede the use of the limits.
-    pub fn update_window(&mut self, context: &Context, dag: &Dag) -> StoreResult<()> {
+    pub fn update_window(&mut self, context: &Context, dag: &Dag) {
         self.window.advance_time(context.now);
         if !self.window.is_empty() {
-            let max_pivot_time = dag.get_parameters().get_confirmation_delay() + MAX_FINALITY_LAG;
-            let is_finality_late = dag.get_oldest_pivot_time()? > Some(max_pivot_time);
-            let committee = CommitteeView::new(context, self.own_key, is_finality_late);
+            let committee = CommitteeView::new(context, self.own_key);
             self.window.release_blocks(&committee, dag.get_checkpoint().height, dag.get_tip().hash);
         }
-        Ok(())
     }
 
     /// Returns the most transactions of a new block with `dependencies`.
