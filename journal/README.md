@@ -137,6 +137,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [One thread limits the throughput](engine-cost.md)
 - [Taking transfers off the voter's thread](voter-thread.md) (partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md))
 - [The ledger and the mempool in a job](state-job.md)
+- [Where the time goes at the capacity](time-at-capacity.md)
 - [The ledger pays for a transfer once](transfer-cost.md)
 - [Memory and CPU of the ledger per transfer](ledger-cost.md)
 - [The latest state and the final state in bounded memory](latest-state.md)

@@ -38,4 +38,4 @@ The changelog now has each, with its step. The design allowed none of these to w
 | Promise | Finding |
 |---|---|
 | FRESH-5, above 288 nodes per member | [Fixed](growth-with-nodes.md#leases-without-a-link-to-a-member) after the testers had read the manual. b94fd333 had the same limit on links, and took leases only from members and bootstrap peers. |
-| OPS-7: memory does not grow with uptime | **Not compared: b94fd333 was not measured.** In [one pruned run](nonce-windows.md#results) of 140 s, a node grew by 50 MiB every 30 s. A later run had two pruning processes take 20,000 transfers a second for 30 minutes. Allocated memory stayed at 280 to 335 MiB, so it showed no leak. Resident memory still rose, ever more slowly, because glibc keeps freed pages: to 0.95 and 1.2 GiB after 25 minutes. |
+| OPS-7: memory does not grow with uptime | **Not compared: b94fd333 was not measured.** In [one pruned run](nonce-windows.md#results) of 140 s, a node grew by 50 MiB every 30 s. A later run had two pruning processes take 20,000 transfers a second for 30 minutes. Allocated memory [stayed](bugs/memory-of-a-busy-pruning-node.md) at 271 to 355 MiB, so it showed no leak. Resident memory still rose, ever more slowly, because glibc keeps freed pages: to 0.95 and 1.2 GiB after 25 minutes. |

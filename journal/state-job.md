@@ -112,5 +112,5 @@ But the limit on checkpoints binds first, and partitioned admission would gain t
 | fb9802b5, a draft of this design | 90,800; 94,800; 90,600 | 36,000; 38,400; 42,600 | 0; 23,437; 0 | None | 4 to 6 |
 | 858302fa | 90,900; 88,200; 65,000 | 35,900; 31,000; 38,700 | 307,795; 380,551; 1,123,640 | 0; 34,347; 654,651 | 8 to 16 |
 
-**The later build is worse, and no run isolates why.** It has the windows of nonces, the reservations, the generator's new retries and the new inclusion rules.
+**The later build is worse.** [The cause](time-at-capacity.md#the-fall-after-fb9802b5) is none of the following guesses. It has the windows of nonces, the reservations, the generator's new retries and the new inclusion rules.
 The slowest run had the most refusals, which points to the windows, but the first had none and still left a backlog. The two comparisons ran on different machines, and b94fd333 was also a tenth slower on the second.

@@ -75,8 +75,11 @@ The [journal](../README.md) has the design decisions.
 - [A node without its enforcing node took and kept the signer](failover-to-node-without-enforcing-node.md)
 - [A false height kept dials paced through a pause](false-height-paced-dials.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)
+- [A flood starved the signers' event loops](flood-starved-the-signers.md)
 - [A miner with a round trip above 6 s mined no transaction](gossip-timeout-below-the-round-trip.md)
 - [Finds in the new limits, descriptors and wallet checks](finds-in-new-limits-and-descriptors.md)
+- [A late start leaves a window of the report empty](late-start-empties-a-window.md)
+- [A busy pruning node's memory grows, and it is no leak](memory-of-a-busy-pruning-node.md)
 - [Three intermittent tests, and their causes](three-intermittent-tests.md)
 - [A peer without old handoffs cannot override a false lease (open)](false-lease-beside-a-snapshot-peer.md) (partly replaced by [Signed leases](../signed-leases.md))
 - [A fast node hid a recovery, or blocked crediting](fast-node-decides-for-deposits.md)

@@ -29,3 +29,8 @@ A model repeated the flood eight times with 24 busy loops and debug logs, and re
 
 The longest such time on any of the twelve nodes was 6.4 s. In run 1, the main threads of three signers each ran for 0.7 s of the 34 s, and waited 31 to 33 s for the core.
 The logs of the earlier runs were not read, but they used the same field. No code was changed.
+
+## The repeated pivot on 0.4.0
+
+The scenario with a censor of 65% and 60,000 unfinalized transfers passed 24 seeds of 24, four at a time on six cores that other tests also used. Each window had 15 to 18 checkpoints, and a signer used 23 to 33 ms/s.
+In 12 runs nodes refused 326 to 8,880 transfers at first, as they did in the run that had failed, and all became final. A fault in one run of ten would have shown with a probability of 92%, so its row has left the known issues.

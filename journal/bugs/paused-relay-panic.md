@@ -15,3 +15,11 @@ Reading found no reachable overflow, index or `expect` in the reverted change, t
 ## State
 
 It is not known whether the current code has the fault, and no test shows it. The reverted code is not back: [the fix for the backlog](../backlog-download.md) is another.
+
+## On 0.4.0
+
+Block download has since been [replaced](../fetch-queue.md). Five nodes in four sites were offered 38,000 transfers a second, and a mining relay 200 ms away was paused twice for 10 s, in a release build with overflow checks.
+**No node panicked in 24 pauses of 12 runs,** on 20 shared cores, and every transfer became final. A fault in one pause of three would have shown; the original cause stays unknown.
+
+This is also the setting in which [a node stayed behind](../engine-cost.md#sixteen-machines-and-the-node-that-stays-behind): it lacked 14 to 108 blocks 27 s after its pause. It was now current after 0.9 to 3.0 s each time. Sixteen machines are not measured again.
+Both rows have left the known issues.
