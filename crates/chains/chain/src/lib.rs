@@ -16,7 +16,6 @@ mod probe_table;
 mod recovery;
 mod short_id_map;
 mod small_order;
-pub mod time_trace;
 mod transaction;
 mod transaction_map;
 pub mod verifier;

@@ -143,12 +143,6 @@ impl AdmissionQueue {
         source: Source,
         transactions: Vec<Transaction>,
     ) -> SubmissionId {
-        if source == Source::Client {
-            pawl_chain::time_trace::record_ids(
-                "received",
-                transactions.iter().map(Transaction::get_short_id),
-            );
-        }
         let id = self.next_id;
         self.next_id += 1;
         self.batches.push_back(QueuedBatch {
@@ -254,14 +248,6 @@ impl AdmissionQueue {
         let needs_sync = results.iter().any(Result::is_ok);
         let added = short_ids.iter().zip(&results).filter(|(_, it)| **it == Ok(Admission::Added));
         let added = Vec::from_iter(added.map(|(short_id, _)| *short_id));
-        pawl_chain::time_trace::record_ids("admitted", added.iter().copied());
-        pawl_chain::trace_line!(
-            "batch {} {} {} {}",
-            source == Source::Client,
-            results.len(),
-            added.len(),
-            results.iter().filter(|it| it.is_err()).count()
-        );
         let results = results.into_iter().map(|result| result.map(drop));
         if let Source::Peer(connection) = source {
             // Rule S9. New transactions are free while this node has the capacity for them.

@@ -342,18 +342,6 @@ impl DagBackend {
     }
 
     fn handle_tick(&mut self, context: &mut Context) -> StoreResult<()> {
-        let (mirror, counts) = (&self.mirror, self.mirror.state.get_counts());
-        let limits = mirror.load.compute_selection_limits(mirror.parameters.get_block_interval());
-        pawl_chain::trace_line!(
-            "limits {} {} {} {} {} {} {}",
-            counts.ready_count,
-            counts.pending_count,
-            mirror.load.compute_backlog_limit(),
-            mirror.flow_control.compute_backlog_limit(),
-            mirror.checkpoint_capacity.compute_backlog_limit(),
-            limits.max_count,
-            limits.min_age.as_millis()
-        );
         self.mirror.dag.prune_epochs(self.prunable_height)?;
         self.links.handle_tick(context, &mut self.mirror);
         if !context.checkpoints.is_behind() {
@@ -411,12 +399,11 @@ impl DagBackend {
 
     /// Acts on the result of the last work, if it has one.
     fn finish_work(&mut self, context: &mut Context) -> StoreResult<()> {
-        let Some(WorkResult { admitted, checked, selected_block, finished_at }) =
+        let Some(WorkResult { admitted, checked, selected_block }) =
             self.mirror.state.take_result()?
         else {
             return Ok(());
         };
-        pawl_chain::trace_line!("idle handoff {}", finished_at.elapsed().as_micros());
         if !admitted.is_empty() {
             self.links.handle_admission();
         }
@@ -572,10 +559,8 @@ impl ChainBackend for DagBackend {
         // The mempool must see the new final state before it admits a transaction.
         self.transactions.invalidate_latest();
         let ledger = &mut state.get_mut()?.ledger;
-        let start = std::time::Instant::now();
         let stake_table = ledger.finalize(dag, height, pivot, handoff.as_ref(), batch)?;
         let reorg_depth = dag.finalize(height, pivot, checkpoint.required_block, batch)?;
-        pawl_chain::trace_line!("inline finalize {}", start.elapsed().as_micros());
         Ok(FinalizationEffects { stake_table, reorg_depth })
     }
 

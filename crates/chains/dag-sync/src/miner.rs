@@ -137,11 +137,6 @@ impl Miner {
         let max_count = flow_control
             .compute_block_limit(parameters, &dependencies)
             .min(checkpoint_capacity.compute_block_limit(parameters.get_block_interval()));
-        pawl_chain::trace_line!(
-            "found {} {}",
-            flow_control.compute_block_limit(parameters, &dependencies),
-            checkpoint_capacity.compute_block_limit(parameters.get_block_interval())
-        );
         let plan = BlockPlan::new(dag, &template, identity, max_count)?;
         let body_capacity = parameters.limits.max_block_transaction_bytes as usize / TRANSFER_BYTES;
         let expected_count = state.get_counts().ready_count.min(body_capacity);

@@ -118,7 +118,6 @@ impl Mirror {
     }
 
     /// Waits for the state, and lets its mempool observe every stored block.
-    #[track_caller]
     pub(crate) fn borrow_state(&mut self) -> StoreResult<(&Dag, &mut ChainState)> {
         let state = self.state.get_mut()?;
         for body in self.new_bodies.drain(..) {
@@ -190,19 +189,7 @@ impl Mirror {
         (hash, block): (Hash, &Block),
         event: Event,
     ) -> StoreResult<Result<BlockStatus, BlockError>> {
-        let start = std::time::Instant::now();
         let insertion = self.dag.insert_block(block)?;
-        pawl_chain::trace_line!(
-            "block {hash} {} {} {} {}",
-            matches!(event, Event::BlockMined { .. }),
-            block.transactions.len(),
-            start.elapsed().as_micros(),
-            insertion.as_ref().map_or(0, |it| it.reorg_depth)
-        );
-        pawl_chain::time_trace::record_ids(
-            "stored",
-            block.transactions.iter().map(|it| it.get_short_id()),
-        );
         let evicted = self.dag.take_evicted_bodies();
         if !evicted.is_empty() {
             let cost = FREE_COST * evicted.iter().map(|body| body.len() as u32).sum();

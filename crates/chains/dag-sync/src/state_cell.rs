@@ -64,22 +64,15 @@ impl StateCell {
     }
 
     /// Waits for the job, if there is one. After a failed store, only [`Self::get_mut`] reports the error.
-    #[track_caller]
     pub fn get(&self) -> &ChainState {
-        let caller = std::panic::Location::caller();
         self.local.get_or_init(|| {
-            let start = std::time::Instant::now();
             let mut loan = self.loan.lock().expect("the state's job has not panicked");
             loan.finish_work();
-            if start.elapsed().as_micros() > 50 {
-                pawl_chain::trace_line!("wait {caller} {}", start.elapsed().as_micros());
-            }
             loan.state.take().expect("the state is either local or lent")
         })
     }
 
     /// Waits for the job, if there is one, and returns its error.
-    #[track_caller]
     pub fn get_mut(&mut self) -> StoreResult<&mut ChainState> {
         self.get();
         let state = self.local.get_mut().expect("the state has returned");

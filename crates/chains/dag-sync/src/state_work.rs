@@ -40,7 +40,6 @@ pub(crate) struct WorkResult {
     pub admitted: Vec<Vec<AdmissionResult>>,
     pub checked: Vec<Submission>,
     pub selected_block: Option<SelectedBlock>,
-    pub finished_at: std::time::Instant,
 }
 
 impl StateWork {
@@ -60,30 +59,19 @@ impl StateWork {
         dag: Option<&dyn BlockReader>,
     ) -> StoreResult<WorkResult> {
         let Self { new_bodies, excerpt, admission, found_block } = self;
-        let (start, admission_count) = (std::time::Instant::now(), admission.count_transactions());
         for body in &new_bodies {
             state.mempool.observe_body(&state.ledger, body)?;
         }
-        let observed = start.elapsed().as_micros();
         if let Some(excerpt) = &excerpt {
             state.mempool.update(excerpt, &mut state.ledger)?;
         }
-        let updated = start.elapsed().as_micros();
         let (admitted, checked) = admission.run_steps(state)?;
-        let admitted_us = start.elapsed().as_micros();
         let reader = excerpt.as_ref().map(|it| it as &dyn BlockReader).or(dag);
         let select_transactions = |block: FoundBlock| {
             block.select_transactions(state, reader.expect("a job for a block has an excerpt"))
         };
         let selected_block = found_block.map(select_transactions).transpose()?;
-        pawl_chain::trace_line!(
-            "work {} {observed} {} {} {} {admission_count}",
-            std::thread::current().name() == Some("state"),
-            updated - observed,
-            admitted_us - updated,
-            start.elapsed().as_micros() - admitted_us
-        );
-        Ok(WorkResult { admitted, checked, selected_block, finished_at: std::time::Instant::now() })
+        Ok(WorkResult { admitted, checked, selected_block })
     }
 }
 

@@ -59,9 +59,7 @@ impl TransactionPipeline {
     /// Brings the latest state and the mempool to the pivot tip.
     pub fn update_latest(&mut self, context: &mut Context, mirror: &mut Mirror) -> StoreResult<()> {
         let (dag, ChainState { ledger, mempool, .. }) = mirror.borrow_state()?;
-        let start = std::time::Instant::now();
         mempool.update(dag, ledger)?;
-        pawl_chain::trace_line!("inline update {}", start.elapsed().as_micros());
         self.latest_updated_at = Some(context.now);
         self.relay_restored_transactions(context, mirror)
     }
@@ -73,9 +71,7 @@ impl TransactionPipeline {
         mirror: &mut Mirror,
     ) -> StoreResult<()> {
         let (dag, ChainState { ledger, mempool, .. }) = mirror.borrow_state()?;
-        let start = std::time::Instant::now();
         mempool.update_slice(dag, ledger)?;
-        pawl_chain::trace_line!("inline slice {}", start.elapsed().as_micros());
         self.latest_updated_at = Some(context.now);
         self.relay_restored_transactions(context, mirror)
     }

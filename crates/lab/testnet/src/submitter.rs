@@ -116,17 +116,6 @@ async fn send_attempts(
 ) -> Result<Vec<Option<RpcError>>, ClientError> {
     let indexes = Vec::from_iter(attempts.iter().map(|attempt| attempt.index as usize));
     let transactions = wallet.create_transactions(&indexes);
-    for (transaction, index) in transactions.iter().zip(indexes) {
-        if pawl_chain::time_trace::is_sampled(transaction.get_short_id()) {
-            let submission = wallet.get_submission(index);
-            pawl_chain::trace_line!(
-                "tx sent {} {} {}",
-                transaction.get_short_id(),
-                submission.unix_time.as_micros(),
-                submission.sender_id
-            );
-        }
-    }
     let outcomes = client.send_transactions(&transactions).await?;
     let mut hashes = transactions.iter().map(|transaction| transaction.get_hash());
     let check_outcome = |SendOutcome { transaction_hash, error }| {
@@ -364,7 +353,6 @@ impl Submitter {
             result => {
                 let error =
                     result.map_or_else(|error| error.to_string(), |_| "wrong length".into());
-                pawl_chain::trace_line!("failure {node_index} {error}");
                 node.failure = Some(error.clone());
                 let unrelayed = node.unrelayed.drain(..).map(|(_, attempt)| attempt);
                 let attempts: Vec<_> = unrelayed

@@ -138,13 +138,6 @@ impl<C: HostedChain> EventLoop<C> {
             let wakeup = self.wait_for_wakeup(timer.wait_until(deadline), priority_duration).await;
             let is_priority =
                 matches!(wakeup, Wakeup::Network(_) | Wakeup::Completed(_) | Wakeup::GuardReply(_));
-            let kind = match &wakeup {
-                Wakeup::Timer(_) => "timer",
-                Wakeup::Network(_) => "network",
-                Wakeup::Completed(_) => "completion",
-                Wakeup::Rpc => "rpc",
-                _ => "other",
-            };
             let now = self.clock_origin.elapsed();
             self.chain.get_gadget().set_suspended_time(self.suspension_clock.read_suspended_time());
             let origin = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(now);
@@ -180,9 +173,6 @@ impl<C: HostedChain> EventLoop<C> {
             }
             deadline = self.finish_turn()?;
             let turn_duration = self.clock_origin.elapsed() - now;
-            if turn_duration.as_millis() >= 10 {
-                pawl_chain::trace_line!("turn {kind} {}", turn_duration.as_micros());
-            }
             self.metrics.record_input_duration(turn_duration);
             priority_duration =
                 if is_priority { priority_duration + turn_duration } else { Duration::ZERO };

@@ -136,12 +136,7 @@ impl JobPool {
         {
             queue.free_thread_count -= 1;
             let runner = self.runner.clone();
-            let run_job = move || {
-                let start = std::time::Instant::now();
-                let completion = runner.run_job(job);
-                pawl_chain::trace_line!("job {} {}", class as usize, start.elapsed().as_micros());
-                (class, completion)
-            };
+            let run_job = move || (class, runner.run_job(job));
             let runtime = match class {
                 JobClass::State => {
                     self.state_runtime.get_or_insert_with(create_state_runtime).handle()

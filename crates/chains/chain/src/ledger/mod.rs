@@ -177,15 +177,6 @@ impl Ledger {
         let Self { final_state, latest_state, changes, .. } = self;
         let (_, _, candidate, rows) = self.candidate.take().expect("execute caches its result");
         let pivot_height = load_block_id(dag, pivot)?.height;
-        crate::time_trace::record_hashes(
-            "certified",
-            candidate.receipts.iter().map(|it| &it.transaction_hash),
-        );
-        crate::trace_line!(
-            "finalize {checkpoint_height} {} {}",
-            candidate.receipts.len(),
-            rows.is_some()
-        );
         changes.has_new_checkpoint = true;
         // A checkpoint that repeats its pivot block (rule I5) leaves the latest state as it is.
         if *pivot != dag.get_checkpoint().hash && !latest_state.contains_epoch(pivot)? {
@@ -303,8 +294,6 @@ impl Ledger {
             }
         }
         let changes = executor.into_changes();
-        crate::time_trace::record_ids("executed", effective.iter().map(|it| it.get_short_id()));
-        crate::trace_line!("execute {} {}", body.len(), effective.len());
         let transaction_hashes = effective.iter().map(|it| it.get_hash()).collect();
         let transfers = TransferList::new(&effective, &changes);
         let accounts = changes.accounts.into_entries().into();

@@ -222,13 +222,6 @@ impl Mempool {
         changes: &LatestChanges,
         removed: Vec<Transaction>,
     ) -> StoreResult<()> {
-        crate::trace_line!(
-            "changes {} {} {} {}",
-            changes.effective_count,
-            changes.undone_count,
-            changes.undone_blocks.len(),
-            changes.blocks_with_skips.len()
-        );
         let undone_count = self.undone_count + changes.undone_count;
         self.effective_count += changes.effective_count.saturating_sub(undone_count);
         self.undone_count = undone_count.saturating_sub(changes.effective_count);
@@ -295,13 +288,6 @@ impl Mempool {
     ) -> StoreResult<Vec<Transaction>> {
         self.update(dag, ledger)?;
         let filter = self.sharding.create_filter(dag, plan, self.count_ready_transactions());
-        crate::trace_line!(
-            "filter {} {} {} {:?}",
-            self.count_ready_transactions(),
-            filter.max_count,
-            filter.is_sharded(),
-            plan.rates.concurrent_block_count
-        );
         let pending = self.pool.get_pending();
         selection::select_transactions(pending, dag, ledger, &plan.merged_blocks, &filter)
     }

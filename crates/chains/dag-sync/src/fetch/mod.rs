@@ -198,11 +198,7 @@ impl FetchQueue {
         let queue = &mut link.queues[need as usize];
         let old_count = queue.count_entries();
         let limit = if need == Need::Gossip { share.saturating_sub(old_count) } else { usize::MAX };
-        let mut entries = entries.into_iter();
-        queue.unrequested.extend(entries.by_ref().take(limit));
-        if let count @ 1.. = entries.count() {
-            pawl_chain::trace_line!("dropped {count}");
-        }
+        queue.unrequested.extend(entries.into_iter().take(limit));
         if queue.count_entries() > old_count {
             self.wakeups.wake_link(connection, Duration::ZERO);
         }

@@ -96,12 +96,6 @@ impl Observer {
                     self.recorder.record_effect(time, fault, counter::SKEWED_BLOCKS, 1);
                 }
             }
-            Event::Signed { kind, height, round, .. } => {
-                pawl_chain::trace_line!("signed {kind:?} {height} {round:?}")
-            }
-            Event::Finalized { ref certificate, .. } => {
-                pawl_chain::trace_line!("durable {}", certificate.checkpoint.height)
-            }
             Event::Reorg { depth } => self.sample.reorg_depth = self.sample.reorg_depth.max(depth),
             // A tip from a status message has no time of announcement to measure from.
             Event::ForkRefused(ref fork)

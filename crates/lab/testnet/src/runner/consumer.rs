@@ -86,10 +86,6 @@ impl Consumer<'_> {
 
     fn credit_checkpoint(&mut self, verified: &VerifiedCheckpoint) -> Result<()> {
         let (journal, time) = (&self.shared.journal, get_unix_time());
-        pawl_chain::time_trace::record_hashes(
-            "credited",
-            verified.receipts.iter().map(|it| &it.transaction_hash),
-        );
         self.cursors.push((time, verified.cursor));
         let (height, id) =
             (verified.cursor.checkpoint_height, to_id(&verified.certificate.checkpoint_hash));
