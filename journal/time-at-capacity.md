@@ -116,3 +116,8 @@ One signer in the run of 102,300, in thousands:
 4. **Heights** take 0.7 to 0.9 s at this load, so checkpoints hold 145,000 to 190,000 a second.
 
 The engine's thread spent 17% of its time in the inclusion monitor, in a profile of four nodes at 70,000 a second. That was not changed.
+
+## An upgrade under load
+
+Four signers of b94fd333 took 8,000 skewed transfers a second for 45 s, with a delay of 4 s. From second 15, one was replaced by this release every 4 s, two of them after `SIGKILL`. The chain stayed at protocol version 4.
+All 360,000 transfers were accepted, the slowest after 0.35 s, and each node's certificates have 360,000 receipts. That is one run, on processes.
