@@ -30,7 +30,8 @@ use crate::{
     },
     spreadsheet::{Layout, is_blank_list},
     staging::{
-        STAGING_CHUNK_SIZE, select_staged_part, stage_addresses, stage_list, unstage_addresses,
+        STAGING_CHUNK_SIZE, StagedRole, select_staged_part, stage_addresses, stage_list,
+        unstage_addresses,
     },
     state::State,
     store::Store,
@@ -183,7 +184,7 @@ impl Additions {
         let (role, start) = (record.role, record.progress.unwrap_or_default().1);
         let unstaged = &select_staged_part(&self.addresses)[record.staged_count..];
         if let Some(chunk) = unstaged.chunks(STAGING_CHUNK_SIZE).next() {
-            stage_addresses(store, chunk, role == Role::Own)?;
+            stage_addresses(store, chunk, StagedRole { role, is_own_file: role == Role::Own })?;
             record.staged_count += chunk.len();
             self.store_record(state, record);
             return Ok(Some(true));
@@ -332,7 +333,7 @@ impl AddressFile {
         } else if let Some(reader) = self.later_rows.reader.take_if(|it| it.is_finished()) {
             // The read that follows the registration reports an invalid file.
             if let Ok(later) = reader.join().ok().context("the reader of a file panicked")? {
-                stage_list(store, &later.addresses)?;
+                stage_list(store, &later.addresses, self.role)?;
                 self.later_rows.record = Some(later.record);
             }
         } else if self.later_rows.reader.is_none()

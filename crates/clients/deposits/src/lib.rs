@@ -10,7 +10,7 @@
 //!    registrations, rescans, missing rows and recoveries only add to it.
 //! 5. A doubtful transfer is held, and crediting continues.
 //! 6. No row depends on how far a registration has progressed. A scan knows every address of each stored
-//!    descriptor and of the version of its instance's files that was last read, and every sender of any other
+//!    descriptor, of the version of its instance's files that was last read, and of any other
 //!    list that has an entry; otherwise it waits. `staging` has the addresses of a list that have no entry yet.
 
 mod address_file;

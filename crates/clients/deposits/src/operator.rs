@@ -155,9 +155,7 @@ impl Operator {
             let mut known = chunk.iter().filter_map(|it| Some((it, entries.get(&it.0)?)));
             known.try_for_each(|(listed, entry)| check_entry(listed, entry, role, &labels))?;
         }
-        if role != Role::Foreign {
-            stage_list(&mut self.store, select_staged_part(&addresses))?;
-        }
+        stage_list(&mut self.store, select_staged_part(&addresses), role)?;
         let offsets = (0..).step_by(REGISTRATION_CHUNK_SIZE);
         for (offset, chunk) in offsets.zip(addresses.chunks(REGISTRATION_CHUNK_SIZE)) {
             if offset > 0 {

@@ -8,8 +8,8 @@
 //! | `deposit` | Credit |
 //!
 //! The exchange pays a deposit address only as a customer's withdrawal. The third case guards against a
-//! breach of that contract, as far as a receipt shows one. A staged address counts as a sender, and as an
-//! `own` recipient if its entry will make it one.
+//! breach of that contract, as far as a receipt shows one. A staged address has the role that its entry
+//! will give it, as a sender and wherever it would otherwise be credited.
 
 use anyhow::{Result, ensure};
 use pawl_api::Deposit;
@@ -112,13 +112,25 @@ pub(crate) fn scan_batch(
 
     let recipients =
         load_entries(store, state, candidates.iter().map(|(_, it)| it.receipt.recipient))?;
+    let addresses = candidates.iter().filter_map(|(position, it)| {
+        let address = it.receipt.recipient;
+        (recipients.contains_key(&address) || state.wildcard_ranges.contains(position))
+            .then_some(address)
+    });
+    let staged_recipients = find_staged_addresses(store, addresses)?;
     // Each element has the recipient's role, and whether the wildcard applies.
     let transfers = Vec::from_iter(candidates.into_iter().filter_map(|(position, transfer)| {
         let is_wildcard = state.wildcard_ranges.contains(&position);
         let entry = recipients.get(&transfer.receipt.recipient);
         let role =
             entry.filter(|it| is_wildcard || it.first_position <= position).map(|it| it.role);
-        let role = role.or(is_wildcard.then_some(Role::Deposit))?;
+        let mut role = role.or(is_wildcard.then_some(Role::Deposit))?;
+        if let Some(staged) = staged_recipients.get(&transfer.receipt.recipient)
+            && role == Role::Deposit
+            && entry.is_none_or(|it| staged.is_own_file && !it.is_explicit)
+        {
+            role = staged.role;
+        }
         (role != Role::Foreign).then_some((transfer, role, is_wildcard))
     }));
     let guarded =
@@ -131,20 +143,15 @@ pub(crate) fn scan_batch(
     );
     let sender_addresses = guarded.flat_map(|(it, ..)| list_senders(&it.receipt));
     let sender_entries = load_entries(store, state, sender_addresses.clone())?;
-    let recipient_addresses = transfers.iter().map(|(it, ..)| it.receipt.recipient);
-    let staged = find_staged_addresses(store, sender_addresses.chain(recipient_addresses))?;
+    let staged_senders = find_staged_addresses(store, sender_addresses)?;
     let is_own_sender = |address: &Address| {
-        sender_entries
-            .get(address)
-            .map_or(staged.contains_key(address), |it| it.role != Role::Foreign)
+        let role = sender_entries.get(address).map(|it| it.role);
+        role.or(staged_senders.get(address).map(|it| it.role)).is_some_and(|it| it != Role::Foreign)
     };
-    let has_own_senders = !sender_entries.is_empty() || !staged.is_empty();
+    let has_own_senders = !sender_entries.is_empty() || !staged_senders.is_empty();
     let (mut credits, mut internal_transfers) = (Vec::new(), Vec::new());
     for (transfer, role, is_wildcard) in transfers {
-        let recipient = &transfer.receipt.recipient;
         let is_internal = role == Role::Own
-            || (staged.get(recipient) == Some(&true)
-                && recipients.get(recipient).is_none_or(|it| !it.is_explicit))
             || (!is_wildcard
                 && has_own_senders
                 && list_senders(&transfer.receipt).iter().any(is_own_sender));

@@ -88,6 +88,7 @@ const ADDED_COLUMNS: &[[&str; 3]] = &[
     [CREDITS_TABLE, "block_hash", "text"],
     [INTERNAL_TRANSFERS_TABLE, "block_height", "bigint"],
     [INTERNAL_TRANSFERS_TABLE, "block_hash", "text"],
+    [STAGING_TABLE, "role", "text NOT NULL DEFAULT 'deposit'"],
     [CREDITS_TABLE, "descriptor_label", "text"],
     [INTERNAL_TRANSFERS_TABLE, "descriptor_label", "text"],
 ];

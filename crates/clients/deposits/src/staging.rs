@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use pawl_certificate::Address;
 
 use crate::{
-    ListedAddress,
+    ListedAddress, Role,
     registry::{REGISTRATION_CHUNK_SIZE, pause_registration},
     store::Store,
 };
@@ -26,12 +26,20 @@ pub(crate) const STAGING_COLUMNS: &str = "
 pub(crate) const STAGING_CHUNK_SIZE: usize = 40_000;
 
 /// An address is a hash or a key, so an unlisted one matches one of 100 million with a probability below
-/// 2^-37. A match can only hold a transfer.
+/// 2^-37.
 type Prefix = [u8; 8];
+
+/// What a list will make of its addresses.
+#[derive(Clone, Copy)]
+pub(crate) struct StagedRole {
+    pub role: Role,
+    /// Whether the list is `--own-addresses`, which also changes the role of a deposit address.
+    pub is_own_file: bool,
+}
 
 struct StagedRow {
     id: String,
-    is_own_file: bool,
+    staged_role: StagedRole,
     prefixes: Vec<Prefix>,
 }
 
@@ -52,13 +60,14 @@ fn load_rows(
         return Ok(Vec::new());
     }
     let query = format!(
-        "SELECT CAST(id AS text), CAST(is_own_file AS text), prefixes FROM {STAGING_TABLE} WHERE bucket = $1"
+        "SELECT CAST(id AS text), CAST(is_own_file AS text), prefixes, role FROM {STAGING_TABLE} WHERE bucket = $1"
     );
     let buckets = addresses.into_iter().map(|it| const_hex::encode(get_bucket(&it)));
     let parse_row = |mut row: Vec<String>| {
         let bytes = const_hex::decode(&row[2]).context("pawl_staged_addresses is corrupt")?;
         let prefixes = bytes.as_chunks().0.to_vec();
-        Ok(StagedRow { is_own_file: row[1] == "1", prefixes, id: row.swap_remove(0) })
+        let staged_role = StagedRole { role: row[3].parse()?, is_own_file: row[1] == "1" };
+        Ok(StagedRow { staged_role, prefixes, id: row.swap_remove(0) })
     };
     store.query_each(&query, buckets)?.into_iter().map(parse_row).collect()
 }
@@ -68,11 +77,11 @@ pub(crate) fn select_staged_part(addresses: &[ListedAddress]) -> &[ListedAddress
     if addresses.len() > REGISTRATION_CHUNK_SIZE { addresses } else { &[] }
 }
 
-/// `addresses` is sorted. `is_own_file` is whether `--own-addresses` lists them.
+/// `addresses` is sorted.
 pub(crate) fn stage_addresses(
     store: &mut Store,
     addresses: &[ListedAddress],
-    is_own_file: bool,
+    StagedRole { role, is_own_file }: StagedRole,
 ) -> Result<()> {
     let groups = addresses.chunk_by(|(left, _), (right, _)| get_bucket(left) == get_bucket(right));
     let mut rows = groups.map(|group| {
@@ -80,18 +89,21 @@ pub(crate) fn stage_addresses(
         prefixes.dedup();
         vec![
             const_hex::encode(get_bucket(&group[0].0)).into(),
+            role.to_string().into(),
             is_own_file.into(),
             const_hex::encode(prefixes.as_flattened()).into(),
         ]
     });
-    let columns = "bucket, is_own_file, prefixes";
+    let columns = "bucket, role, is_own_file, prefixes";
     store.call_database(|it| it.insert_rows(STAGING_TABLE, columns, &mut rows))
 }
 
-/// Stages the sorted `addresses` as senders, in transactions of its own.
-pub(crate) fn stage_list(store: &mut Store, addresses: &[ListedAddress]) -> Result<()> {
+/// Stages the sorted `addresses` with `role`, in transactions of its own.
+pub(crate) fn stage_list(store: &mut Store, addresses: &[ListedAddress], role: Role) -> Result<()> {
     addresses.chunks(STAGING_CHUNK_SIZE).try_for_each(|chunk| {
-        store.run_transaction(true, |store| stage_addresses(store, chunk, false))?;
+        store.run_transaction(true, |store| {
+            stage_addresses(store, chunk, StagedRole { role, is_own_file: false })
+        })?;
         pause_registration();
         Ok(())
     })
@@ -111,7 +123,9 @@ pub(crate) fn unstage_addresses(
     // Only `--own-addresses` changes the role of a deposit address.
     let ids = rows
         .iter()
-        .filter(|row| (is_own_file || !row.is_own_file) && row.prefixes.iter().all(is_registered))
+        .filter(|row| {
+            (is_own_file || !row.staged_role.is_own_file) && row.prefixes.iter().all(is_registered)
+        })
         .map(|row| &row.id[..]);
     let ids = Vec::from_iter(ids).join(",");
     if !ids.is_empty() {
@@ -120,12 +134,12 @@ pub(crate) fn unstage_addresses(
     Ok(())
 }
 
-/// Returns those of `addresses` that are staged, each with whether `--own-addresses` lists it.
+/// Returns those of `addresses` that are staged. Among several lists, `own` applies first and `foreign` last.
 pub(crate) fn find_staged_addresses(
     store: &mut Store,
     addresses: impl Iterator<Item = Address> + Clone,
-) -> Result<HashMap<Address, bool>> {
-    let rows = load_rows(store, addresses.clone())?;
+) -> Result<HashMap<Address, StagedRole>> {
+    let mut rows = load_rows(store, addresses.clone())?;
     let mut staged = HashMap::new();
     if rows.is_empty() {
         return Ok(staged);
@@ -133,11 +147,14 @@ pub(crate) fn find_staged_addresses(
     let mut addresses = Vec::from_iter(addresses);
     addresses.sort_unstable();
     addresses.dedup();
+    rows.sort_by_key(|StagedRow { staged_role: it, .. }| {
+        (it.is_own_file, it.role == Role::Own, it.role == Role::Deposit)
+    });
     for row in rows {
         for prefix in row.prefixes {
             let start = addresses.partition_point(|it| get_prefix(it) < prefix);
             for address in addresses[start..].iter().take_while(|it| get_prefix(it) == prefix) {
-                *staged.entry(*address).or_default() |= row.is_own_file;
+                staged.insert(*address, row.staged_role);
             }
         }
     }

@@ -18,6 +18,8 @@ use crate::{
     *,
 };
 
+test_on_each_database!(wildcard_credits_no_address_of_an_interrupted_own_or_foreign_list);
+
 /// A file with this many addresses is registered beside crediting.
 const ADDRESS_COUNT: u32 = 17_000;
 /// A deposit address that is registered before the bulk registration.
@@ -165,4 +167,38 @@ fn rows_do_not_depend_on_the_progress_of_a_registration_on_sqlite() {
 #[ignore = "needs PAWL_TEST_POSTGRES_URL"]
 fn rows_do_not_depend_on_the_progress_of_a_registration_on_postgres() {
     run_seeds(1600, TestDatabase::create_postgres);
+}
+
+/// Each list stops at its greatest address, which checkpoint 2 pays.
+fn wildcard_credits_no_address_of_an_interrupted_own_or_foreign_list(database: TestDatabase) {
+    let lists = [Role::Own, Role::Foreign].map(|role| {
+        let create_address =
+            |index: u32| Address(hash_value("test/address", &(role.to_string(), index)).0);
+        (role, BTreeSet::from_iter((0..5000).map(create_address)))
+    });
+    let recipients = lists.iter().map(|(_, list)| *list.last().unwrap()).chain([LISTED_ADDRESS]);
+    let receipts =
+        (0..).zip(recipients).map(|(id, recipient)| Receipt { recipient, ..create_receipt(id) });
+    let [own, foreign, deposit] = Vec::from_iter(receipts).try_into().unwrap();
+    let setup = create_setup([Vec::new(), vec![own.clone(), foreign.clone(), deposit.clone()]]);
+    let run_until =
+        |height| run_with(enable_wildcard(setup.create_config(&database, height)), |_| {});
+    run_until(1).unwrap();
+    for (role, list) in lists {
+        let end_fault = fail_at_address(&database, *list.last().unwrap());
+        let list = list.into_iter().map(|address| (address, None)).collect();
+        let start = RegistrationStart::Earliest;
+        assert_error(open_operator(&database).register_addresses(list, role, start), "crash");
+        database.execute_sql(end_fault);
+    }
+    assert_eq!(run_until(2).unwrap(), [deposit]);
+    assert_eq!(database.read_transfers("pawl_internal_transfers"), std::slice::from_ref(&own));
+
+    // A correction has the same effect as after a complete registration.
+    for receipt in [&own, &foreign] {
+        open_operator(&database).set_role((receipt.recipient, None), Role::Deposit).unwrap();
+    }
+    assert_eq!(run_until(2).unwrap(), [foreign]);
+    assert_eq!(database.read_transfers("pawl_held_transfers"), [own]);
+    assert_eq!(read_state(&database)["held_count"], 1);
 }
