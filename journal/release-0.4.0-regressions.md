@@ -3,7 +3,7 @@
 An independent tester (a model), who wrote none of the code, ran the earlier testers' reproductions on 0dde0570, opened the data of all four releases with it, and read the tests that were removed since b94fd333.
 All runs are of real processes on a shared machine, with optimized builds without LTO. The scripts are outside this repository.
 
-**One script shows a regression:** [`flood_collapses_finality`](#the-regression). No run lost data or gave a wrong answer.
+**One script showed a regression,** [`flood_collapses_finality`](#the-regression), which is fixed. No run lost data or gave a wrong answer.
 
 ## The reproductions
 
@@ -12,13 +12,14 @@ All runs are of real processes on a shared machine, with optimized builds withou
 | Scripts | 118 | Pass unchanged |
 | | 7 | Pass after a change of their interface |
 | | 1 | Fails, for a promise that 0.4.0 withdraws |
-| | 1 | Fails: the regression |
+| | 1 | Failed: the regression. It passes on 851c3c58. |
 | Scenarios | 7 | Pass unchanged |
 | | 1 | Fails its limit, as on b94fd333 |
 | The Rust test `merge_after_failure` | 1 | Passes unchanged |
 
 Other runs saturated the disk at first, and about 30 script runs ended in their setup, mostly because `pawl testnet init` took over 30 s. Those were run again on tmpfs, as were all later ones.
 `empty_disk_answers` also failed once then: its transfer was not final within 10 s, while syncs took seconds. It gave no wrong answer, and passed three of three later runs. The controls were not run, but for those named here.
+113 of the scripts ran again on 3785db55, and all passed. That run omitted the slowest ones and those that need idle cores.
 
 ### The regression
 
@@ -33,9 +34,10 @@ The script needs idle cores, so the earlier run had skipped it. The event loops 
 | cee2a0f6 | 5.6, 9.4 | 1,732 to 1,943 |
 | 08f004db, which adds the windows of nonces | 7.5, **28.2** | 1,088 to 1,641 |
 | 0dde0570 | **13.1, 16.3, 18.9, 21.0** | 1,246 to 1,550 |
+| 851c3c58, which verifies for admission at a lower priority | 1.1, 1.1, 1.5 | 1,045 to 1,244 |
 
 Three of the runs on 0dde0570 were simultaneous with those on b94fd333. The table omits runs on cores that another measurement had taken, which accepted under 800 transfers a second.
-With so few runs, the two commits are leads and not proven causes.
+With so few runs, the two commits are leads and not proven causes. The fix meets the script's limits, but finalizes about half as many transfers as b94fd333 in this setting.
 
 ### Adapted or replaced
 
@@ -120,6 +122,7 @@ Then it acknowledged one more transfer, and three nodes and both services got SI
 | b94fd333 | Litecoin regtest | 12 | 6 and 1 | Passes |
 
 Beside Litecoin there was one signer with a final-only node, payments with three outputs of three address types, a sweep and a second lock. Those runs omit the acknowledged transfer, the blocks and stake tables, the rescan, the proofs from a later record and step 7.
+The runs from 626f18d and both from b94fd333 also pass on 851c3c58.
 A run with one doctored balance fails. Not covered: pruned and recovered directories, which have fixtures in `stored_data.rs` and `pruning.rs`, and the guard of a separate `pawl signer`.
 
 ## Removed tests
