@@ -52,6 +52,7 @@ Two independent testers (models) examined the first version.
 | A used wallet without `next_index` shows its used indexes only in the backfill, so new checkpoints still credited sweeps from beyond the first lookahead. I had filed that as a limit, though it breaks the invariant. | The state has the positions that a new or widened descriptor has yet to see, and no later one is scanned before them, unless they have no source. |
 | A long list that was refused stayed staged, so a wrong file held its addresses' deposits for good. | It is checked whole before it is staged. |
 | Under `--all-addresses`, a transfer to an address that a long `own` or `foreign` list had yet to reach was a credit. | A staged address has its list's role. If a staged `foreign` one gets another role, the chain is scanned again, as for an entry. |
+| With that fix, a deposit was lost if an interrupted `foreign` list had hidden it, and a long `deposit` list then staged its address too. A reviewer (a model) found that the second role masked the first. | Any staged `foreign` row starts that scan. |
 | A mistyped lookahead stopped crediting for hours, and nothing could lower it. | `pawl deposits limit-lookahead`. The addresses that have entries stay required, or a later `set-role` would miss them. |
 
 ## What it costs, and what remains

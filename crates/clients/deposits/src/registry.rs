@@ -14,7 +14,7 @@ use crate::{
     ListedAddress,
     address_filter::extend_digest,
     position::Position,
-    staging::find_staged_addresses,
+    staging::find_staged_foreign_addresses,
     state::State,
     store::{Store, parse_address},
     webhook_cursor::rewind_webhooks,
@@ -212,8 +212,8 @@ pub(crate) fn write_entries(
     let old_entries = load_entries(store, state, addresses.iter().map(|(address, _)| *address))?;
     // Under the wildcard, an address that is staged as `foreign` has had no rows either.
     let has_wildcard = !state.wildcard_ranges.is_empty();
-    let staged =
-        find_staged_addresses(store, addresses.iter().map(|it| it.0).filter(|_| has_wildcard))?;
+    let candidates = addresses.iter().map(|it| it.0).filter(|_| has_wildcard);
+    let staged_foreign = find_staged_foreign_addresses(store, candidates)?;
     let (mut rows, mut first_unscanned) = (Vec::new(), Position::MAX);
     // The addresses that lose the role `deposit`, and those that gain it.
     let mut changed_addresses = [Vec::new(), Vec::new()];
@@ -225,8 +225,9 @@ pub(crate) fn write_entries(
         if old.as_ref() == Some(&entry) {
             continue;
         }
-        let old_role = old.as_ref().map(|it| it.role).or(staged.get(address).map(|it| it.role));
-        if old_role == Some(Role::Foreign) && role != Role::Foreign {
+        let was_foreign =
+            old.as_ref().map_or(staged_foreign.contains(address), |it| it.role == Role::Foreign);
+        if was_foreign && role != Role::Foreign {
             state.add_unscanned(first_position..Position::MAX);
         }
         if old.as_ref().is_some_and(|it| it.role != Role::Deposit) && role == Role::Deposit {

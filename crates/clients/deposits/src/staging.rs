@@ -4,7 +4,7 @@
 //! small part of the time. From then on, the scan of every instance knows all of its addresses, also if the
 //! registration stops for good. A row has the first 8 bytes of those addresses that share a bucket.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use pawl_certificate::Address;
@@ -139,10 +139,26 @@ pub(crate) fn find_staged_addresses(
     store: &mut Store,
     addresses: impl Iterator<Item = Address> + Clone,
 ) -> Result<HashMap<Address, StagedRole>> {
+    Ok(match_addresses(load_rows(store, addresses.clone())?, addresses))
+}
+
+/// Returns those of `addresses` that a list has staged as `foreign`, whatever other lists have.
+pub(crate) fn find_staged_foreign_addresses(
+    store: &mut Store,
+    addresses: impl Iterator<Item = Address> + Clone,
+) -> Result<HashSet<Address>> {
     let mut rows = load_rows(store, addresses.clone())?;
+    rows.retain(|row| row.staged_role.role == Role::Foreign);
+    Ok(match_addresses(rows, addresses).into_keys().collect())
+}
+
+fn match_addresses(
+    mut rows: Vec<StagedRow>,
+    addresses: impl Iterator<Item = Address>,
+) -> HashMap<Address, StagedRole> {
     let mut staged = HashMap::new();
     if rows.is_empty() {
-        return Ok(staged);
+        return staged;
     }
     let mut addresses = Vec::from_iter(addresses);
     addresses.sort_unstable();
@@ -158,5 +174,5 @@ pub(crate) fn find_staged_addresses(
             }
         }
     }
-    Ok(staged)
+    staged
 }

@@ -202,3 +202,25 @@ fn wildcard_credits_no_address_of_an_interrupted_own_or_foreign_list(database: T
     assert_eq!(database.read_transfers("pawl_held_transfers"), [own]);
     assert_eq!(read_state(&database)["held_count"], 1);
 }
+
+#[test]
+fn long_deposit_list_recovers_the_transfers_that_an_interrupted_foreign_list_has_hidden() {
+    let database = TestDatabase::create_sqlite();
+    let create_address = |index: u32| Address(hash_value("test/address", &index).0);
+    let addresses = BTreeSet::from_iter((0..5000).map(create_address));
+    let deposit = Receipt { recipient: *addresses.last().unwrap(), ..create_receipt(0) };
+    let setup = create_setup([Vec::new(), vec![deposit.clone()]]);
+    let run_until =
+        |height| run_with(enable_wildcard(setup.create_config(&database, height)), |_| {});
+    let register = |role| {
+        let list = addresses.iter().map(|address| (*address, None)).collect();
+        open_operator(&database).register_addresses(list, role, RegistrationStart::Earliest)
+    };
+    run_until(1).unwrap();
+    let end_fault = fail_at_address(&database, *addresses.first().unwrap());
+    assert_error(register(Role::Foreign), "crash");
+    database.execute_sql(end_fault);
+    assert_eq!(run_until(2).unwrap(), []);
+    register(Role::Deposit).unwrap();
+    assert_eq!(run_until(2).unwrap(), [deposit]);
+}
