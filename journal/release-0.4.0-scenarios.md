@@ -1,6 +1,6 @@
 # The failure scenarios before release 0.4.0
 
-All runs are on processes, with commit 0dde0570, 300 signers and the 180 s delay, once each. [attacks.md](../docs/attacks.md#results) has the runs with 2,000 nodes on 8 machines.
+Unless stated, runs are on processes, with commit 0dde0570, 300 signers and the 180 s delay, once each. [attacks.md](../docs/attacks.md#results) has the runs with 2,000 nodes on 8 machines.
 This entry has those on one machine, where they had 20 of 32 cores, beside builds and tests. Waits are p99, beyond the delay.
 
 ## `split-votes` under the rules of version 5
@@ -30,6 +30,25 @@ That is the documented start of defense for a fork that splits the signers for t
 - **The collapse outlasted the other load.** From 390 s on the nodes had nearly all 20 cores, the clients got almost nothing accepted, and finality did not resume in 170 s. A signer was 118 pivot blocks behind a relay.
   The scenario's peak needs about 17 cores by the costs in [lease-collapse.md](lease-collapse.md), so little was left for catching up. Whether it would have recovered is not known.
   BLS had 2% of the nodes' time, so this was not the collapse of lease rounds. The kernel had 22%, the mempool and DAG 17%, the allocator 14%, Ed25519 8% and block sync 5%; no function had over 4%.
+
+## Where the time goes during the malice
+
+My profiles of the run above started a minute late, and missed the malice. So I ran a short form: 300 signers and 33 other nodes on 10 cores, a 20 s delay, peak traffic, no kill, and 35 s of malice.
+Neither build has link-time optimization. The first two runs were simultaneous, on different cores. The other three ran in turn, during the pause of a `quorum-loss` run, at a load of 210 to 270.
+
+| Build | Wait: calm; malice | Cores in use | In the malice: BLS; kernel; leases and heartbeats |
+|---|---|---|---|
+| b94fd333 | 4.5; 11.6 s | 9.2 | |
+| 3d3aa086, with about 4 of its cores at first | **58; 49 s**, and 1,067 deposits open at the end | 8.3 | |
+| 3d3aa086 | 5.1; 7.5 s | 8.8 | 21; 14; 3.0% |
+| b94fd333 | 3.9; 5.7 s | 8.7 | 21; 14; 1.8% |
+| 3d3aa086 | 6.7; **15.6 s** | 9.3 | 21; 15; 3.0% |
+
+**I found no local cause, and fixed nothing.** The malice hardly changes the profile, and the two builds differ by about a point, in leases and heartbeats. With the cores 90% busy, one build's waits differ by a factor of two.
+The newer build was slower in each comparison, which agrees with the known issue. The starved run is a second case of a backlog that did not clear; b94fd333 was not starved in the same way, so whether that is a regression is not known.
+
+In the simulator, 100 signers with 2% of a core each wait 4.4 and 5.7 s in two seeds. With 33 silent ones that is 7.1 and 13.2 s, with bad shares 12.5 and 14.6 s, and with the scenario's mix 8.8 and 9.5 s.
+So silence alone has most of the effect, probably because each quorum then needs the slowest honest signer. The test of the known issue uses that mix.
 
 ## The gossip test at its limit
 

@@ -132,3 +132,13 @@ Ending every lease at a handoff was rejected: all nodes would stop answering at 
 One of 400 seeds failed `Delivery`: a displaced transaction had no outcome on one machine. It was final, and that machine had reported finality hundreds of blocks later.
 The checker read a machine only while its newest checkpoint was durable, which it was at none of the samples: a node without a key defers its syncs until a client asks. The checker now asks, as a client does.
 My first correction, 858302fa, accepted earlier durable checkpoints instead. The seed then failed on a transaction whose outcome was `failed`.
+
+## The campaign before release 0.4.0
+
+The goal was 100,000 seeds, and 10,000 with `--bitcoin`. On a shared machine it reached these, from 70,000,000 on, and none failed. So a defect that shows in one seed of 10,000 may well remain.
+
+| Commit | Seeds | With `--bitcoin` |
+|---|---|---|
+| 0dde0570 | 8,720 | 1,000 |
+| 3d3aa086 | 440 | 80 |
+| 3785db55 | 3,920 | 360 |
