@@ -13,3 +13,10 @@ On 32 cores, 2,000 nodes take 28 cores at peak ([large-runs.md](large-runs.md)).
 | `thousand-machines` | Do those figures hold when no two signers share a machine, and every link crosses a network? | 1,000 machines with one core, once |
 
 At most 500 machines were available, so the last run has 500 with two cores and 20 nodes each. No two signers share a machine there either, and 499 of 500 links cross the network.
+
+Two questions remained after those runs:
+
+| Run | Question | Size |
+|---|---|---|
+| `site-outage` again | On 8 machines, all 500 restarts fell on two, which also held seats of the quorum. Is the p99 wait at most 10 s when they are spread? | 75 machines with 2 cores |
+| `throughput` | With a machine each, one of 16 nodes stayed behind at 25,000 transfers a second, before the fetch queue. Do all keep up now? 16 such nodes need about 30 cores and 110 GB of disk. | 17 machines with 4 cores, as then |
