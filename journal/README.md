@@ -183,6 +183,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Full-size runs of the new store, relay and protocol version 2](full-size-runs.md)
 - [The failure scenarios before release 0.4.0](release-0.4.0-scenarios.md)
 - [Runs at full size and on many machines](large-runs.md)
+- [10,000 nodes, and 500 machines](runs-of-0.4.0.md)
+- [Where the time goes at full size](time-at-full-size.md)
 - [2,000 nodes on one machine](crowded-machine.md)
 - [Meeting the attack targets at full size](attack-scenarios.md)
 - [What the fixes since 0.3.0 cost under signer faults](cost-of-the-fixes.md)

@@ -453,3 +453,24 @@ One run each under `time`, on 2 cores of a busy machine, so these are upper boun
 | `genesis check` | The same | 1.8 s | 58 MiB |
 | `key new` | scrypt, slow on purpose | 0.9 s | 267 MiB |
 | `wallet new` | | Under 0.01 s | 11 MiB |
+
+## The standard load on 32 cores
+
+A build of 0.3.0.
+
+    pawl testnet run scenarios/standard.toml --output-directory run --start-at $(( $(date +%s) + 70 )) --set 'chain.confirmation_delay="20s"' \
+      --set 'duration="110s"' --set 'traffic.duration="80s"' --set 'traffic.peak={start="40s",end="80s",factor=10}' \
+      --set 'windows.off_peak={start="22s",end="38s"}' --set 'windows.peak={start="40s",end="80s"}'
+
+2,000 nodes share one otherwise idle machine. The 20 s delay makes the peak's deposits final during the peak. Three runs credited all 4,888 deposits.
+The table has the median, and the range in parentheses.
+
+| Measure | Target | Measured |
+|---|---|---|
+| Wait, p99 | 4.5 s | **6.4 s** (6.3 to 8.0) |
+| Pivot wait, p99 | 2 s | **4.7 s** (4.3 to 5.6) |
+| CPU off peak, median signer | 12 ms/s | **20.7 ms/s** (20.0 to 21.3) |
+| CPU off peak, median other node | 4 ms/s | **6.5 ms/s** (6.4 to 6.7) |
+| Memory, largest node that does not sign | 32 MiB | 21.3 MiB (21.1 to 21.4) |
+
+With its own 180 s delay and `outbound_peer_count = 3`, on 4 machines with 8 cores, the scenario's p99 wait was 5.8 s. It exits 1 for the wait and the pivot wait.
