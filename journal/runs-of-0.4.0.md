@@ -19,7 +19,7 @@ Two questions remained after those runs:
 | Run | Question | Size |
 |---|---|---|
 | `site-outage` again | On 8 machines, all 500 restarts fell on two, which also held seats of the quorum. Is the p99 wait at most 10 s when they are spread? | 75 machines with 2 cores |
-| `throughput` | With a machine each, one of 16 nodes stayed behind at 25,000 transfers a second, before the fetch queue. Do all keep up now? 16 such nodes need about 30 cores and 110 GB of disk. | 17 machines with 4 cores, as then |
+| `throughput` | With a machine each, one of 16 nodes stayed behind at 25,000 transfers a second, before the fetch queue. Do all keep up now? If so, also at 50,000? 16 such nodes need about 30 cores and 110 GB of disk. | 17 machines with 4 cores, as then |
 
 ## Results
 
