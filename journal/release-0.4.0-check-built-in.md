@@ -87,3 +87,7 @@ Two counted records first seemed to show finality without a quorum, because the 
 - Conflicts beyond the bound, recoveries, expired trust and wrong clocks
 - Committees of more than six keys, where a seed group is larger than two or three members, and the default delay of 180 s
 - Snapshots of large states, and rates above about 20,000 transfers a second
+
+## After the last fixes
+
+The tester's record and checker ran once more, unchanged and with a new seed, on commit 7f3a7ddc. All nine parts passed.

@@ -108,3 +108,7 @@ All three came from reading the code, and none from the random faults. Nothing f
 - Long polls, the renewal and withdrawal of stake, a full outbox, the expiry of rows, and a recovery after a conflict.
 - The gateway of several pawl nodes that are cut off together, beside a fork.
 - After a lost data directory, a payment whose conflict is already final gets errors 1004 and 1013, and never `failed`. By the manual of that time, its owner could never pay again. [The guide](../docs/bitcoin-payments.md) now says how to decide it (7608a9ae).
+
+## After the last fixes
+
+The tester's record and checker ran once more, unchanged and with a new seed, on commit 7f3a7ddc. It passed, with 3,497 credits.

@@ -57,3 +57,8 @@ But 24 seeds give 1.127 to 1.183, and 13 of them exceed the limit. So any change
 
 The margin is not used by what it tests. Of the duplicates in two seeds, 0 and 38 of about 3,000 came with a block's body. The others were the entry node's push of a transfer, and a fetch of the same transfer that another peer had announced.
 `node_receives_each_transfer_about_once` has the same limit, and 1.135 to 1.148. Both tests are unchanged.
+
+## `quorum-loss`
+
+With 33 other nodes, all 16,000 deposits were credited, no promise was violated and no defense started. It missed three limits: the first certificate came 11.2 s after the seats' return and 5.25 s after the partition, against 5 s, and the backlog waited 24.8 s, against 10.
+The first three heights took 11.4, 6.8 and 4.8 s, two of them with round changes, while the 20 cores were saturated. A build of 0.3.0 had 3.5 s after the partition, and 16.2 s for the backlog in shortened runs.

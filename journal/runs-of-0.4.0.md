@@ -23,7 +23,7 @@ Two questions remained after those runs:
 
 ## Results
 
-Each is one run on processes. Every deposit was credited once, no host was lost, and no promise checker reported a violation. Waits are the p99 beyond the delay, and bold misses the scenario's limit.
+Each is one run on processes. In this table, every deposit was credited once, no host was lost, and no promise checker reported a violation. Waits are the p99 beyond the delay, and bold misses the scenario's limit.
 [time-at-full-size.md](time-at-full-size.md) has the table of the largest run.
 
 | Run | Machines; cores each | Commit | Waits | Other misses |
@@ -51,6 +51,18 @@ Each is one run on processes. Every deposit was credited once, no host was lost,
 - **10.3 s in the fork** is the miners' gap. While the pool withholds, 0.6 blocks a second are public, and the time to the next pivot block alone had a p99 of 8.3 s. In `ten-thousand` it was 4.7 s. A window of 60 s has about 36 blocks, so its p99 is its longest gap, and the limit of 10 s fails by chance in some runs. It was not changed.
 - **The refusal of 2.5 s** was on the slowest machine. The one of 1.09 s was not traced. The 14 MiB of growth are probably a signer on a slow machine: four of the six largest processes were on two of those.
 - After the partition of 35 s, signers proposed to start defense, as version 5 specifies for a split of over 30 s.
+
+### Sixteen machines
+
+`throughput.toml` on commit 3785db55, with 4 cores per node and 8 for the clients. The runner added the sites' latency.
+
+| Offered | Result |
+|---|---|
+| 25,000 a second for 10 minutes, as committed | It passes: all 15,060,000 transfers were final, with a p99 wait of 5.0 s, and every node kept up. A node used 45 µs per transfer and up to 2.5 GiB. |
+| 50,000 for 5 minutes | **It fails.** 44,900 a second became final while traffic arrived, and 3.5 of 15 million were not final at the end, among them 7,156 of 30,000 deposits, which the checker of P6 reports. No gap between checkpoints exceeded 2.8 s. |
+
+At 50,000, the nodes accepted everything for 140 s, and then about 35,000 a second, before any checkpoint existed. From 320 to 380 s they accepted under 10,000 a second, and the last transfer at about 430 s, too late for its delay.
+A node used only 2 of its 4 cores. The cause is not traced. It began at about 7 million unfinalized transfers, which the benchmark with its delay of 8 s never has: **that benchmark overstates the capacity under the default delay.** No rate in between was run.
 
 ### Mistakes
 
