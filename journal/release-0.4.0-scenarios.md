@@ -62,3 +62,9 @@ The margin is not used by what it tests. Of the duplicates in two seeds, 0 and 3
 
 With 33 other nodes, all 16,000 deposits were credited, no promise was violated and no defense started. It missed three limits: the first certificate came 11.2 s after the seats' return and 5.25 s after the partition, against 5 s, and the backlog waited 24.8 s, against 10.
 The first three heights took 11.4, 6.8 and 4.8 s, two of them with round changes, while the 20 cores were saturated. A build of 0.3.0 had 3.5 s after the partition, and 16.2 s for the backlog in shortened runs.
+
+## `signer-faults` on an idle machine
+
+Commit be7889df had a p99 of 11.2, 10.0 and 10.9 s, alternating with b94fd333's 11.8, 6.3 and 5.7 s ([performance.md](../docs/performance.md#a-third-of-the-committee-fails-at-peak)). An earlier comparison gave 20.8, 7.9 and 8.0 s for c4576773, against 11.2, 6.9 and 6.0 s.
+So this release is slower there in five of six pairs. Its signers use 3 to 6% more CPU time and its other nodes 7 to 9% more, on 24 cores that are nearly full. That may be the whole cause, and it is not shown.
+The later commit 230b7132 lowers the priority of admission, which may help here, and was not timed on this benchmark.
