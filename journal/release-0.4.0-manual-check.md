@@ -25,7 +25,7 @@ Not checked: the measured figures, `testnet.md`, `testing.md`, `attacks.md`, mos
 
 | Statement | The product |
 |---|---|
-| Earlier releases refuse an upgraded data directory. | On the built-in chain, b94fd333 opens it, because only the Bitcoin backend's schema version rose. Four alternating starts of an archive lost none of four deposits. After the change to version 5, b94fd333 calls a row corrupt and advises an empty directory. On a pruning node it does harm: it deletes leaves without updating `retention/v1/leaf_range`, and 0.4.0 later exits with `is corrupt` when a returning peer asks for one (two runs of two; not in a run without b94fd333). |
+| Earlier releases refuse an upgraded data directory. | On the built-in chain, b94fd333 opens it, because only the Bitcoin backend's schema version rose. Four alternating starts of an archive lost none of four deposits. After the change to version 5, b94fd333 calls a row corrupt and advises an empty directory. On a pruning node it does harm: it deletes leaves without updating `retention/v1/leaf_range`, and 0.4.0 later exits with `is corrupt` when a returning peer asks for one (two runs of two; not in a run without b94fd333). Fixed in e225dba2. |
 | A list's row is data if its first value is an identifier such as `#1001`. | It is an error if another row starts with a digit. The rewrite had dropped the table of these rules. Nine pairs of rows behaved as that table says. |
 | A retention can be below a day on test networks. | Only with `is_test_network`, which `pawl testnet init` sets only for parameters that need it. |
 | The store keeps 1 to 64 MiB of recent rows. | The least is 512 KiB. |

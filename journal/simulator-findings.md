@@ -135,10 +135,11 @@ My first correction, 858302fa, accepted earlier durable checkpoints instead. The
 
 ## The campaign before release 0.4.0
 
-The goal was 100,000 seeds, and 10,000 with `--bitcoin`. On a shared machine it reached these, from 70,000,000 on, and none failed. So a defect that shows in one seed of 10,000 may well remain.
+The goal was 100,000 seeds, and 10,000 with `--bitcoin`. On a shared machine it reached these, from 70,000,000 on, and none failed. So a defect that shows in one seed of 30,000 may well remain.
 
 | Commit | Seeds | With `--bitcoin` |
 |---|---|---|
 | 0dde0570 | 8,720 | 1,000 |
 | 3d3aa086 | 440 | 80 |
-| 3785db55 | 3,920 | 360 |
+| 3785db55 | 6,720 | 720 |
+| 7f3a7ddc | 16,840 | 2,080 |
