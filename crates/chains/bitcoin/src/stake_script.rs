@@ -56,6 +56,16 @@ impl OwnerKey {
         Some(ScriptBuf::new_p2wpkh(&CompressedPublicKey::from_slice(&self.0).ok()?.wpubkey_hash()))
     }
 
+    /// Returns the witness script that only this key can satisfy, and only by revealing `registration`.
+    pub fn create_registration_script(&self, registration: &StakeRegistration) -> ScriptBuf {
+        let mut builder = ScriptBuf::builder();
+        for item in encode(registration).chunks(WITNESS_ITEM_BYTES).rev() {
+            let digest = sha256::Hash::hash(item).to_byte_array();
+            builder = builder.push_opcode(OP_SHA256).push_slice(digest).push_opcode(OP_EQUALVERIFY);
+        }
+        builder.push_slice(self.0).push_opcode(OP_CHECKSIG).into_script()
+    }
+
     /// Checks that `registration` lets this key lock stake under the rules of `version`.
     pub fn verify_registration(
         &self,
@@ -179,16 +189,7 @@ impl StakeOwner {
     /// Returns the output script that funds [`Self::create_lock`]. Only this owner can spend it, and
     /// spending it reveals `registration`.
     pub fn create_funding_script(&self, registration: &StakeRegistration) -> ScriptBuf {
-        self.create_registration_script(registration).to_p2wsh()
-    }
-
-    fn create_registration_script(&self, registration: &StakeRegistration) -> ScriptBuf {
-        let mut builder = ScriptBuf::builder();
-        for item in encode(registration).chunks(WITNESS_ITEM_BYTES).rev() {
-            let digest = sha256::Hash::hash(item).to_byte_array();
-            builder = builder.push_opcode(OP_SHA256).push_slice(digest).push_opcode(OP_EQUALVERIFY);
-        }
-        builder.push_slice(self.get_owner_key().0).push_opcode(OP_CHECKSIG).into_script()
+        self.get_owner_key().create_registration_script(registration).to_p2wsh()
     }
 
     /// Returns the transaction that spends `amount` at `funding`, an output with
@@ -244,7 +245,7 @@ impl StakeOwner {
     ) -> Transaction {
         create_unsigned(
             &encode(registration),
-            self.create_registration_script(registration),
+            self.get_owner_key().create_registration_script(registration),
             [lock.create_output_script(), create_marker(lock)],
         )
     }

@@ -4,6 +4,7 @@ pub mod genesis;
 mod lock_transactions;
 mod psbt;
 pub mod psbt_signer;
+mod psbt_summary;
 pub mod recovery;
 pub mod stake;
 pub mod stock_node;

@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Psbt, ScriptBuf};
-use pawl_bitcoin::{StakeLock, find_created_lock, parse_lock};
+use pawl_bitcoin::StakeLock;
 use pawl_node::STANDARD_ERROR;
 
 use super::{
     psbt::{find_spent_stake, read_psbt, write_psbt},
+    psbt_summary::{PsbtSummary, summarize_psbt},
     stake::format_time,
     unsigned_stake::REGISTRATION_VALUE,
     wallet::Wallet,
@@ -41,12 +42,18 @@ async fn sign_file(wallet: &Wallet, path: &Path) -> Result<Psbt> {
         !unsigned.inputs.iter().all(is_signed),
         "it is already signed; pass it to `pawl stake send`"
     );
-    let created_lock = find_created_lock(&unsigned.unsigned_tx);
+    let PsbtSummary { spent_outputs, fee, stake } = summarize_psbt(&unsigned)?;
+    let created_lock = stake.map(|(lock, _)| lock);
     if let Some(lock) = created_lock {
         let owner = wallet.load_owner(lock.owner_key).await;
         owner.context("this wallet could not withdraw the stake, so it does not sign the lock")?;
     }
     let mut psbt = wallet.sign_psbt(&unsigned).await?;
+    // The wallet completes an input from its own transactions, and signs for their amounts.
+    ensure!(
+        psbt.iter_funding_utxos().map(Result::ok).eq(spent_outputs.iter().map(Some)),
+        "this wallet has another amount or script for an input than the file"
+    );
     for (index, input) in unsigned.inputs.iter().enumerate() {
         let Some((lock, amount)) = find_spent_stake(input) else { continue };
         let owner = wallet.load_owner(lock.owner_key).await?;
@@ -69,7 +76,9 @@ async fn sign_file(wallet: &Wallet, path: &Path) -> Result<Psbt> {
     let mut lines = vec![format!("{} pays:", path.display())];
     for (index, output) in psbt.unsigned_tx.output.iter().enumerate() {
         if output.value.to_sat() > 0 {
-            let recipient = describe_script(wallet, &output.script_pubkey, created_lock).await?;
+            // Only output 0 counts as stake.
+            let lock = created_lock.filter(|_| index == 0);
+            let recipient = describe_script(wallet, &output.script_pubkey, lock).await?;
             let is_registration =
                 index == 0 && output.value == REGISTRATION_VALUE && output.script_pubkey.is_p2wsh();
             let note = if is_registration {
@@ -80,16 +89,8 @@ async fn sign_file(wallet: &Wallet, path: &Path) -> Result<Psbt> {
             lines.push(format!("{:>18} units to {recipient}{note}", output.value.to_sat()));
         }
     }
-    lines.push(format!("{:>18} units as its fee", unsigned.fee()?.to_sat()));
-    if created_lock.is_some() {
-        let mut transaction = unsigned.unsigned_tx.clone();
-        for (input, fields) in transaction.input.iter_mut().zip(&unsigned.inputs) {
-            input.witness = fields.final_script_witness.clone().unwrap_or_default();
-        }
-        let (_, registration) =
-            parse_lock(&transaction).context("the lock reveals no registration")?;
-        lines.push(format!("The stake is for the signing key {}", registration.public_key));
-    }
+    lines.push(format!("{:>18} units as its fee", fee.to_sat()));
+    lines.extend(stake.map(|(_, key)| format!("The stake is for the signing key {key}")));
     STANDARD_ERROR.write_line(lines.join("\n"));
     Ok(psbt)
 }
@@ -102,7 +103,7 @@ async fn describe_script(
     let Some(address) = wallet.get_network().format_address(script) else {
         return Ok(format!("the script {script:x}, NOT this wallet's"));
     };
-    Ok(match lock.filter(|lock| lock.create_output_script() == *script) {
+    Ok(match lock {
         Some(lock) => {
             format!("{address}, this wallet's stake until {}", format_time(lock.lock_time))
         }

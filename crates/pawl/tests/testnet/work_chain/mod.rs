@@ -2,6 +2,7 @@
 //! they run against that Bitcoin Core or Bitcoin Knots node instead.
 
 mod activation;
+mod altered_psbts;
 mod cluster;
 mod contract;
 mod ended_locks;

@@ -29,7 +29,7 @@ fn count_pending(node: &WorkNode) -> Value {
 }
 
 /// Starts a node whose wallet has one mature coin, and registers the key `first`.
-fn start_wallet(directory: &Path, arguments: &[&str]) -> (PortRange, WorkNode, Process) {
+pub fn start_wallet(directory: &Path, arguments: &[&str]) -> (PortRange, WorkNode, Process) {
     let ports = reserve_ports(5).unwrap();
     let node = WorkNode::new("wallet".into(), "wallet".into(), ports.base_port + 2, 1);
     let process = start_work_node(&create_launcher(directory), &node, arguments);
