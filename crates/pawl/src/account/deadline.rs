@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout_at};
 
 /// The default timeout exceeds the chain's confirmation delay by this much.
 const DEFAULT_TIMEOUT_MARGIN: Duration = Duration::from_secs(600);
-/// Without `--timeout`, the wait also ends once no node has answered for this long.
+/// Without `--timeout`, the wait also ends once the nodes that it needs have not answered for this long.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Larger values of `--timeout` would overflow a clock reading.
 const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -15,7 +15,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
 #[derive(clap::Args)]
 pub struct TimeoutOptions {
     /// End without a result after this time, such as 90s. By default 10 minutes after the confirmation
-    /// delay, or once no node has answered for 30 s
+    /// delay, or once the nodes that it needs have not answered for 30 s
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub(super) timeout: Option<Duration>,
 }

@@ -3,7 +3,9 @@
 use std::{cell::Cell, pin::pin, time::Duration};
 
 use anyhow::{Result, ensure};
-use pawl_api::{ErrorCode::*, StateSelector, TransactionInfo, TransactionStatus, methods::*};
+use pawl_api::{
+    BlockSelector, ErrorCode::*, StateSelector, TransactionInfo, TransactionStatus, methods::*,
+};
 use pawl_certificate::{Bls, Committee, Hash, encode};
 use pawl_client::{ClientError, StreamCursor};
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +20,10 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// The pivot blocks above a mined transaction after which concurrent blocks are ordered.
-const CONFIRMATION_DEPTH: u64 = 2;
+const CONFIRMATION_DEPTH: usize = 2;
+/// A block's epoch is sought this many pivot heights below and above its own height. If it is not there,
+/// the command waits for finality.
+const EPOCH_SEARCH_RADIUS: u64 = 32;
 
 /// What one node says of the transaction.
 #[derive(Clone, Debug)]
@@ -55,8 +60,6 @@ struct NodePoller<'a, C> {
     is_stored: bool,
     /// The node's answer to the last send, if that failed, and the time of the next one.
     send_error: Option<(ClientError, Instant)>,
-    /// The block that holds the transaction, and the tip height when that was first seen.
-    mined_position: Option<(Hash, u64)>,
 }
 
 fn lacks_history(error: &ClientError) -> bool {
@@ -85,7 +88,6 @@ pub async fn poll_repeatedly<C: Transport>(
         unrefused_send_count,
         is_stored: false,
         send_error: None,
-        mined_position: None,
     };
     let start_time = Instant::now();
     loop {
@@ -134,7 +136,10 @@ impl<C: Transport> NodePoller<'_, C> {
                         self.report_final(subject.intent, subject.hash, info).await
                     }
                     TransactionStatus::Failed => self.identify_final_transaction(chain_id).await,
-                    _ if self.is_confirmed(&info).await? => Ok(Report::Confirmed(info)),
+                    // Behind a load balancer, the next call can reach a node that lacks the block.
+                    _ if self.is_confirmed(&info).await.unwrap_or(false) => {
+                        Ok(Report::Confirmed(info))
+                    }
                     status => Ok(Report::Unfinalized(status)),
                 };
             }
@@ -146,6 +151,10 @@ impl<C: Transport> NodePoller<'_, C> {
         Ok(match send_error {
             Some(error) if is_refusal(&error) && !self.awaits_counterpart(chain_id).await => {
                 Report::Refused(error)
+            }
+            // Error 1007 does not show that the node is current.
+            Some(error) if lacks_history(&lookup_error) && !error.has_code(MempoolFull) => {
+                return Err(error.into());
             }
             None if subject.transaction.is_some() && lacks_history(&lookup_error) => {
                 Report::Unavailable { reason: lookup_error.to_string(), has_answered: true }
@@ -283,17 +292,25 @@ impl<C: Transport> NodePoller<'_, C> {
 
     /// Until the transaction is below [`CONFIRMATION_DEPTH`] blocks, a concurrent block with another
     /// transaction of its nonce can precede it.
-    async fn is_confirmed(&mut self, info: &TransactionInfo) -> Result<bool> {
-        self.mined_position.take_if(|(hash, _)| info.block_hash != Some(*hash));
+    async fn is_confirmed(&self, info: &TransactionInfo) -> Result<bool> {
         let Some(block_hash) = info.block_hash.filter(|_| self.tracker.level == WaitLevel::Mined)
         else {
             return Ok(false);
         };
-        let tip_height = self.call(GetStatus {}).await?.tip_height;
-        let (_, height) = *self.mined_position.get_or_insert((block_hash, tip_height));
+        let block = BlockSelector::Hash(block_hash);
+        let height = self.call(GetBlock { block, allow_stale: None }).await?.header.height;
+        // One answer has the block and those above it, because each call may reach another node.
+        let query = GetDag {
+            height: Some(height.saturating_sub(EPOCH_SEARCH_RADIUS)),
+            limit: Some(2 * EPOCH_SEARCH_RADIUS as usize),
+            allow_stale: None,
+        };
+        let blocks = self.call(query).await?.blocks;
+        // An epoch ends with its pivot block.
+        let successors = blocks.iter().skip_while(|it| it.hash != block_hash);
         // The newest blocks may have arrived after `info` was read.
         let query = GetTransaction { transaction_hash: self.tracker.subject.hash };
-        Ok(tip_height.saturating_sub(height) >= CONFIRMATION_DEPTH
+        Ok(successors.filter(|it| it.is_pivot).count() > CONFIRMATION_DEPTH
             && self.call(query).await?.block_hash == Some(block_hash))
     }
 }

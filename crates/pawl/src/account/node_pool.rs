@@ -16,7 +16,7 @@ use tokio::time::sleep;
 /// A call that is unanswered after this time is also sent to the next node.
 pub const FAILOVER_DELAY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
-/// A node that takes longer is ignored once another one has answered.
+/// A node that takes longer counts as unavailable.
 pub const OTHER_ANSWERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]

@@ -1,6 +1,7 @@
 //! Decides a transaction's outcome from the reports of all listed nodes.
 //!
-//! A verified proof decides by itself. Any other claim needs the agreement of every available node.
+//! A verified proof decides by itself. Any other outcome needs the agreement of every listed node: a silent one
+//! may be the only honest one.
 
 use std::{cell::Cell, pin::pin, time::Duration};
 
@@ -81,22 +82,54 @@ fn rank_report(report: &Report) -> u8 {
         Report::Refused(_) => 3,
         Report::Deferred(_) => 4,
         Report::Accepted | Report::Unfinalized(TransactionStatus::Pending) => 5,
-        Report::Unfinalized(_) | Report::Confirmed(_) => 6,
-        Report::Failed => 7,
-        Report::Final(..) => 8,
+        Report::Unfinalized(_) => 6,
+        Report::Confirmed(_) => 7,
+        Report::Failed => 8,
+        Report::Final(..) => 9,
     }
 }
 
-/// Returns whether two current and honest nodes cannot keep reporting `claim` and `other`.
-fn is_contradiction(claim: &Report, other: &Report) -> bool {
+/// How one node's report bears on the claim of another, in ascending order of weight.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Relation {
+    Agreement,
+    /// The node may yet confirm the claim.
+    Lag,
+    /// The node does not answer.
+    Silence,
+    /// The node lacks the data to confirm or deny the claim.
+    MissingData,
+    /// Two current and honest nodes cannot keep giving these reports.
+    Contradiction,
+}
+
+fn compare_reports(claim: &Report, other: Option<&Report>) -> Relation {
+    use Report::*;
+    let Some(other) = other else { return Relation::Lag };
     match (claim, other) {
-        (_, Report::Unavailable { .. } | Report::Inconclusive(_)) => false,
-        (Report::Final(_, first), Report::Final(_, second)) => {
-            first.transaction_hash != second.transaction_hash
+        (Final(_, first), Final(_, second))
+            if first.transaction_hash == second.transaction_hash =>
+        {
+            Relation::Agreement
+        }
+        (Failed, Failed) | (Confirmed(_), Confirmed(_)) => Relation::Agreement,
+        // These claims decide no payment.
+        _ if !matches!(claim, Final(..) | Failed | Confirmed(_)) => Relation::Agreement,
+        (_, Unavailable { has_answered: false, .. }) => Relation::Silence,
+        (_, Unavailable { .. }) | (Confirmed(_), Deferred(_) | Accepted | Unfinalized(_)) => {
+            Relation::Lag
         }
         // A node may never have received a failed transaction.
-        (Report::Failed, Report::Failed | Report::Unknown(_)) => false,
-        (claim, _) => matches!(claim, Report::Final(..) | Report::Failed),
+        (_, Inconclusive(_)) | (Failed, Unknown(_)) => Relation::MissingData,
+        _ => Relation::Contradiction,
+    }
+}
+
+fn format_claim(claim: &Report) -> &'static str {
+    match claim {
+        Report::Failed => "failed",
+        Report::Confirmed(_) => "mined",
+        _ => "final",
     }
 }
 
@@ -135,12 +168,9 @@ impl<C: Transport> Tracker<'_, C> {
                 _ = &mut pollers => unreachable!("a poller never returns"),
             };
             on_report(&report);
-            if !matches!(report, Report::Unavailable { has_answered: false, .. }) {
-                contact_time = Instant::now();
-            }
+            let has_answered = !matches!(report, Report::Unavailable { has_answered: false, .. });
             match &report {
                 Report::Accepted if self.level == WaitLevel::Accepted => return Ok(None),
-                Report::Confirmed(info) => return Ok(Some(info.clone())),
                 Report::Final(intent, info) if self.committee.is_some() => {
                     return self.interpret_final(*intent, info);
                 }
@@ -148,37 +178,52 @@ impl<C: Transport> Tracker<'_, C> {
             }
             let claim =
                 reports.iter().flatten().max_by_key(|it| rank_report(it)).expect("one is set");
-            let is_opposed = |other: &Option<Report>| {
-                other.as_ref().is_some_and(|it| is_contradiction(claim, it))
-            };
-            if let Some(index) = reports.iter().position(is_opposed) {
-                if agreement_time.elapsed() < MAX_STALENESS {
-                    continue;
+            let relations = reports.iter().map(|other| compare_reports(claim, other.as_ref()));
+            let (relation, index) = relations.zip(0..).max().expect("a pool has a node");
+            if has_answered && relation != Relation::Silence {
+                contact_time = Instant::now();
+            }
+            if relation < Relation::MissingData {
+                agreement_time = Instant::now();
+            }
+            let (url, status) = (self.pool.get_client(index).get_url(), format_claim(claim));
+            let text = match relation {
+                Relation::Agreement => {
+                    match self.decide_outcome(claim, unrefused_send_count.get() > 0) {
+                        Some(result) => return result,
+                        None => self.describe_progress(claim),
+                    }
                 }
-                let (url, claim) = (
-                    self.pool.get_client(index).get_url(),
-                    if matches!(claim, Report::Failed) { "failed" } else { "final" },
-                );
-                let reason = format!("the nodes disagree: one says `{claim}`, and {url} does not");
-                return Err(Failure::new(FailureKind::Undecided, reason));
-            }
-            agreement_time = Instant::now();
-            if reports.iter().all(Option::is_some)
-                && let Some(result) = self.decide_outcome(claim, unrefused_send_count.get() > 0)
-            {
-                return result;
-            }
-            if let Some(text) = self.describe_progress(claim).filter(|text| *text != progress) {
+                Relation::Lag | Relation::Silence => match &reports[index] {
+                    Some(Report::Unavailable { reason, .. }) => Some(format!(
+                        "One node says `{status}`. Without a proof, {url} must agree: {reason}."
+                    )),
+                    _ => self.describe_progress(claim),
+                },
+                _ if agreement_time.elapsed() < MAX_STALENESS => None,
+                Relation::MissingData => {
+                    let reason =
+                        format!("one node says `{status}`, and {url} lacks the data to agree");
+                    return Err(Failure::new(FailureKind::Unresolved, reason));
+                }
+                Relation::Contradiction => {
+                    let reason =
+                        format!("the nodes disagree: one says `{status}`, and {url} does not");
+                    return Err(Failure::new(FailureKind::Undecided, reason));
+                }
+            };
+            if let Some(text) = text.filter(|text| *text != progress) {
                 on_progress(&text);
                 progress = text;
             }
         }
     }
 
-    /// Returns the outcome if no node contradicts `claim`, or `None` if it can still change.
+    /// Returns the outcome if all nodes agree with `claim`, or `None` if it can still change.
     fn decide_outcome(&self, claim: &Report, may_be_stored: bool) -> Option<TrackingResult> {
         let (kind, reason) = match claim {
             Report::Final(intent, info) => return Some(self.interpret_final(*intent, info)),
+            Report::Confirmed(info) => return Some(Ok(Some(info.clone()))),
             Report::Failed => (FailureKind::Failed, "a conflicting transaction is final".into()),
             Report::Refused(error) if !may_be_stored => (FailureKind::Refused, error.to_string()),
             Report::Refused(error) if error.has_code(ErrorCode::InvalidTransaction) => (

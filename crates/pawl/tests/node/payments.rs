@@ -311,8 +311,11 @@ fn payment_succeeds_although_nodes_are_dead_silent_or_lose_it() {
             0 => Some(json!({ "result": { "transaction_hash": OWNER } })),
             _ => Some(forward()),
         });
-    let command =
-        format!("{} --rpc-url {closing_url},{losing_url} --json", format_send(&silent_url));
+    crate::withdrawals::write_committee(&fixture, &node);
+    let command = format!(
+        "{} --rpc-url {closing_url},{losing_url} --json --committee committee.json",
+        format_send(&silent_url)
+    );
     let result: Value = serde_json::from_str(&fixture.run_pawl(&command)).unwrap();
     assert_eq!(result["status"], "final");
     assert_eq!(count_payments(&fixture, &node), 1);
@@ -394,7 +397,7 @@ fn outcome_that_another_node_contradicts_is_undecided() {
         create_error_response(1013)
     });
     outputs.extend(run_concurrently(&fixture, &[add_honest_node(format_send(&refusing_url))]));
-    // If the proxy takes over 2 s, the honest node alone gives the true outcome.
+    // If the proxy takes over 2 s, the honest node alone can refuse the hash.
     for (output, true_code) in outputs.iter().zip([4, 0, 0, 0]) {
         let log = String::from_utf8_lossy(&output.stderr);
         let is_undecided = output.status.code() == Some(1) && log.contains("the nodes disagree");
@@ -440,4 +443,76 @@ fn deferred_payment_with_an_explicit_nonce_does_not_block_a_lower_nonce() {
     wait_until("the deferral", || deferred_payment.read_log().contains("overloaded").then_some(()));
     // The timeout is below the retry delay, during which the lock must be free.
     fixture.run_pawl(&(format_send(&node.rpc_url) + " --nonce 0 --wait=accepted --timeout 9s"));
+}
+
+#[test]
+fn one_node_decides_nothing_while_another_is_silent_or_refuses() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_url = format!("http://{}", silent_listener.local_addr().unwrap());
+    let first_block = node.call_method("pawl_getBlock", &json!({ "block": 1 })).unwrap();
+    let start_lying_proxy = |status| {
+        let block_hash = &first_block["result"]["hash"];
+        let info = json!({ "transaction_hash": OWNER, "status": status, "block_hash": block_hash });
+        start_request_proxy(&node, move |method, forward| match method {
+            SEND | "pawl_getTransaction" => Some(json!({ "result": info })),
+            _ => Some(forward()),
+        })
+    };
+    let unfunded =
+        format_send(&start_lying_proxy("mined")).replace("--amount 1", "--amount 1000000000000000");
+    let commands = [
+        format!("{},{silent_url} --nonce 0", format_send(&start_lying_proxy("final"))),
+        format!("wallet track {OWNER} --rpc-url {},{silent_url}", start_lying_proxy("failed")),
+        format!("{unfunded},{} --nonce 0 --wait=mined", node.rpc_url),
+    ];
+    for output in run_concurrently(&fixture, &commands.map(|it| (it + " --timeout 8s", "home"))) {
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+    }
+    assert_eq!(count_payments(&fixture, &node), 0);
+}
+
+#[test]
+fn mined_payment_needs_two_pivot_blocks_in_one_answer() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    // As a balancer before two nodes: the tip height jumps, and the payment stays in the newest block.
+    let tip =
+        node.call_method("pawl_getBlock", &json!({ "block": "latest" })).unwrap()["result"].take();
+    let status_count = AtomicUsize::new(0);
+    let url = start_request_proxy(&node, move |method, forward| match method {
+        "pawl_getTransaction" => Some(
+            json!({ "result": { "transaction_hash": OWNER, "status": "mined", "block_hash": tip["hash"] } }),
+        ),
+        "pawl_getDag" => Some(json!({ "result": { "blocks": [tip], "refused_forks": [] } })),
+        "pawl_getStatus" => {
+            let mut response = forward();
+            let is_behind = status_count.fetch_add(1, Ordering::Relaxed) < 4;
+            response["result"]["tip_height"] = if is_behind { json!(0) } else { json!(1000) };
+            Some(response)
+        }
+        _ => Some(forward()),
+    });
+    fixture.expect_failure(&(format_send(&url) + " --wait=mined --timeout 5s"), "timed out");
+}
+
+#[test]
+fn pruning_node_that_is_not_current_contradicts_nobody() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let stale_url = start_request_proxy(&node, |method, forward| match method {
+        SEND => create_error_response(1001),
+        "pawl_getTransaction" => create_error_response(1007),
+        _ => Some(forward()),
+    });
+    let command = format_send(&node.rpc_url) + " --nonce 0 --idempotency-key a";
+    let hash = fixture.run_pawl(&command);
+    let command = format!("{command} --rpc-url {stale_url}");
+    fixture.expect_failure(&format!("{command} --timeout 10s"), "the wait has timed out");
+    crate::withdrawals::write_committee(&fixture, &node);
+    assert_eq!(fixture.run_pawl(&format!("{command} --committee committee.json")), hash);
 }

@@ -56,13 +56,15 @@ enum Trust {
     HonestNodes,
     /// Without it. One node is honest and available, and the others can lie.
     OneAvailableNode,
+    /// Without it. One node is honest and can fail in any way, and the others can lie.
+    OneHonestNode,
 }
 
 impl Trust {
     fn list_conditions(self, node_index: usize) -> &'static [Condition] {
         use Condition::*;
         match (self, node_index) {
-            (Self::HonestNodes, _) => {
+            (Self::HonestNodes, _) | (Self::OneHonestNode, 0) => {
                 &[Healthy, Lagging, Lagging, Unreachable, Hung, Syncing, Overloaded, Pruned]
             }
             (Self::OneAvailableNode, 0) => &[Healthy, Overloaded],
@@ -94,7 +96,7 @@ async fn run_command(
     let mut transports =
         Vec::from_iter((0..3).map(|index| ModelTransport::new(network, index, key)));
     transports.shuffle(&mut network.borrow_mut().rng);
-    if trust != Trust::OneAvailableNode {
+    if matches!(trust, Trust::Committee | Trust::HonestNodes) {
         transports.truncate(network.borrow_mut().rng.random_range(1..=3));
     }
     let committee = (trust == Trust::Committee).then(|| network.borrow_mut().select_committee());
@@ -195,7 +197,9 @@ async fn run_seed(seed: u64, trust: Trust) -> Vec<Option<Outcome>> {
         } else if withdrawals.iter().all(is_finished) {
             return withdrawals.iter().map(|it| it.outcome).collect();
         } else {
-            let other = if trust == Trust::Committee { Condition::Lying } else { Condition::Hung };
+            // Without a proof, a command needs the answers of all listed nodes.
+            let other =
+                if trust == Trust::Committee { Condition::Lying } else { Condition::Healthy };
             network.borrow_mut().conditions = [Condition::Healthy, other, other];
         }
         if rng.random_bool(0.2) {
@@ -256,4 +260,9 @@ fn outcomes_are_true_beside_honest_nodes_that_fail() {
 #[test]
 fn outcomes_are_true_beside_one_honest_and_available_node() {
     check_seeds(Trust::OneAvailableNode, 100);
+}
+
+#[test]
+fn outcomes_are_true_beside_one_honest_node_that_fails() {
+    check_seeds(Trust::OneHonestNode, 100);
 }
