@@ -1,6 +1,6 @@
 /** Rule F18: verifies any set of objects against one trusted record. */
 import type { Hex } from "./codec.js";
-import { Committee, verifyParentLink } from "./committee.js";
+import { checkRecordExpiry, Committee, verifyParentLink } from "./committee.js";
 import { verifyDraw } from "./draw.js";
 import { assertEqual, assertValid, ConflictError } from "./errors.js";
 import {
@@ -87,17 +87,6 @@ export interface AuditResult {
   checkpoints: Checkpoint[];
 }
 
-/** Rule F21. A record of version 1 has no time, and does not expire. */
-function checkExpiry({ term, time_ms, parameters }: CommitteeRecord, trustedAt: Date): void {
-  const ageMs = BigInt(trustedAt.getTime()) - time_ms;
-  if (time_ms === 0n || !parameters) return;
-  assertValid(
-    ageMs <= parameters.stake.trusting_period_ms,
-    `the record of term ${term} has expired: it is ${ageMs} ms old, and trusting_period_ms is ${parameters.stake.trusting_period_ms}. ` +
-      "Use a recent record, or state the time at which the files were saved (--trusted-at)",
-  );
-}
-
 /**
  * Throws an `InvalidError` unless every one of `objects`, in any order, follows from `trustedRecord`.
  * It also throws one if the result relies on signatures, and the record had expired at `trustedAt`.
@@ -107,7 +96,7 @@ export function auditObjects(
   objects: AuditObject[],
   trustedAt = new Date(),
 ): AuditResult {
-  const trusted = new Committee(trustedRecord);
+  const trusted = new Committee(trustedRecord, null);
   const certificates: Certificate[] = [];
   const records = new Map<Hex, CommitteeRecord>();
   const headers = new Map<Hex, Header | RawHeader>();
@@ -151,6 +140,6 @@ export function auditObjects(
     assertValid(drawnCommittees.length > 0, `no trusted record has the stake_table_hash ${hash}`);
     for (const { record } of drawnCommittees) verifyDraw(record, object.table);
   }
-  if (checkpoints.length > 0) checkExpiry(trustedRecord, trustedAt);
+  if (checkpoints.length > 0) checkRecordExpiry(trustedRecord, trustedAt);
   return { committees, checkpoints };
 }

@@ -61,6 +61,17 @@ function verifyRecord({ version, members, seat_holders, cohort_size, parameters 
   });
 }
 
+/** Rule F21. A record of version 1 has no time, and does not expire. */
+export function checkRecordExpiry({ term, time_ms, parameters }: CommitteeRecord, trustedAt: Date): void {
+  const ageMs = BigInt(trustedAt.getTime()) - time_ms;
+  if (time_ms === 0n || !parameters) return;
+  assertValid(
+    ageMs <= parameters.stake.trusting_period_ms,
+    `the record of term ${term} has expired: it is ${ageMs} ms old, and trusting_period_ms is ${parameters.stake.trusting_period_ms}. ` +
+      "Use a recent record, or state the time at which the files were saved (--trusted-at)",
+  );
+}
+
 /** A well-formed committee record. Every `verify` method throws an `InvalidError` if its input is invalid. */
 export class Committee {
   readonly hash: Hex;
@@ -69,8 +80,14 @@ export class Committee {
   /** Decompression and the subgroup check dominate verification, so each key is decoded once. */
   readonly #decodedKeys = new Map<Hex, typeof G1.Point.BASE>();
 
-  /** Throws an `InvalidError` unless `record` is well-formed. */
-  constructor(readonly record: CommitteeRecord) {
+  /**
+   * Throws an `InvalidError` unless `record` is well-formed. A signature is invalid if the record had expired at
+   * `trustedAt`, by default the time of each call. With null, the caller applies rule F21 itself.
+   */
+  constructor(
+    readonly record: CommitteeRecord,
+    readonly trustedAt?: Date | null,
+  ) {
     verifyRecord(record);
     this.hash = hashRecord(record);
     this.seatCount = record.seat_holders.length;
@@ -139,6 +156,7 @@ export class Committee {
     } catch (error) {
       throw new InvalidError(`${name}: the signature does not verify: ${getMessage(error)}`);
     }
+    if (this.trustedAt !== null) checkRecordExpiry(this.record, this.trustedAt ?? new Date());
   }
 
   /** Rules F11, F20 and V9. The deposit is of this term, or `proof` has `handoffs`, `history` or `recovery` for it. */
@@ -168,7 +186,8 @@ export class Committee {
       const root = foldPath(leaf, height, this.record.accumulator_size, accumulator_path);
       assertEqual(`the root of checkpoint ${height} and its accumulator_path`, root, this.record.accumulator_root);
     }
-    new Committee(committee).verifyCertificate(proven);
+    // The ancestry authenticates the checkpoint, whatever the age of its signers.
+    new Committee(committee, null).verifyCertificate(proven);
   }
 
   /** Rule V9: the checkpoint of `proof` is in the history that this chain continues. */
@@ -195,7 +214,7 @@ export class Committee {
 
   /** Rule F12. Returns the next term's committee, given this term's last certificate and the next record. */
   verifyHandoff(certificate: Certificate, record: CommitteeRecord): Committee {
-    const successor = new Committee(record);
+    const successor = new Committee(record, this.trustedAt);
     assertEqual("the height of the handoff certificate", certificate.checkpoint.height, this.record.last_height);
     assertEqual("the next record's hash", successor.hash, certificate.checkpoint.next_committee_hash);
     assertEqual("the next record's chain_id", record.chain_id, this.record.chain_id);

@@ -27,7 +27,7 @@ export interface Position {
 
 /** Throws an `InvalidError` unless the certificates conflict and are valid under the included record. */
 export function verifyEvidence({ own, other, committee: record }: ConflictEvidence): ConflictClaim {
-  const committee = new Committee(record);
+  const committee = new Committee(record, null);
   const [ownHeight, { height, parent_hash }] = [own.checkpoint.height, other.checkpoint];
   assertValid(
     height === ownHeight

@@ -189,7 +189,7 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
     for (const entry of page.checkpoints) {
       if (committee.hash !== cursor.committee_hash) {
         assertValid(page.committee !== null, `the page lacks the committee record for height ${cursor.next_height}`);
-        const offered = new Committee(page.committee);
+        const offered = new Committee(page.committee, null);
         const { committee_hash } =
           isBeforeAnchor && cursor.parent_hash === null ? entry.certificate.checkpoint : cursor;
         assertEqual("the hash of the offered record", offered.hash, committee_hash);

@@ -66,7 +66,7 @@ export class TrustPolicy {
     const normalizedHash = pinnedHash === undefined ? null : hash.decode(pinnedHash, "pinnedHash");
     const applyPin = (position: Cursor): Cursor =>
       getPinHash(position) === normalizedHash ? { ...position, time_ms: BigInt(Date.now()) } : position;
-    this.trusted = new Committee(trustedRecord);
+    this.trusted = new Committee(trustedRecord, null);
     const recordPosition = applyPin(createCursor(this.trusted));
     const stored = cursor === undefined ? null : applyPin(parseCursor(cursor));
     const isResumed = stored?.chain_id === trustedRecord.chain_id;

@@ -230,3 +230,22 @@ test("no node can understate the delay of a version 1 chain", async (context) =>
   assert.deepEqual(heights, [1, 2]);
   assert.ok(error instanceof ConfirmationDelayError);
 });
+
+test("a committee refuses the signatures of an expired record, unless it was trusted earlier", (context) => {
+  const [record, certificate] = [upgradedChain.getRecord(2), upgradedChain.certificates[5]];
+  assert.ok(certificate);
+  const committee = new Committee(record);
+  assert.throws(() => {
+    committee.verifyCertificate(certificate);
+  }, /term 2 has expired/);
+  assert.throws(() => committee.verifyHandoff(certificate, upgradedChain.getRecord(3)), /term 2 has expired/);
+  new Committee(record, new Date(oldTerm.timeMs + DAY_MS)).verifyHandoff(certificate, upgradedChain.getRecord(3));
+
+  const [recent, recentCertificate] = [new Committee(upgradedChain.getRecord(3)), upgradedChain.certificates[6]];
+  assert.ok(recentCertificate);
+  recent.verifyCertificate(recentCertificate);
+  context.mock.timers.enable({ apis: ["Date"], now: Date.now() + 8 * DAY_MS });
+  assert.throws(() => {
+    recent.verifyCertificate(recentCertificate);
+  }, /term 3 has expired/);
+});

@@ -53,7 +53,7 @@ test("a missing file or argument is unreadable, and an error names the field", (
 });
 
 test("the library verifies a proof from JSON.parse, and refuses a number that JSON.parse rounded", () => {
-  const committee = new Committee(parseRecord(readVector("committees/term-0.json")));
+  const committee = new Committee(parseRecord(readVector("committees/term-0.json")), new Date(VECTOR_TIME));
   const proof = DepositProof.decode(JSON.parse(readVector("valid/proof.json")), "proof");
   committee.verifyDepositProof(proof);
   proof.receipt.amount++;
@@ -75,7 +75,7 @@ test("verifyDepositProof gives the expected result for each proof with handoffs,
     expected,
   } of vectors) {
     const verifyProof = () => {
-      new Committee(parseRecord(readVector(committee))).verifyDepositProof(
+      new Committee(parseRecord(readVector(committee)), new Date(VECTOR_TIME)).verifyDepositProof(
         DepositProof.decode(JSON.parse(readVector(file)), name),
       );
     };
