@@ -23,3 +23,13 @@ Two attempts were undone, because an independent tester (a model) showed that th
 |---|---|
 | Refuse a row with a second address in a field beyond its columns. | A valid row with unnamed columns has the same form. |
 | Refuse an address at the end of a word of a value or comment. | It matched URLs, labels and non-ASCII notes. With 100,000 values of 111 characters, a start took 20 s instead of 0.5 s. |
+
+## The ambiguous forms are errors again (K5)
+
+The warning and the check against the last version left a silent loss whenever the service had not seen the file between two writes. A bad file no longer stops crediting, so an ambiguous row now costs an alert, where the two attempts above cost a halt.
+
+`check_joined_row` refuses another address that directly follows text, or lies beyond the last column at a position where an appended row could put it. The row's own address is exempt, and so is one after `#`, `/`, `:` or `=`, which covers the links that broke the second attempt. Only suffixes with an address's length and first characters are parsed.
+
+`address_in_a_comment_or_another_column_is_skipped` lost its five ambiguous lists, and `row_that_was_appended_without_a_line_break_is_an_error_in_a_new_file` has them for every type of address.
+
+**K5 stays open** for a line that ends in white space, a marker or an empty column, or that lacks its last columns, and for a hexadecimal address without `0x`. The file then equals, byte for byte, a valid list with a second address in a comment or a named column, such as one for refunds. Only refusing every such list would close it.

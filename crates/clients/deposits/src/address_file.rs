@@ -129,7 +129,7 @@ fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Re
     let last_row = base.and_then(|it| it.last_row);
     let mut layout = if last_row.is_some() { last_row } else { Layout::detect(bytes)? };
     let first_layout = layout.unwrap_or_default();
-    let addresses = layout.as_mut().map(|it| it.read_addresses(bytes)).transpose()?;
+    let addresses = layout.as_mut().map(|it| it.read_addresses(bytes, role)).transpose()?;
     let mut addresses = addresses.unwrap_or_default();
     first_layout.check_appended_text(bytes, base.map_or(0, |it| it.length), &addresses)?;
     ensure!(

@@ -11,6 +11,7 @@ use crate::{
     Operator, Role, TransferKey,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     registry::load_entries,
+    spreadsheet::resembles_address,
     state::count_checkpoints,
     store::{CHUNK_ROW_COUNT, parse_key},
 };
@@ -50,11 +51,16 @@ pub fn parse_transfer_key(text: &str) -> Result<TransferKey> {
 /// Reads a key from each line of the file at `path`, except empty ones and a header with the columns' names.
 pub fn read_transfer_keys(path: &Path) -> Result<Vec<TransferKey>> {
     let mut keys = Vec::new();
-    for (line_number, line) in (1..).zip(open_text_file(path)?.lines()) {
-        let line = line?;
-        let text = line.trim_start_matches('\u{feff}').trim();
-        if !text.is_empty() && (line_number > 1 || !text.contains("transaction_hash")) {
-            keys.push(parse_transfer_key(text).with_context(|| format!("line {line_number}"))?);
+    let mut line_number = 0;
+    for line in open_text_file(path)?.lines() {
+        for text in line?.split('\r').map(|it| it.trim_start_matches('\u{feff}').trim()) {
+            line_number += 1;
+            let is_header = line_number == 1
+                && text.contains("transaction_hash")
+                && !resembles_address(text.as_bytes());
+            if !text.is_empty() && !is_header {
+                keys.push(parse_transfer_key(text).with_context(|| format!("line {line_number}"))?);
+            }
         }
     }
     Ok(keys)

@@ -15,6 +15,7 @@
 
 mod address_file;
 mod address_filter;
+mod ambiguous_rows;
 mod backfill;
 mod block_range;
 mod comparison;
@@ -83,7 +84,9 @@ pub use registry::Role;
 pub use scan::Credit;
 pub use secrets::{ApiTokens, WebhookKeys};
 pub use service::{RescanRequest, ServiceConfig, run_service};
-pub use spreadsheet::{ListedAddress, parse_address, read_address_list, read_balance_list};
+pub use spreadsheet::{
+    ListedAddress, parse_address, read_address_list, read_balance_list, read_role_list,
+};
 pub use statement::{Category, Cause, Discrepancy, Statement, Total};
 pub use stock_node::{StockNode, StockNodeCall};
 pub use store::TransferRow;

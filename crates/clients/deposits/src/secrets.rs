@@ -8,20 +8,21 @@ use hmac::{Hmac, KeyInit, Mac};
 use pawl_text_file::open_text_file;
 use sha2::{Digest, Sha256};
 
+use crate::spreadsheet::iter_content_lines;
+
 const MAX_FILE_BYTES: u64 = 4096;
 const MIN_TOKEN_LENGTH: usize = 32;
 /// The least that Standard Webhooks allows.
 const MIN_KEY_BYTES: usize = 24;
 const CREATION_ADVICE: &str = "`openssl rand -base64 32` creates one";
 
-/// Returns the lines of the file at `path` that are not empty. No error names `path`, which may be a secret.
+/// Returns the lines of the file at `path` that are neither empty nor comments. No error names `path`, which may be a secret.
 fn read_lines(path: &Path) -> Result<Vec<String>> {
     let mut text = String::new();
     open_text_file(path)?.take(MAX_FILE_BYTES + 1).read_to_string(&mut text)?;
     ensure!(text.len() as u64 <= MAX_FILE_BYTES, "it has more than {MAX_FILE_BYTES} bytes");
-    let lines = text.split(['\r', '\n']).map(str::trim).filter(|it| !it.is_empty());
-    let lines = Vec::from_iter(lines.map(String::from));
-    ensure!(!lines.is_empty(), "it is empty; {CREATION_ADVICE}");
+    let lines = Vec::from_iter(iter_content_lines(&text).map(String::from));
+    ensure!(!lines.is_empty(), "it is empty or has only comments; {CREATION_ADVICE}");
     Ok(lines)
 }
 

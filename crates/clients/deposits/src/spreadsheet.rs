@@ -10,13 +10,17 @@ use pawl_certificate::{Address, Amount};
 use pawl_text_file::open_text_file;
 use serde::{Deserialize, Serialize};
 
-use crate::first_column::{FirstColumn, create_ambiguity_error};
+use crate::{
+    Role,
+    ambiguous_rows::{check_joined_row, check_output_columns},
+    first_column::{FirstColumn, create_ambiguity_error},
+};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// A Base58 address has at least 26 characters, and a truncated one must not pass for a title.
 const MIN_ADDRESS_LENGTH: usize = 20;
 /// The first characters of Base58 addresses.
-const BASE58_INITIALS: &[u8] = b"123LMQmn";
+pub(crate) const BASE58_INITIALS: &[u8] = b"123LMQmn";
 /// The total length of the two words into which a wrong character splits an address.
 const MIN_SPLIT_ADDRESS_LENGTH: usize = 32;
 /// A longer header or first row is not examined.
@@ -34,19 +38,25 @@ fn is_line_break(byte: &u8) -> bool {
     b"\r\n".contains(byte)
 }
 
-fn is_padding(character: char) -> bool {
+pub(crate) fn is_padding(character: char) -> bool {
     character.is_whitespace() || "\"'\u{feff}\u{200b}".contains(character)
 }
 
 /// Returns the text of `field` without surrounding white space, quotes and invisible characters.
-fn trim_field(field: &[u8]) -> &str {
+pub(crate) fn trim_field(field: &[u8]) -> &str {
     // Only other columns, such as names, have text in a legacy encoding.
     str::from_utf8(field).map_or("?", |text| text.trim_matches(is_padding))
 }
 
+/// Yields the trimmed lines of a file with one value per line, except empty ones and `#` comments.
+pub(crate) fn iter_content_lines(text: &str) -> impl Iterator<Item = &str> {
+    let lines = text.split(['\r', '\n']).map(|it| it.trim_matches(is_padding));
+    lines.filter(|it| !it.is_empty() && !it.starts_with('#'))
+}
+
 /// Returns whether `text` may hold a mistyped address, so that skipping it is an error.
 /// Only [`parse_address`] decides what is read.
-fn resembles_address(text: &[u8]) -> bool {
+pub(crate) fn resembles_address(text: &[u8]) -> bool {
     text.split(|byte| DELIMITERS.contains(byte)).any(|field| {
         let words = field.split(|byte| !byte.is_ascii_alphanumeric());
         let mut previous_word: &[u8] = &[];
@@ -297,7 +307,7 @@ impl Layout {
     ) -> Result<()> {
         let (start, mut record) = (*self, ByteRecord::new());
         let mut reader = create_reader(&bytes[start.offset..], start.delimiter);
-        let (mut line_number, mut has_warned) = (start.line_number, false);
+        let mut line_number = start.line_number;
         while reader.read_byte_record(&mut record)? {
             let offset =
                 start.offset + record.position().expect("the reader sets it").byte() as usize;
@@ -316,13 +326,6 @@ impl Layout {
                 !record.iter().any(hides_rows),
                 "line {line_number}: a quote is not closed before the next address"
             );
-            if !has_warned && self.may_have_joined_row(&record) {
-                has_warned = true;
-                tracing::warn!(
-                    line_number,
-                    "the fields beyond the last column are skipped; if they are a second row, insert a line break"
-                );
-            }
             ensure!(
                 !record.iter().any(has_misdecoded_address),
                 "line {line_number}: UTF-8 text was appended to a UTF-16 file"
@@ -330,6 +333,8 @@ impl Layout {
             if self.is_data_row(&record, bytes[offset..].starts_with(b"\""))? {
                 visit_row(&record).map_err(|error| anyhow!("line {line_number}{error:#}"))?;
             }
+            check_joined_row(&record, self.column_count, self.address_index)
+                .with_context(|| format!("line {line_number}"))?;
         }
         self.first_column.require_no_ambiguity()
     }
@@ -337,15 +342,6 @@ impl Layout {
     /// Returns whether `record` has an address that a leading `#` does not comment out.
     fn has_address_in_later_column(&self, record: &ByteRecord) -> bool {
         self.address_index > 0 && has_valid_address(record)
-    }
-
-    /// Returns whether `record` has the fields of two rows, the second with an address. A valid row with
-    /// unnamed columns can have them too.
-    fn may_have_joined_row(&self, record: &ByteRecord) -> bool {
-        self.column_count > 1
-            && record.len() >= 2 * self.column_count - 1
-            && resembles_address(&record[self.column_count - 1 + self.address_index])
-            && parse_address(trim_field(&record[self.address_index])).is_ok()
     }
 
     /// Returns false for a comment, and fails if `record` may be a comment or data. `is_quoted` refers to
@@ -389,10 +385,27 @@ impl Layout {
         result.map(Some).map_err(|error| anyhow!(": {error:#}"))
     }
 
-    /// Returns the addresses from `offset`.
-    pub fn read_addresses(&mut self, bytes: &[u8]) -> Result<Vec<ListedAddress>> {
+    /// Returns whether the row at `offset` is a header.
+    fn starts_with_header(&self, bytes: &[u8]) -> bool {
+        let record = create_reader(&bytes[self.offset..], self.delimiter).byte_records().next();
+        record.is_some_and(|it| it.is_ok_and(|it| !has_valid_address(&it)))
+    }
+
+    /// Returns the addresses from `offset`, which are to get `role`.
+    pub fn read_addresses(&mut self, bytes: &[u8], role: Role) -> Result<Vec<ListedAddress>> {
         let (layout, mut addresses) = (*self, Vec::new());
-        self.read_rows(bytes, |record| layout.read_address(record).map(|it| addresses.extend(it)))?;
+        let may_have_outputs = role == Role::Own && self.delimiter.is_some();
+        let has_header =
+            may_have_outputs && Self::detect(bytes)?.is_some_and(|it| it.starts_with_header(bytes));
+        self.read_rows(bytes, |record| {
+            let listed = layout.read_address(record)?;
+            if may_have_outputs && matches!(listed, Some((_, None))) {
+                check_output_columns(record, layout.address_index, has_header)
+                    .map_err(|error| anyhow!(": {error}"))?;
+            }
+            addresses.extend(listed);
+            Ok(())
+        })?;
         Ok(addresses)
     }
 
@@ -430,7 +443,7 @@ impl Layout {
     }
 }
 
-fn remove_comment(text: &[u8]) -> &[u8] {
+pub(crate) fn remove_comment(text: &[u8]) -> &[u8] {
     text.split(|byte| *byte == b'#').next().unwrap_or_default()
 }
 
@@ -442,8 +455,13 @@ pub(crate) fn is_blank_list(bytes: &[u8]) -> bool {
 
 /// Returns the addresses of the file at `path`, in its order.
 pub fn read_address_list(path: &Path) -> Result<Vec<ListedAddress>> {
+    read_role_list(path, Role::Deposit)
+}
+
+/// As [`read_address_list`], for addresses that are to get `role`.
+pub fn read_role_list(path: &Path, role: Role) -> Result<Vec<ListedAddress>> {
     let bytes = read_file(path)?;
-    Layout::detect(&bytes)?.context("it holds no address")?.read_addresses(&bytes)
+    Layout::detect(&bytes)?.context("it holds no address")?.read_addresses(&bytes, role)
 }
 
 /// Accepts the number formats of spreadsheets that have one reading. `delimiter` is that of the file.

@@ -11,6 +11,7 @@ use crate::{
     Role,
     descriptor::{INDEX_COUNT, RangedDescriptor, is_extended_key, refuse_private_keys},
     registry::check_label,
+    spreadsheet::iter_content_lines,
 };
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -61,35 +62,76 @@ fn parse_index(value: &Value) -> Result<Option<u32>> {
     Ok(index.map(|it| it as u32))
 }
 
+/// Returns whether `value` has a descriptor, an extended key or an address at any depth.
+fn has_wallet_data(value: &Value) -> bool {
+    match value {
+        Value::String(text) => {
+            resembles_descriptor(text) || pawl_bitcoin_types::parse_recipient(text).is_ok()
+        }
+        Value::Array(elements) => elements.iter().any(has_wallet_data),
+        Value::Object(members) => members.values().any(has_wallet_data),
+        _ => false,
+    }
+}
+
 /// Accepts the results of `listdescriptors` and of HWI's `getdescriptors`, the requests of
-/// `importdescriptors` and `importmulti`, and an object with the member `descriptor`.
+/// `importdescriptors` and `importmulti`, and an object with the member `descriptor`. Fails for an element
+/// or a member that may have further addresses.
 fn collect_entries<'a>(
     value: &'a Value,
     is_change: Option<bool>,
     entries: &mut Vec<ExportEntry<'a>>,
 ) -> Result<()> {
-    if let Some(text) = value.as_str().or(value["desc"].as_str()).or(value["descriptor"].as_str()) {
+    let mut add_entry = |text: &'a str, is_change| {
         let next_index = value.get("next_index").unwrap_or(&value["next"]);
         let last_index = value["range"].get(1).unwrap_or(&value["range"]);
         entries.push(ExportEntry {
             text: text.trim(),
-            is_change: value["internal"].as_bool().or(is_change),
+            is_change,
             used_count: parse_index(next_index).context("next_index")?.unwrap_or(0),
             min_count: parse_index(last_index).context("range")?.map_or(0, |it| it + 1),
         });
-    } else if let Some(elements) = value.as_array() {
-        elements.iter().try_for_each(|it| collect_entries(it, is_change, entries))?;
-    } else {
-        for (name, is_change) in [
-            ("result", None),
-            ("descriptors", None),
-            ("receive", Some(false)),
-            ("internal", Some(true)),
-        ] {
-            value.get(name).map_or(Ok(()), |it| collect_entries(it, is_change, entries))?;
+        anyhow::Ok(())
+    };
+    let members = match value {
+        Value::String(text) => return add_entry(text, is_change),
+        Value::Array(elements) => {
+            return (1..).zip(elements).try_for_each(|(number, element)| {
+                let entry_count = entries.len();
+                collect_entries(element, is_change, entries)
+                    .with_context(|| format!("element {number}"))?;
+                ensure!(entries.len() > entry_count, "element {number} holds no descriptor");
+                Ok(())
+            });
+        }
+        Value::Object(members) => members,
+        _ => return Ok(()),
+    };
+    let mut nested_values = Vec::new();
+    for (name, member) in members {
+        match (name.as_str(), member) {
+            ("desc" | "descriptor", Value::String(text)) => {
+                add_entry(text, value["internal"].as_bool().or(is_change))?
+            }
+            ("change_descriptor", Value::String(text)) => add_entry(text, Some(true))?,
+            ("result" | "descriptors", _) => nested_values.push((None, member)),
+            ("receive", _) => nested_values.push((Some(false), member)),
+            ("internal", _) => nested_values.push((Some(true), member)),
+            ("label" | "wallet_name", _) => {}
+            ("scriptPubKey", _) => bail!(
+                "`scriptPubKey` is no ranged descriptor; remove the element, and put its address in a list"
+            ),
+            // The error does not quote `name`, which may be a secret.
+            _ => ensure!(
+                !has_wallet_data(member),
+                "an unknown member has a descriptor, a key or an address; remove it, or give it separately"
+            ),
         }
     }
-    Ok(())
+    nested_values.sort_by_key(|(is_change, _)| *is_change);
+    nested_values
+        .into_iter()
+        .try_for_each(|(is_change, it)| collect_entries(it, is_change, entries))
 }
 
 fn read_export(path: &str) -> Result<String> {
@@ -146,11 +188,11 @@ pub fn read_descriptors(argument: &str, role: Role) -> Result<Vec<WalletDescript
     if json.is_null() {
         let start = text.trim_start_matches(|it: char| it == '[' || it.is_whitespace());
         ensure!(!start.starts_with('{'), "the file is no valid JSON");
-        let lines = text.split(['\r', '\n']).map(|it| it.trim().trim_matches('"'));
-        let lines = lines.filter(|it| !it.is_empty() && !it.starts_with('#'));
+        let lines = iter_content_lines(&text);
         entries.extend(lines.map(|text| ExportEntry { text, ..Default::default() }));
+    } else {
+        collect_entries(&json, None, &mut entries)?;
     }
-    collect_entries(&json, None, &mut entries)?;
     ensure!(!entries.is_empty(), "it holds no descriptor");
     let mut paths = Vec::new();
     for (number, entry) in (1..).zip(&entries) {

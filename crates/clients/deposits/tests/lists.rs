@@ -2,7 +2,7 @@
 
 use pawl_bitcoin_types::Network;
 use pawl_certificate::{Address, Amount, hash_value};
-use pawl_deposits::{read_address_list, read_balance_list};
+use pawl_deposits::{Role, read_address_list, read_balance_list, read_role_list};
 use tempfile::NamedTempFile;
 
 const SEED: u64 = 1;
@@ -302,18 +302,71 @@ fn row_that_is_appended_in_another_encoding_is_an_error() {
 fn address_in_a_comment_or_another_column_is_skipped() {
     let [first, second, other] = [1, 2, 3].map(|byte| Address([byte; 32]));
     for list in [
-        format!("{first} # replaces\u{a0}{other}\n{second}\n"),
-        format!("address,note\n{first},\u{5730}\u{5740}{other}\n{second},x\n"),
+        format!("{first} # replaces\u{a0}{other}\n{second}\n#{other}\n"),
+        format!("address,note\n{first},\u{5730}\u{5740} {other}\n{second},pay:{other}\n"),
         format!("address,link\n{first},?q=address%3A{first}\n{second},user{second}\n"),
         format!("address,refund\n{first},{other},\n{second},\n"),
         format!("id,address\n1,{first},{other}\n2,{second}\n"),
-        format!("id,address,name\n1,{first},Alice,{other}\n2,{second},Bert\n"),
-        format!("id,address,name\n1,{first},Alice,{other},refund\n2,{second},Bert\n"),
-        // These equal a list to which a row was appended without a line break.
-        format!("id,address,name\n1,{first},Alice2,{other},Bert\n3,{second},Carl\n"),
-        format!("{first} # Crypto Ltd.{other}\n{second}\n"),
+        format!("id,address,name,refund\n1,{first},Alice,{other}\n2,{second},Bert\n"),
     ] {
         let addresses = read_address_list(write_list(&list).path()).expect(&list);
         assert_eq!(addresses, [(first, None), (second, None)], "{list}");
     }
+}
+
+#[test]
+fn row_that_was_appended_without_a_line_break_is_an_error_in_a_new_file() {
+    let first = Address([1; 32]);
+    let texts = generate_addresses();
+    // The first two have no checksum and no prefix, so their start is unknown.
+    for (text, (previous, row)) in texts[2..].iter().flat_map(|text| {
+        [
+            ("id,address,name\n1,$,Alice", "2,$,Bert\n"),
+            ("id,address,name\n1,$,Alice", "2,$\n"),
+            ("address,name\n$,Alice", "$,Bert\n"),
+            ("address,name\n$,\u{674e}", "$\n"),
+            ("address,name\n$,Alice\n# note", "$,Bert\n"),
+            ("address\n$ # Crypto Ltd.", "$ # Bert\n"),
+            ("$\n# batch 2", "$\n"),
+        ]
+        .map(|it| (text, it))
+    }) {
+        let (previous, row) = (previous.replace('$', &first.to_string()), row.replace('$', text));
+        let error = read_addresses(&format!("{previous}{row}")).expect_err(&previous);
+        let expected = format!("line {}: an address", previous.lines().count());
+        assert!(error.starts_with(&expected), "{previous}{row}: {error}");
+        assert_eq!(read_addresses(&format!("{previous}\n{row}")).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn own_output_in_two_columns_is_an_error() {
+    let hash = "ab".repeat(32);
+    let read_list = |template: &str, role| {
+        let result = read_role_list(write_list(&template.replace('$', &hash)).path(), role);
+        result.map_err(|error| format!("{error:#}"))
+    };
+    for template in [
+        "$,1\n",
+        "txid,vout\n$,0\n",
+        "transaction_hash;output_index\n0x$;0\n",
+        "vout\ttxid\n3\t$\n",
+        "address,name\n0x$,a\n$,1\n",
+    ] {
+        assert!(read_list(template, Role::Own).unwrap_err().contains("TXID:INDEX"), "{template}");
+        assert!(read_list(template, Role::Deposit).is_ok(), "{template}");
+    }
+    for template in ["$:1,5\n", "$,cold\n", "id,address\n1,0x$\n", "$\n"] {
+        assert_eq!(read_list(template, Role::Own).unwrap().len(), 1, "{template}");
+    }
+}
+
+/// The result equals a valid list whose second address is in a named column.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the appended address is skipped")]
+fn open_defect_row_that_fills_the_empty_columns_of_the_last_line_is_not_skipped() {
+    let [first, second] = [1, 2].map(|byte| Address([byte; 32]));
+    let result = read_addresses(&format!("address,name\n{first},{second}\n"));
+    assert!(result != Ok(vec![first]), "the appended address is skipped");
 }

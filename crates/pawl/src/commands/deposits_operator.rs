@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use pawl_client::SecretUrl;
 use pawl_deposits::{
     CheckpointName, DatabaseConfig, Operator, RegistrationStart, Role, TransferKey, export_history,
-    parse_address, parse_transfer_key, read_address_list, read_descriptors, read_transfer_keys,
+    parse_address, parse_transfer_key, read_descriptors, read_role_list, read_transfer_keys,
     resembles_descriptor,
 };
 
@@ -188,7 +188,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             }
             let addresses = if addresses.is_empty() {
                 let path = file.unwrap_or("-".into());
-                read_address_list(&path)
+                read_role_list(&path, role)
                     .with_context(|| format!("cannot read addresses from {}", path.display()))?
             } else {
                 let parse_argument = |(number, text): (u32, &String)| {

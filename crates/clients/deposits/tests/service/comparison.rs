@@ -68,9 +68,11 @@ fn keys_are_read_as_database_clients_print_them() {
         "\u{feff}transaction_hash,output_index\r\n\"$\",\"1\"\r\n",
         " $ |   1\n",
         "$\t1\n",
+        "transaction_hash,output_index\r$,1\r",
     ] {
         assert_eq!(read_text(template).unwrap(), [(hash, 1)], "{template}");
     }
+    assert_error(read_text(r#"[{"transaction_hash":"$","output_index":1}]"#), "line 1: expected");
     for template in ["$:1\n$\n", "$:1\n$:1:2\n", "$:1\n0x12:1\n", "$:1\n$:-1\n"] {
         assert_error(read_text(template), "line 2: expected HASH:INDEX");
     }

@@ -352,6 +352,8 @@ fn pending_deposits_are_served_in_pages() {
 fn short_token_is_refused() {
     let file = NamedTempFile::new().unwrap();
     assert_error(ApiTokens::read_file(file.path()), "it is empty");
+    std::fs::write(&file, format!("{}\n #{}\n", "#".repeat(40), "a".repeat(40))).unwrap();
+    assert_error(ApiTokens::read_file(file.path()), "has only comments");
     fs::write(&file, format!("{TOKEN}\npassword\n")).unwrap();
     assert_error(ApiTokens::read_file(file.path()), "at least 32");
 }

@@ -295,10 +295,14 @@ fn row_that_is_appended_without_a_line_break_is_not_skipped() {
             setup.run_until(&database, 6)
         };
         run_with_text(previous).unwrap();
-        let expected = format!("line {}: an address was appended", previous.lines().count());
+        // A row with a quoted line break has the number of its first line.
+        let line_number = previous.replace("two\nlines", "").lines().count();
+        let expected = format!("line {line_number}: an address");
         assert_error(run_with_text(&format!("{previous}{row}")), &expected);
         assert_error(run_with_text(&format!("{previous}{row}\n")), &expected);
-        assert_eq!(run_with_text(&format!("\n{previous}{row}")).unwrap(), [], "{previous}");
+        // Only this one equals a list without an ambiguity, which a new version of the file may have.
+        let result = run_with_text(&format!("\n{previous}{row}"));
+        assert_eq!(result.ok(), previous.ends_with(',').then(Vec::new), "{previous}");
         let credits = run_with_text(&format!("{previous}\n{row}")).unwrap();
         assert_eq!(credits, [10, 30, 50].map(create_receipt), "{previous}");
     }

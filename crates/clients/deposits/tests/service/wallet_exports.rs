@@ -198,3 +198,26 @@ fn unusable_descriptor_is_refused_with_its_cause_and_without_its_key() {
         );
     }
 }
+
+#[test]
+fn export_is_read_whole_or_refused() {
+    let key = create_key(1);
+    let [receiving, change] = [0, 1].map(|branch| format!("wpkh({key}/{branch}/*)"));
+    let address = Network::Litecoin.format_address(&create_p2wpkh(key)).unwrap();
+    let export = json!({"descriptor": receiving, "change_descriptor": change, "label": address});
+    let mut scripts = read_scripts(&write_file(export.to_string()).1);
+    scripts.sort_by_key(|(role, _)| *role == Own);
+    assert_eq!(scripts, list_wallet_scripts(|branch| create_p2wpkh(derive_key(key, branch, 7))));
+    for (element, expected) in [
+        (json!({"scriptPubKey": {"address": address}}), "element 2: `scriptPubKey`"),
+        (json!({"scriptPubKey": "0014"}), "element 2: `scriptPubKey`"),
+        (json!({"desc": change, "addresses": [address]}), "element 2: an unknown member"),
+        (json!({"desc": receiving, "change": change}), "element 2: an unknown member"),
+        (json!({"pubkeys": ["02"]}), "element 2 holds no descriptor"),
+        (json!(7), "element 2 holds no descriptor"),
+    ] {
+        let (_file, path) = write_file(json!([{"desc": receiving}, element]).to_string());
+        let error = format!("{:#}", read_descriptors(&path, Deposit).unwrap_err());
+        assert!(error.contains(expected), "{element}: {error}");
+    }
+}
