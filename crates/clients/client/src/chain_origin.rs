@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use crate::{Client, anchor::fetch_from_any_node};
 
 /// The start of the preimage that is kept. It exceeds the fields that are read.
-const PREFIX_BYTES: usize = 256;
+const PREFIX_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChainOrigin {
@@ -21,24 +21,29 @@ pub struct ChainOrigin {
     pub version_1_delay: Option<Duration>,
 }
 
+/// Returns the first [`PREFIX_BYTES`] of the preimage of `chain_id`, once it has verified all of it.
+async fn download_prefix(client: &Client, chain_id: Hash) -> Result<Vec<u8>> {
+    let (mut hasher, mut prefix) = (Sha256::new(), Vec::new());
+    for page_index in 0..u32::MAX {
+        let query = GetChainIdPreimage { page_index: Some(page_index) };
+        let PreimagePage { data, page_count } = client.call(query).await?;
+        let bytes = const_hex::decode(data)?;
+        ensure!(!bytes.is_empty(), "page {page_index} of the chain id's preimage is empty");
+        hasher.update(&bytes);
+        prefix.extend(bytes.iter().take(PREFIX_BYTES - prefix.len()));
+        if page_index + 1 >= page_count {
+            break;
+        }
+    }
+    let actual = Hash(hasher.finalize().into());
+    ensure!(actual == chain_id, "its genesis hashes to chain {actual}, expected {chain_id}");
+    Ok(prefix)
+}
+
 impl ChainOrigin {
     /// Downloads the preimage of the trusted `chain_id` from one node, in constant memory, and verifies it.
     pub async fn fetch(client: &Client, chain_id: Hash) -> Result<Self> {
-        let (mut hasher, mut prefix) = (Sha256::new(), Vec::new());
-        for page_index in 0..u32::MAX {
-            let query = GetChainIdPreimage { page_index: Some(page_index) };
-            let PreimagePage { data, page_count } = client.call(query).await?;
-            let bytes = const_hex::decode(data)?;
-            ensure!(!bytes.is_empty(), "page {page_index} of the chain id's preimage is empty");
-            hasher.update(&bytes);
-            prefix.extend(bytes.iter().take(PREFIX_BYTES - prefix.len()));
-            if page_index + 1 >= page_count {
-                break;
-            }
-        }
-        let actual = Hash(hasher.finalize().into());
-        ensure!(actual == chain_id, "its genesis hashes to chain {actual}, expected {chain_id}");
-        Ok(Self::parse_prefix(&mut &prefix[..])?)
+        Ok(Self::parse_prefix(&mut &download_prefix(client, chain_id).await?[..])?)
     }
 
     fn parse_prefix(bytes: &mut &[u8]) -> std::io::Result<Self> {
@@ -60,4 +65,11 @@ impl ChainOrigin {
 pub async fn fetch_chain_origin(clients: &[Client], chain_id: Hash) -> ChainOrigin {
     let fetch_origin = |client| ChainOrigin::fetch(client, chain_id);
     fetch_from_any_node(clients, "the origin of the chain", fetch_origin).await
+}
+
+/// Returns up to 1,024 bytes of the start of the verified preimage of `chain_id`, which name the kind of chain
+/// and its network. Waits as [`fetch_chain_origin`] does.
+pub async fn fetch_preimage_prefix(clients: &[Client], chain_id: Hash) -> Vec<u8> {
+    let fetch_prefix = |client| download_prefix(client, chain_id);
+    fetch_from_any_node(clients, "the network of the chain", fetch_prefix).await
 }

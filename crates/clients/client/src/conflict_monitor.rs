@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pawl_api::{
     ConflictEvidence,
     limits::MAX_PAGE_SIZE,
@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     Client, ClientError, SecretUrl, StreamCursor, StreamError,
-    conflict_proof::{ConflictClaim, TrustedTerms},
+    conflict_proof::{ConflictClaim, EvidenceError, TrustedTerms},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,6 +32,42 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long it waits in total while the ancestors that decide a claim keep arriving.
 const MAX_INITIAL_WAIT: Duration = Duration::from_secs(30);
 
+/// A valid certificate that a node claims not to descend from its own, earlier one. Its peers have pruned those
+/// in between, and only a leaf of their accumulator has shown that.
+#[derive(Clone)]
+struct Dispute {
+    certificate: Certificate,
+    committee: CommitteeRecord,
+}
+
+impl Dispute {
+    /// Returns whether the committee of `cursor` has signed the certificate, for a height after `cursor`.
+    fn is_ahead_of(&self, cursor: &StreamCursor) -> bool {
+        let Checkpoint { height, committee_hash, .. } = self.certificate.checkpoint;
+        committee_hash == cursor.committee_hash && height > cursor.checkpoint_height
+    }
+
+    /// Returns whether the parent hashes that `client` supplies lead from the certificate to `cursor`.
+    async fn descends_from(&self, cursor: &StreamCursor, client: &Client) -> bool {
+        let mut oldest = self.certificate.checkpoint.clone();
+        while let count @ 1.. =
+            (oldest.height - cursor.checkpoint_height - 1).min(MAX_PAGE_SIZE as u64)
+        {
+            let height = oldest.height - count;
+            let request = GetCertificates { height, limit: Some(count as usize) };
+            for parent in client.call(request).await.unwrap_or_default().into_iter().rev() {
+                if oldest.height > height && oldest.verify_parent(&parent.checkpoint).is_ok() {
+                    oldest = parent.checkpoint;
+                }
+            }
+            if oldest.height == height + count {
+                return false;
+            }
+        }
+        cursor.checkpoint_hash.is_none_or(|hash| hash == oldest.parent_hash)
+    }
+}
+
 struct MonitorState {
     cursor: StreamCursor,
     terms: TrustedTerms,
@@ -41,6 +77,8 @@ struct MonitorState {
     first_evidence_term: Option<u64>,
     /// The newest claim for each pair of the nodes that supplied its two certificates.
     claims: BTreeMap<(usize, usize), ConflictClaim>,
+    /// For each node, the certificate of its evidence, if that alone proves no conflict and is not refuted.
+    disputes: BTreeMap<usize, Dispute>,
     /// Never reset.
     conflict: Option<Box<Certificate>>,
     pending_initial_check_count: usize,
@@ -75,6 +113,7 @@ impl ConflictMonitor {
             anchor_term: anchor.map(|anchor| (anchor.committee_hash, TrustedTerms::new(&anchor))),
             first_evidence_term: anchor.is_none().then_some(0),
             claims: BTreeMap::new(),
+            disputes: BTreeMap::new(),
             conflict: None,
             pending_initial_check_count: 2 * clients.len(),
             progress_time: Instant::now(),
@@ -165,20 +204,75 @@ impl ConflictMonitor {
     /// Logs only evidence that differs from `previous`. The stream's own polls report a failed call.
     async fn check_evidence(&self, node_index: usize, previous: &mut Option<ConflictEvidence>) {
         let client = &self.clients[node_index];
-        let Ok(Ok(Some(evidence))) = timeout(EVIDENCE_TIMEOUT, client.call(GetConflict {})).await
-        else {
-            return;
+        if let Ok(Ok(Some(evidence))) = timeout(EVIDENCE_TIMEOUT, client.call(GetConflict {})).await
+        {
+            let is_new = previous.replace(evidence.clone()).as_ref() != Some(&evidence);
+            let (url, height) =
+                (SecretUrl::new(client.get_url()), evidence.other.checkpoint.height);
+            let claim = ConflictClaim::new(&self.scheme, evidence.clone());
+            if is_new {
+                let error = claim.as_ref().err().map(ToString::to_string);
+                tracing::warn!(%url, height, error, "a node claims a conflict");
+            }
+            match claim {
+                Ok(claim) => self.add_claim((node_index, node_index), claim).await,
+                Err(EvidenceError::NoConflict(own_height, _)) if own_height + 1 < height => {
+                    self.add_dispute(node_index, evidence)
+                }
+                Err(_) => {}
+            }
+        }
+        timeout(EVIDENCE_TIMEOUT, self.decide_dispute(node_index)).await.ok();
+    }
+
+    /// One that suspends the stream is not replaced, so that a node cannot keep it ahead of the other nodes.
+    fn add_dispute(&self, node_index: usize, evidence: ConflictEvidence) {
+        let MonitorState { disputes, cursor, .. } = &mut *self.lock_state();
+        if !disputes.get(&node_index).is_some_and(|it| it.is_ahead_of(cursor)) {
+            let ConflictEvidence { other: certificate, committee, .. } = evidence;
+            disputes.insert(node_index, Dispute { certificate, committee });
+        }
+    }
+
+    /// Any node's other certificate of the disputed height proves a conflict. Parent hashes refute the dispute.
+    async fn decide_dispute(&self, node_index: usize) {
+        let (dispute, cursor) = {
+            let state = self.lock_state();
+            (state.disputes.get(&node_index).cloned(), state.cursor)
         };
-        let is_new = previous.replace(evidence.clone()).as_ref() != Some(&evidence);
-        let (url, height) = (SecretUrl::new(client.get_url()), evidence.other.checkpoint.height);
-        let claim = ConflictClaim::new(&self.scheme, evidence);
-        if is_new {
-            let error = claim.as_ref().err().map(ToString::to_string);
-            tracing::warn!(%url, height, error, "a node claims a conflict");
+        let Some(dispute) = &dispute else { return };
+        let ask_node = |client| async move {
+            let (client, Dispute { certificate: other, committee }): (&Client, _) =
+                (client, dispute.clone());
+            if let Ok(own) = client.get_certificate(other.checkpoint.height).await
+                && let Ok(claim) =
+                    ConflictClaim::new(&self.scheme, ConflictEvidence { own, other, committee })
+            {
+                self.add_claim((node_index, node_index), claim).await;
+            }
+            dispute.is_ahead_of(&cursor) && dispute.descends_from(&cursor, client).await
+        };
+        let mut answers = FuturesUnordered::from_iter(self.clients.iter().map(ask_node));
+        while let Some(is_refuted) = answers.next().await {
+            if is_refuted {
+                self.lock_state().disputes.remove(&node_index);
+                return self.state_changed.notify_one();
+            }
         }
-        if let Ok(claim) = claim {
-            self.add_claim((node_index, node_index), claim).await;
-        }
+    }
+
+    /// Describes the dispute that suspends the stream, if there is one.
+    pub fn describe_dispute(&self) -> Option<String> {
+        let state = self.lock_state();
+        let (index, dispute) =
+            state.disputes.iter().find(|(_, it)| it.is_ahead_of(&state.cursor))?;
+        Some(format!(
+            "{} claims a conflict with the valid certificate at height {}, and no node has shown that it \
+             descends from checkpoint {}",
+            SecretUrl::new(self.clients[*index].get_url()),
+            dispute.certificate.checkpoint.height,
+            state.cursor.checkpoint_height
+        ))
     }
 
     /// Detects nodes that follow different chains and have no link to each other.

@@ -12,7 +12,7 @@ mod secret_url;
 mod stream;
 
 pub use anchor::{fetch_earlier_cursor, fetch_successor_cursor};
-pub use chain_origin::{ChainOrigin, fetch_chain_origin};
+pub use chain_origin::{ChainOrigin, fetch_chain_origin, fetch_preimage_prefix};
 pub use client::{Client, ClientError, Notifications};
 pub use cursor::{CursorTrust, StreamCursor};
 pub use recovery::{RecoveryError, RecoveryHistory};

@@ -245,6 +245,10 @@ impl DepositStream {
             if let Some(checkpoint) = self.take_received_checkpoint()? {
                 return Ok(checkpoint);
             }
+            if self.describe_dispute().is_some() {
+                self.monitor.wait_for_change().await;
+                continue;
+            }
             let wake_time = self.start_polls();
             tokio::select! {
                 Some(result) = self.polls.join_next() => {
@@ -264,9 +268,18 @@ impl DepositStream {
         self.monitor.wait_for_initial_checks(tasks).await
     }
 
+    /// Returns why nothing is delivered, while a node's claim of a conflict is neither proven nor refuted. Such a
+    /// claim has a valid certificate of the current term, at a height that the stream has not reached.
+    pub fn describe_dispute(&self) -> Option<String> {
+        self.monitor.describe_dispute()
+    }
+
     /// Returns the next checkpoint if it has already been downloaded, as while catching up.
     pub fn take_received_checkpoint(&mut self) -> Result<Option<VerifiedCheckpoint>, StreamError> {
         self.monitor.require_no_conflict()?;
+        if self.describe_dispute().is_some() {
+            return Ok(None);
+        }
         if let Some(Ok((committee, _))) = self.entries.front() {
             self.check_committee(committee)?;
         }

@@ -19,7 +19,7 @@ use tokio::{
 use crate::{
     ServiceConfig,
     live_stream::{check_cursor, create_batch, create_stream, receive_checkpoints, select_anchor},
-    nodes::Nodes,
+    nodes::{Nodes, Sources},
     position::Position,
     scan::Batch,
     state::State,
@@ -32,10 +32,18 @@ const HISTORY_BATCH_SIZE: usize = 10_000;
 /// The task reads on once the sender is dropped. By then the state must show the batch's commit.
 pub(crate) type Delivery = (Batch, oneshot::Sender<()>);
 
+/// The positions without a source when the task last tried them.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Gaps {
+    /// Neither a file nor a node that has answered has them. They are reported to the operator.
+    unavailable: RangeSet<Position>,
+    /// No file has them, and every listed node has pruned them. Only these delay no credit.
+    pub pruned: RangeSet<Position>,
+}
+
 pub(crate) struct Backfill {
     pub deliveries: mpsc::Receiver<Result<Delivery>>,
-    /// The positions that neither a node nor a file had when the task last tried them.
-    pub unavailable: watch::Receiver<RangeSet<Position>>,
+    pub gaps: watch::Receiver<Gaps>,
     task: JoinSet<()>,
     runtime: Handle,
 }
@@ -46,7 +54,7 @@ struct Task {
     histories: Vec<Arc<RecoveryHistory>>,
     states: watch::Receiver<State>,
     deliveries: mpsc::Sender<Result<Delivery>>,
-    unavailable: watch::Sender<RangeSet<Position>>,
+    gaps: watch::Sender<Gaps>,
 }
 
 impl Backfill {
@@ -58,14 +66,14 @@ impl Backfill {
         runtime: &Handle,
     ) -> Self {
         let (delivery_sender, deliveries) = mpsc::channel(1);
-        let (unavailable_sender, unavailable) = watch::channel(RangeSet::new());
+        let (gap_sender, gaps) = watch::channel(Gaps::default());
         let mut task = Task {
             config,
             nodes,
             histories,
             states,
             deliveries: delivery_sender,
-            unavailable: unavailable_sender,
+            gaps: gap_sender,
         };
         let mut tasks = JoinSet::new();
         let run = async move {
@@ -74,12 +82,12 @@ impl Backfill {
             }
         };
         tasks.spawn_on(run, runtime);
-        Self { deliveries, unavailable, task: tasks, runtime: runtime.clone() }
+        Self { deliveries, gaps, task: tasks, runtime: runtime.clone() }
     }
 
     /// Returns the unscanned ranges of `state` that have no source.
     pub fn list_unavailable(&self, state: &State) -> Vec<Range<Position>> {
-        state.unscanned.intersection(&self.unavailable.borrow()).collect()
+        state.unscanned.intersection(&self.gaps.borrow().unavailable).collect()
     }
 }
 
@@ -107,14 +115,18 @@ impl Task {
         }
     }
 
-    /// Records that `range` has a source from `first_height` on.
-    fn record_source(&self, range: &Range<Position>, first_height: u64) {
-        let end = Position { height: first_height, ..range.start }.min(range.end);
-        self.unavailable.send_if_modified(|unavailable| {
-            let previous = unavailable.clone();
-            unavailable.remove(range.clone());
-            unavailable.extend(Some(range.start..end).filter(|it| !it.is_empty()));
-            *unavailable != previous
+    /// Records the heights at which the unavailable and the pruned start of `range` end.
+    fn record_gaps(&self, range: &Range<Position>, end_heights: [u64; 2]) {
+        self.gaps.send_if_modified(|gaps| {
+            let previous = gaps.clone();
+            for (set, height) in
+                [&mut gaps.unavailable, &mut gaps.pruned].into_iter().zip(end_heights)
+            {
+                let end = Position { height, ..range.start }.min(range.end);
+                set.remove(range.clone());
+                set.extend(Some(range.start..end).filter(|it| !it.is_empty()));
+            }
+            *gaps != previous
         });
     }
 
@@ -137,7 +149,7 @@ impl Task {
             it.list_links().iter().any(|link| link.point.chain_id == chain_id)
         };
         let Some(history) = self.histories.iter().find(has_chain) else {
-            self.record_source(&range, u64::MAX);
+            self.record_gaps(&range, [u64::MAX; 2]);
             return Ok(false);
         };
         let (mut first_height, end_height) = (range.start.height, range.end.height);
@@ -167,13 +179,29 @@ impl Task {
         Ok(first_height > range.start.height)
     }
 
-    /// Returns whether it delivered a batch. Returns early if every node fails, as after a pruning.
+    /// Returns whether it delivered a batch. A node that claims to have the oldest checkpoints, but does not
+    /// prove them, does not keep the later ones from being read.
     async fn read_from_nodes(&self, range: Range<Position>) -> Result<bool> {
+        let Sources { first_heights, pruned_end } =
+            self.nodes.find_sources(range.start.height).await;
+        self.record_gaps(&range, [first_heights[0], pruned_end]);
+        for height in first_heights {
+            if self.stream_checkpoints(&range, height).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Reads `range` from `height`, and returns whether it delivered a batch. Returns early if every node
+    /// fails, as after a pruning.
+    async fn stream_checkpoints(&self, range: &Range<Position>, height: u64) -> Result<bool> {
         let state = self.states.borrow().clone();
         let (anchor, trusted) = (select_anchor(&self.config, &state), self.config.initial_cursor);
-        let height = self.nodes.find_retained_height(range.start.height).await;
-        self.record_source(&range, height);
-        if !self.is_pending(&range, height) {
+        let start = Position { height, ..range.start };
+        if !self.is_pending(range, height)
+            || state.has_backlog_before(start, &self.gaps.borrow().pruned)
+        {
             return Ok(false);
         }
         let cursor: StreamCursor = match height == trusted.checkpoint_height + 1 {
@@ -187,7 +215,7 @@ impl Task {
         // The stored cursor has accepted the delays of these terms.
         let cursor = cursor.apply_min_confirmation_delay(Duration::ZERO);
         let mut stream = create_stream(&self.config, cursor, &state, Duration::ZERO)?;
-        while self.is_pending(&range, stream.get_cursor().checkpoint_height + 1) {
+        while self.is_pending(range, stream.get_cursor().checkpoint_height + 1) {
             let receive = receive_checkpoints(&mut stream, Some(range.end.height - 1));
             if let Ok(result) = timeout(RETRY_INTERVAL, receive).await {
                 let checkpoints: Vec<VerifiedCheckpoint> = result?;

@@ -43,9 +43,12 @@ impl FromStr for MaxUnconfirmedAmount {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum CreditLimit {
-    /// A new database without the option, until its network is known.
-    Undecided,
+    /// No option has made a choice, and the network is not proven yet. Schema version 5 also stored `unlimited`
+    /// for an upgrade or a node's answer.
     #[default]
+    #[serde(alias = "unlimited")]
+    Undecided,
+    #[serde(rename = "no_limit")]
     Unlimited,
     Limited(Exposure),
 }
@@ -115,15 +118,14 @@ impl CreditLimit {
         Ok(())
     }
 
-    /// Makes the choice of a new database from the networks that its nodes report.
-    pub fn select_default(&mut self, network_names: &[String]) -> Result<()> {
+    /// Makes the choice that no option has made, for the proven `network`. `None` is the built-in chain.
+    pub fn select_default(&mut self, network: Option<Network>) -> Result<()> {
         if *self != Self::Undecided {
             return Ok(());
         }
-        let mut public_networks = Network::list_known().iter().filter(|it| !it.is_regtest());
-        if let Some(network) = public_networks.find(|it| network_names.contains(&it.to_string())) {
+        if let Some(network) = network.filter(|it| !it.is_regtest()) {
             bail!(
-                "a new database on {network} needs --max-unconfirmed-amount: how much it may credit that a \
+                "a database on {network} needs --max-unconfirmed-amount: how much it may credit that a \
                  stock node has yet to confirm. 0 is as safe as counting confirmations; unlimited trusts \
                  that most miners enforce certificates"
             );
@@ -249,10 +251,14 @@ pub(crate) fn admit_checkpoints<'a>(
     state: &mut State,
     confirmed: ConfirmedPrefix,
     first_height: u64,
-    checkpoints: impl ExactSizeIterator<Item = (BlockId, impl Iterator<Item = &'a Receipt> + Clone)>,
+    checkpoints: impl Iterator<Item = (BlockId, impl Iterator<Item = &'a Receipt> + Clone)>,
 ) -> Result<usize> {
     let Some(mut exposure) = state.credit_limit.get_exposure().cloned() else {
-        return Ok(checkpoints.len());
+        let is_unlimited = state.credit_limit == CreditLimit::Unlimited;
+        // Only a receipt of a Bitcoin-family chain has `output_index`.
+        let is_admitted = checkpoints
+            .map(|(_, mut receipts)| is_unlimited || receipts.all(|it| it.output_index.is_none()));
+        return Ok(is_admitted.take_while(|it| *it).count());
     };
     exposure.extend_confirmed(confirmed);
     let mut count = 0;

@@ -36,6 +36,7 @@ mod metrics;
 mod metrics_server;
 mod migration;
 mod network_check;
+mod network_proof;
 mod nodes;
 mod operator;
 mod own_address_check;

@@ -167,10 +167,10 @@ impl State {
     }
 
     /// Returns whether a checkpoint before `start` must be scanned first, because it may show a sender to be
-    /// within a lookahead. The `unavailable` ones have no source.
-    pub fn has_backlog_before(&self, start: Position, unavailable: &RangeSet<Position>) -> bool {
+    /// within a lookahead. The `pruned` ones have no source.
+    pub fn has_backlog_before(&self, start: Position, pruned: &RangeSet<Position>) -> bool {
         (self.descriptor_backlog.intersection(&self.unscanned))
-            .any(|range| unavailable.gaps(&range).any(|gap| gap.start < start))
+            .any(|range| pruned.gaps(&range).any(|gap| gap.start < start))
     }
 
     /// Has each address of the descriptor `id` registered again with `role`, unless it has a role of its own.

@@ -37,6 +37,8 @@ pub(crate) struct Values {
     pub unavailable_count: u64,
     pub invalid_file_count: u64,
     pub limit: Option<LimitReport>,
+    /// Present while a claim of a conflict suspends the stream.
+    pub dispute: Option<String>,
     pub webhook: Option<WebhookStatus>,
 }
 
@@ -121,6 +123,7 @@ impl Metrics {
 
     /// Returns why new deposits are not being credited promptly.
     pub fn check_readiness(&self) -> Result<(), String> {
+        self.lock_values().dispute.clone().map_or(Ok(()), Err)?;
         if let Some(reason) =
             self.lock_values().limit.as_ref().and_then(|it| it.hold_reason.clone())
         {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use pawl_api::{
     methods::{GetCheckpoints, GetStatus, Method},
     work_chain::GetWorkChain,
@@ -58,6 +59,27 @@ async fn follow_handoffs(
         };
     }
     Ok((cursor, true))
+}
+
+/// Returns the first checkpoint from `height` on that `client` claims to have, or `None` without an answer.
+async fn fetch_retained_height(client: &Client, height: u64) -> Option<u64> {
+    let request = GetCheckpoints { height, limit: Some(1), include_committee: None, wait_ms: None };
+    // A node with a gap serves `height`, but neither the gap nor a proof for a later record.
+    let first_height = match tokio::join!(client.call(request), client.get_status()) {
+        (Ok(page), _) if page.checkpoints.is_empty() => return None,
+        (Ok(_), status) => status.map_or(0, |it| it.first_retained_height),
+        (Err(ClientError::Rpc(error)), _) => error.data?.first_retained_height?,
+        (Err(_), _) => return None,
+    };
+    Some(first_height.max(height))
+}
+
+/// The nodes' unverified claims about the checkpoints from one height on.
+pub(crate) struct Sources {
+    /// The distinct heights from which a node serves them, in ascending order. Without an answer, that height.
+    pub first_heights: Vec<u64>,
+    /// Every listed node has pruned those below it. A node that is silent or lags may have any of them.
+    pub pruned_end: u64,
 }
 
 #[derive(Clone)]
@@ -192,31 +214,18 @@ impl Nodes {
         })
     }
 
-    /// Returns `height`, or if every answering node has pruned it, the first height that one retains.
-    pub async fn find_retained_height(&self, height: u64) -> u64 {
-        let mut calls = JoinSet::new();
-        for client in self.clients.clone() {
-            let request =
-                GetCheckpoints { height, limit: Some(1), include_committee: None, wait_ms: None };
-            calls.spawn(timeout(FIRST_ANSWER_TIMEOUT, async move {
-                // A node with a gap serves `height`, but neither the gap nor a proof for a later record.
-                let (page, status) = tokio::join!(client.call(request), client.get_status());
-                page.map(|_| status.map_or(0, |it| it.first_retained_height))
-            }));
-        }
-        let mut retained_heights = Vec::new();
-        while let Some(result) = calls.join_next().await {
-            match result {
-                Ok(Ok(Ok(first_height))) if first_height > height => {
-                    retained_heights.push(first_height)
-                }
-                Ok(Ok(Ok(_))) => return height,
-                Ok(Ok(Err(ClientError::Rpc(error)))) => {
-                    retained_heights.extend(error.data.and_then(|it| it.first_retained_height))
-                }
-                _ => {}
-            }
-        }
-        retained_heights.into_iter().min().unwrap_or(0).max(height)
+    /// Asks each node from which checkpoint it serves those from `height` on.
+    pub async fn find_sources(&self, height: u64) -> Sources {
+        let calls = self.clients.iter().map(|client| async move {
+            timeout(FIRST_ANSWER_TIMEOUT, fetch_retained_height(client, height)).await.ok()?
+        });
+        let answers = join_all(calls).await;
+        let mut first_heights = Vec::from_iter(answers.iter().flatten().copied());
+        first_heights.sort_unstable();
+        first_heights.dedup();
+        first_heights.extend(first_heights.is_empty().then_some(height));
+        // `None` is less than any height.
+        let pruned_end = answers.into_iter().min().flatten().unwrap_or(height);
+        Sources { first_heights, pruned_end }
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     WalletDescriptor,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     descriptor_registration::BUILT_IN_CHAIN_ERROR,
-    failure::Refusal,
+    failure::{Refusal, TemporaryFailure},
     network_check::{check_network, find_network},
     position::Position,
     registry::{
@@ -53,8 +53,12 @@ pub struct Operator {
 }
 
 fn check_addresses(addresses: &[ListedAddress], state: &State) -> Result<()> {
-    let result = state.network_name.as_ref().map_or(Ok(()), |name| check_network(addresses, name));
-    Ok(result.map_err(Refusal::from_invalid)?)
+    let Some(name) = &state.network_name else {
+        let reason = "no node has told the service its network yet; repeat the registration";
+        ensure!(addresses.iter().all(|(_, text)| text.is_none()), TemporaryFailure(reason.into()));
+        return Ok(());
+    };
+    Ok(check_network(addresses, name).map_err(Refusal::from_invalid)?)
 }
 
 fn index_labels(labels: Vec<(Address, String)>) -> Result<HashMap<Address, String>> {
@@ -235,13 +239,7 @@ impl Operator {
         self.store.update_state(|store, state| {
             check_addresses(&addresses, state)?;
             update_entries(store, state, &addresses, |_, entry| {
-                // The position of a foreign address has excluded no transfer.
-                let entry = entry.filter(|it| it.role != Role::Foreign);
-                Ok(Entry {
-                    role,
-                    is_explicit: true,
-                    ..entry.unwrap_or(Entry::new(role, Position::MIN))
-                })
+                Ok(entry.unwrap_or(Entry::new(role, Position::MIN)).assign_role(role))
             })
         })?;
         self.store.run_transaction(false, |store| store.load_transfers(&clauses))

@@ -105,6 +105,25 @@ impl Entry {
         self
     }
 
+    /// No change of an entry removes its label or derivation, so a row without them has those of `previous`.
+    fn inherit_identity(self, previous: Option<Self>) -> Self {
+        let Some(previous) = previous else { return self };
+        Self {
+            label: self.label.or(previous.label),
+            derivation: self.derivation.or(previous.derivation),
+            descriptor_label: self.descriptor_label.or(previous.descriptor_label),
+            ..self
+        }
+    }
+
+    /// Returns the entry after `set-role`.
+    pub fn assign_role(self, role: Role) -> Self {
+        // The position of a foreign address has excluded no transfer.
+        let first_position =
+            if self.role == Role::Foreign { Position::MIN } else { self.first_position };
+        Self { role, first_position, is_explicit: true, ..self }
+    }
+
     pub fn get_derivation_index(&self) -> Option<u32> {
         self.derivation.map(|it| it.index)
     }
@@ -169,10 +188,8 @@ pub(crate) fn load_entries(
     changes.sort_unstable_by_key(|(id, ..)| *id);
     let mut entries = HashMap::with_capacity(changes.len());
     for (_, address, entry) in changes {
-        match entry {
-            Some(entry) => entries.insert(address, entry),
-            None => entries.remove(&address),
-        };
+        let previous = entries.remove(&address);
+        entries.extend(entry.map(|it| (address, it.inherit_identity(previous))));
     }
     Ok(entries)
 }

@@ -49,7 +49,7 @@ pub struct ServiceConfig {
     pub pin_hash: Option<Hash>,
     /// Replaces the stored least confirmation delay. The service fails at a term with a shorter one.
     pub min_confirmation_delay: Option<Duration>,
-    /// Replaces the stored limit on credits that `stock_node` has not confirmed. A new database on a public
+    /// Replaces the stored limit on credits that `stock_node` has not confirmed. A database on a public
     /// Bitcoin-family network needs it.
     pub max_unconfirmed_amount: Option<MaxUnconfirmedAmount>,
     /// Replaces the stored number of confirmations that `stock_node` must show.

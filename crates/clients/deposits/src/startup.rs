@@ -7,7 +7,6 @@ use pawl_client::{RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, Role, ServiceConfig,
-    credit_limit::CreditLimit,
     migration::{find_rescan_start, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
@@ -143,11 +142,7 @@ impl Startup<'_> {
         let first_position = start_height.map_or(Position::MIN, |height| Position::new(0, height));
         let cursor = self.get_start_cursor(start_height.unwrap_or(1))?;
         tracing::info!(start_height, "the database has no cursor, and starts anew");
-        let mut state = State {
-            start_height,
-            credit_limit: CreditLimit::Undecided,
-            ..State::new(cursor, first_position)
-        };
+        let mut state = State { start_height, ..State::new(cursor, first_position) };
         [state.credits, state.internal_transfers, state.address_changes] = tables;
         Ok((state, true))
     }
@@ -191,10 +186,8 @@ impl Startup<'_> {
             state.cursor = state.cursor.apply_min_confirmation_delay(delay);
         }
         state.credit_limit.apply_options(config)?;
-        if let Some(name) = &self.network_name {
-            state.credit_limit.select_default(std::slice::from_ref(name))?;
-            state.needs_own_addresses |= name != BUILT_IN_NETWORK_NAME && !config.has_wildcard;
-            state.network_name = Some(name.clone());
+        if let Some(name) = self.network_name.clone().filter(|_| !state.is_network_proven) {
+            state.record_network(name);
         }
         check_settings(config, store, &state)?;
         store.save_state(&state)?;

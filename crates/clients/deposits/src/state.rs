@@ -65,8 +65,10 @@ pub(crate) struct State {
     pub has_own_addresses: bool,
     /// Whether nothing may be scanned without `has_own_addresses`.
     pub needs_own_addresses: bool,
-    /// The network that the nodes last agreed on, as `network_check` names it.
+    /// The network, as `network_check` names it. Until `is_network_proven`, it is what the nodes last agreed on.
     pub network_name: Option<String>,
+    #[serde(default)]
+    pub is_network_proven: bool,
     /// The number of times that the counts of rows were corrected.
     pub correction_count: u64,
     /// The rows of transfers that were found missing, and the Unix time of the last detection.
@@ -152,6 +154,7 @@ impl State {
             has_own_addresses: false,
             needs_own_addresses: false,
             network_name: None,
+            is_network_proven: false,
             correction_count: 0,
             missing_transfers: (0, 0),
             missing_change_count: 0,
@@ -159,7 +162,7 @@ impl State {
             lost_credit_ids: RangeSet::new(),
             has_previous_network: false,
             block_interval_ms: 0,
-            credit_limit: CreditLimit::Unlimited,
+            credit_limit: CreditLimit::Undecided,
             block_range: BlockRange::default(),
         }
     }

@@ -26,6 +26,7 @@ use crate::{
     lookahead::admit_recipients,
     metrics::{LimitReport, Metrics},
     network_check::UnconfirmedNetwork,
+    network_proof::NetworkProof,
     nodes::Nodes,
     own_address_check::OwnAddressCheck,
     pending::PendingMonitor,
@@ -53,6 +54,7 @@ struct Worker {
     metrics: Arc<Metrics>,
     enforcing_node_check: EnforcingNodeCheck,
     nodes: Nodes,
+    network_proof: NetworkProof,
     store: Store,
     /// As of the last transaction. The backfill reads it too.
     state: watch::Sender<State>,
@@ -180,6 +182,7 @@ impl Worker {
             metrics,
             enforcing_node_check,
             nodes,
+            network_proof: NetworkProof::default(),
             store,
             state,
             row_audit,
@@ -263,7 +266,7 @@ impl Worker {
                         live.pending = result?;
                     }
                     result = backfill.deliveries.recv(), if delivery.is_none() => delivery = Some(result.context("the backfill panicked")??),
-                    _ = backfill.unavailable.changed() => {}
+                    _ = backfill.gaps.changed() => {}
                     () = self.stock_node.wait_for_change() => {}
                     () = sleep(poll_interval) => {}
                 }
@@ -295,6 +298,9 @@ impl Worker {
     /// Without a valid file of own addresses, one of them could be registered as a deposit address.
     fn register_files(&mut self) -> Result<()> {
         let mut state = self.state.borrow().clone();
+        if let Some(update) = self.network_proof.find_update(&state, &self.nodes, &self.runtime)? {
+            ((), state) = self.store.update_state(|_, state| update(state))?;
+        }
         let descriptors = &self.config.descriptors;
         while let Err(error) =
             self.descriptors.store_options(descriptors, &mut self.store, &mut state, &self.nodes)
@@ -353,6 +359,7 @@ impl Worker {
             check_settings(&self.config, store, state)?;
             // A restore may have undone a registration.
             if !iter_valid_files(&self.files).all(|file| file.is_known_to_scans(state))
+                || self.live.stream.describe_dispute().is_some()
                 || !state.has_descriptors(&self.config.descriptors)
                 || (state.needs_own_addresses && !state.has_own_addresses)
             {
@@ -372,11 +379,11 @@ impl Worker {
         batch: &mut Batch,
         confirmed: ConfirmedPrefix,
     ) -> Result<Option<Vec<Credit>>> {
-        let (mut held_count, unavailable) = (0, self.backfill.unavailable.borrow().clone());
+        let (mut held_count, pruned) = (0, self.backfill.gaps.borrow().pruned.clone());
         let credits = self.commit_batch(|store, _, _, state| {
             let start = find_start(batch, state)?;
             // The backfill reads the batch again in its next pass, after the earlier checkpoints.
-            if state.has_backlog_before(start, &unavailable) {
+            if state.has_backlog_before(start, &pruned) {
                 batch.transfers.clear();
                 return Ok(None);
             }
@@ -407,24 +414,14 @@ impl Worker {
         if count == 0 || self.should_await_history {
             return Ok(None);
         }
-        // No node had named its network at the start of this new database.
-        let mut receipts = self.live.pending.iter().flat_map(|it| &it.receipts);
-        let is_choice_due = state.credit_limit == CreditLimit::Undecided
-            && receipts.any(|it| it.output_index.is_some());
-        let Ok(network_names) =
-            is_choice_due.then(|| self.nodes.fetch_network_names(true)).transpose()
-        else {
-            return Ok(None);
-        };
         let (mut last_checkpoint, mut is_held) = (None, false);
-        let unavailable = self.backfill.unavailable.borrow().clone();
+        let pruned = self.backfill.gaps.borrow().pruned.clone();
         let credits = self.commit_batch(|store, live, config, state| {
-            network_names.map(|names| state.credit_limit.select_default(&names)).transpose()?;
             let height = live.get_passed_height() + 1;
             let checkpoints = live.pending[..count].iter();
             let start = Position::new(state.chain_index, height);
             let recipients = checkpoints.clone().flat_map(|it| &it.receipts).map(|it| it.recipient);
-            if state.has_backlog_before(start, &unavailable)
+            if state.has_backlog_before(start, &pruned)
                 || !admit_recipients(store, state, start, recipients)?
             {
                 return Ok(None);
@@ -496,6 +493,7 @@ impl Worker {
         self.metrics.lock_values().unavailable_count = count_checkpoints(unavailable_ranges);
         let errors = self.files.iter().filter_map(AddressFile::get_error);
         self.metrics.lock_values().invalid_file_count = errors.count() as u64;
+        self.metrics.lock_values().dispute = self.live.stream.describe_dispute();
         if self.live.pending.is_empty() {
             let health =
                 self.enforcing_node_check.mark_disconnected_nodes(self.live.stream.get_health());
@@ -528,11 +526,11 @@ impl Worker {
 
     /// Returns why the pending checkpoints wait for a descriptor, if they do.
     fn describe_descriptor_wait(&self) -> Option<String> {
-        let (state, unavailable) = (self.state.borrow(), self.backfill.unavailable.borrow());
+        let (state, gaps) = (self.state.borrow(), self.backfill.gaps.borrow());
         match state.count_missing_addresses() {
             _ if self.live.pending.is_empty() => None,
-            0 => (state.has_backlog_before(Position::MAX, &unavailable))
-                .then(|| "crediting waits for the backfill of a descriptor".into()),
+            0 => (state.has_backlog_before(Position::MAX, &gaps.pruned))
+                .then(|| "crediting waits for the backfill of a descriptor, until one node serves it or all have pruned it".into()),
             count => Some(format!(
                 "crediting waits until {count} more addresses of descriptors are registered; \
                  `pawl deposits limit-lookahead` corrects a lookahead that is too large"
@@ -554,6 +552,10 @@ impl Worker {
         if self.live.is_awaiting_origin(&self.state.borrow()) {
             problems.push("crediting has stalled: no node has proven the chain's genesis; a new database needs a node of release 0.4.0".into());
         }
+        if self.is_limit_reached && self.state.borrow().credit_limit == CreditLimit::Undecided {
+            problems.push("crediting has stalled: no node has proven the chain's network; add a node of release 0.4.0 or later, or --max-unconfirmed-amount".into());
+        }
+        problems.extend(self.live.stream.describe_dispute());
         problems.extend(self.describe_descriptor_wait());
         problems.extend(self.metrics.find_abnormal_hold());
         problems.iter().for_each(|problem| tracing::warn!("{problem}"));

@@ -263,6 +263,42 @@ async fn proof_stops_a_waiting_stream_permanently() {
     require_completion(stream.receive_checkpoint()).await.unwrap_err();
 }
 
+/// Returns what a node at checkpoint 1 has if its peers have pruned all but `handoff`, the last of that term.
+fn create_leaf_conflict(chain: &TestChain, handoff: Certificate) -> ConflictEvidence {
+    ConflictEvidence { other: handoff, ..chain.create_conflict(1) }
+}
+
+#[tokio::test]
+async fn certificate_that_no_node_links_to_the_cursor_suspends_the_stream_until_it_is_decided() {
+    let chain = TestChain::create_sample(10);
+    let forked = chain.certify_variant(3, |checkpoint| checkpoint.parent_hash = Hash::ZERO);
+    for (handoff, is_conflict) in [(forked, true), (chain.get_certificate(3), false)] {
+        let evidence = create_leaf_conflict(&chain, handoff);
+        let (mut stream, [source, _observer]) =
+            start_with_evidence(&chain, 1, Some(evidence)).await;
+        source.set_final_height(if is_conflict { 2 } else { 1 });
+        let quiet_period = std::time::Duration::from_secs(2);
+        tokio::time::timeout(quiet_period, stream.receive_checkpoint()).await.unwrap_err();
+        source.set_final_height(10);
+        if is_conflict {
+            let result = require_completion(stream.receive_checkpoint()).await;
+            assert!(matches!(result, Err(StreamError::Conflict(_))));
+        } else {
+            receive_until(&mut stream, &chain, 10).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn conflict_from_a_leaf_stops_a_stream_that_has_passed_its_certificate() {
+    let chain = TestChain::create_sample(10);
+    let forked = chain.certify_variant(3, |checkpoint| checkpoint.parent_hash = Hash::ZERO);
+    let evidence = create_leaf_conflict(&chain, forked);
+    let (mut stream, _nodes) = start_with_evidence(&chain, 7, Some(evidence)).await;
+    let result = require_completion(stream.receive_checkpoint()).await;
+    assert!(matches!(result, Err(StreamError::Conflict(_))));
+}
+
 #[tokio::test]
 async fn an_unproven_claim_does_not_stop_the_stream() {
     let (chain, mut forged) = (TestChain::create_sample(10), TestChain::new("sample", &[1], 3));

@@ -176,9 +176,7 @@ fn late_registration_does_not_bypass_the_limit(database: TestDatabase) {
 }
 
 fn new_database_on_a_public_network_must_choose(database: TestDatabase) {
-    let mut chain = TestChain::create_sample(0);
-    chain.append_checkpoint(vec![Receipt { output_index: Some(0), ..create_receipt(0) }]);
-    let setup = Setup::new(chain);
+    let setup = node_claims::create_network_setup(pawl_bitcoin_types::Network::Litecoin);
     let config =
         ServiceConfig { max_unconfirmed_amount: None, ..setup.create_config(&database, 1) };
     // At this start no node names its network.
@@ -187,8 +185,7 @@ fn new_database_on_a_public_network_must_choose(database: TestDatabase) {
     setup.node.set_network("litecoin");
     assert_error(run_with(config.clone(), |_| {}), "on litecoin needs --max-unconfirmed-amount");
     assert_eq!(database.read_credits(), []);
-    setup.node.set_network("litecoin-regtest");
-    assert_eq!(run_with(config, |_| {}).unwrap().len(), 1);
+    assert_eq!(setup.run_until(&database, 1).unwrap().len(), 1);
 }
 
 fn limit_stays_until_an_option_changes_it(database: TestDatabase) {

@@ -28,6 +28,7 @@ test_on_each_database!(
     listed_own_address_stays_so_when_its_descriptor_changes_its_role,
     lost_rows_of_derived_addresses_are_registered_again,
     unused_descriptor_needs_no_backfill,
+    address_keeps_its_label_and_index_through_the_role_foreign,
 );
 
 pub const CUSTOMER: Address = Address([9; 32]);
@@ -215,7 +216,7 @@ fn sweep_within_a_descriptor_is_held_also_during_its_registration(database: Test
 }
 
 /// Checkpoints 1 to 12 use the indexes up to 48. The next one pays a listed address from that index and from a customer.
-fn create_used_wallet(database: &TestDatabase) -> Setup {
+pub fn create_used_wallet(database: &TestDatabase) -> Setup {
     let history = (1..=12).map(|height| vec![create_payment(CUSTOMER, 0, 4 * height, "")]);
     let create_transfer = |(sender, amount)| Receipt {
         recipient: Address([1; 32]),
@@ -298,6 +299,35 @@ fn unused_descriptor_needs_no_backfill(database: TestDatabase) {
         open_operator(&database).register_descriptors(&create_wallet(5), RegistrationStart::Unused);
     assert_eq!(start.unwrap().height, 4);
     assert_eq!(run_wallet(&setup, &database, 4, 5), [4, 9]);
+}
+
+/// The log of index 3 is as release 0.4.0 left it after the same commands.
+fn address_keeps_its_label_and_index_through_the_role_foreign(database: TestDatabase) {
+    let setup = create_deposits(&[&[], &[3, 4]]);
+    run_wallet(&setup, &database, 1, 5);
+    let register_label = |index, label: &str| {
+        let address = derive_address(0, index);
+        let (addresses, labels) = (vec![(address, None)], vec![(address, label.into())]);
+        let start = RegistrationStart::Unused;
+        open_operator(&database).register_labeled_addresses(addresses, labels, Role::Deposit, start)
+    };
+    for index in [3, 4] {
+        register_label(index, "customer 1").unwrap();
+        for role in [Role::Foreign, Role::Deposit] {
+            open_operator(&database).set_role((derive_address(0, index), None), role).unwrap();
+        }
+    }
+    database.execute_sql(
+        "UPDATE pawl_address_changes SET label = NULL, descriptor_id = NULL, derivation_index = NULL
+         WHERE action = 'set-role' AND role = 'deposit' AND derivation_index = 3",
+    );
+    assert_eq!(run_wallet(&setup, &database, 2, 5), [3, 4]);
+    let query = "SELECT coalesce(label, ''), coalesce(descriptor_label, ''), coalesce(CAST(derivation_index AS text), '')
+        FROM pawl_credits ORDER BY id";
+    assert_eq!(database.query_rows(query), ["3", "4"].map(|it| ["customer 1", "main", it]));
+    for index in [3, 4] {
+        assert_error(register_label(index, "customer 2"), "already has the label");
+    }
 }
 
 #[test]

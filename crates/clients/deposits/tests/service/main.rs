@@ -11,6 +11,7 @@ mod migration;
 mod min_delay;
 mod model;
 mod monitoring;
+mod node_claims;
 mod pending;
 mod postgres_sessions;
 mod push;
