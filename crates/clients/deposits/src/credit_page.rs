@@ -56,6 +56,18 @@ pub(crate) struct CreditPage {
     pub has_more: bool,
 }
 
+impl CreditPage {
+    /// Leaves credits to the next page until the JSON text has at most `max_bytes`, or one credit. A sender
+    /// chooses the length of a memo's text.
+    pub fn limit_size(&mut self, max_bytes: usize) -> Result<()> {
+        while self.credits.len() > 1 && serde_json::to_vec(self)?.len() > max_bytes {
+            self.credits.truncate(self.credits.len() * 3 / 4);
+            (self.last_id, self.has_more) = (self.credits[self.credits.len() - 1].id, true);
+        }
+        Ok(())
+    }
+}
+
 #[derive(Serialize, JsonSchema)]
 pub(crate) struct HeldTransferPage {
     held_transfers: Vec<Transfer>,

@@ -1,6 +1,6 @@
 //! What differs between the database systems.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::Deposit;
@@ -8,7 +8,7 @@ use pawl_certificate::Hash;
 use pawl_client::SecretUrl;
 pub(crate) use rusqlite::types::Value;
 
-use crate::{postgres::PostgresDatabase, sqlite::SqliteDatabase};
+use crate::{postgres::PostgresDatabase, postgres_session::ServerIdentity, sqlite::SqliteDatabase};
 
 pub(crate) const CREDITS_TABLE: &str = "pawl_credits";
 pub(crate) const INTERNAL_TRANSFERS_TABLE: &str = "pawl_internal_transfers";
@@ -45,6 +45,13 @@ pub(crate) fn get_transfer_key(transfer: &Deposit) -> TransferKey {
 
 /// A connection that runs one transaction at a time. Dropping it rolls that transaction back.
 pub(crate) trait Database {
+    /// Limits the wait for each later response of a server.
+    fn set_timeout(&mut self, _timeout: Duration) {}
+
+    fn get_server(&self) -> Option<ServerIdentity> {
+        None
+    }
+
     /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive
     /// one. Otherwise it reads one snapshot.
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()>;
@@ -114,15 +121,17 @@ pub(crate) trait Database {
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool>;
 }
 
-/// Connects to a `postgres://` URL, or opens the SQLite file at any other location.
+/// Connects to a `postgres://` URL, or opens the SQLite file at any other location. Accepts only the
+/// `server`, if there is one.
 pub(crate) fn open_database(
     config: &DatabaseConfig,
     should_create: bool,
+    server: Option<&ServerIdentity>,
 ) -> Result<Box<dyn Database>> {
     let (location, schema) = (&config.location, config.schema.as_deref());
     let text = location.expose_secret();
     if text.starts_with("postgres://") || text.starts_with("postgresql://") {
-        let database = PostgresDatabase::connect(text, schema);
+        let database = PostgresDatabase::connect(text, schema, server);
         return Ok(Box::new(database.with_context(|| format!("cannot connect to {location}"))?));
     }
     // A SQLite file of that name would collect credits that the exchange never reads.

@@ -2,8 +2,8 @@
 
 use std::error::Error;
 
-use postgres::error::{Severity, SqlState};
 use rusqlite::ErrorCode;
+use tokio_postgres::error::{Severity, SqlState};
 
 /// A failure that does not depend on the configuration or the stored data.
 #[derive(Debug, thiserror::Error)]
@@ -39,11 +39,7 @@ const POOLER_SETTING_ERRORS: [&str; 4] =
 
 fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     use ErrorCode::*;
-    // A write of `COPY` wraps its error, and `source` skips the wrapped one.
-    if let Some(inner) = cause.downcast_ref().and_then(std::io::Error::get_ref) {
-        return is_temporary_cause(inner);
-    }
-    if let Some(error) = cause.downcast_ref::<postgres::Error>() {
+    if let Some(error) = cause.downcast_ref::<tokio_postgres::Error>() {
         return match error.code() {
             Some(&SqlState::PROTOCOL_VIOLATION) => {
                 let message = error.as_db_error().map_or("", |it| it.message());
@@ -79,6 +75,10 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
                     | SystemIoFailure
             )
         )
+}
+
+pub(crate) fn get_sql_state(error: &anyhow::Error) -> Option<&SqlState> {
+    error.downcast_ref().and_then(tokio_postgres::Error::code)
 }
 
 /// Returns whether a restart with the same options can resolve `error`.

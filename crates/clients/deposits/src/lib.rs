@@ -44,6 +44,7 @@ mod pending;
 mod position;
 mod postgres;
 mod postgres_connection;
+mod postgres_session;
 mod postgres_url;
 mod previous_history;
 mod reconciliation;

@@ -12,6 +12,9 @@ use tokio::sync::SetOnce;
 
 use crate::{ServiceConfig, nodes::Nodes, position::Position, scan::Batch, state::State};
 
+/// A stream is often a checkpoint behind another instance, and a restart discards its downloads.
+const MAX_STALL_BEHIND_CURSOR: Duration = Duration::from_secs(5);
+
 /// The history up to the stored cursor and up to the committee record is trusted, so the later of
 /// them is the anchor.
 pub(crate) fn select_anchor(config: &ServiceConfig, state: &State) -> StreamCursor {
@@ -197,14 +200,18 @@ impl LiveStream {
         Ok(Some(create_batch(self.pending.drain(..count).collect())))
     }
 
-    /// Restarts the stream if it is ahead of the committed `state`.
+    /// Restarts the stream if it is ahead of the committed `state`, or is stalled behind it: the nodes may
+    /// lack the checkpoints that another instance has credited.
     pub fn align_stream(&mut self, config: &ServiceConfig, state: &State) -> Result<()> {
         let height = state.cursor.checkpoint_height;
-        if self.get_passed_height() > height {
-            tracing::warn!(
-                height,
-                "the database's cursor moved back, as after a restore; register again the addresses that it has lost"
-            );
+        let is_ahead = self.get_passed_height() > height;
+        if is_ahead {
+            tracing::warn!(height, "the database's cursor moved back, as after a restore");
+        }
+        let is_stalled_behind = self.stream.get_cursor().checkpoint_height < height
+            && self.pending.is_empty()
+            && self.stream.get_health().checkpoint_age >= MAX_STALL_BEHIND_CURSOR;
+        if is_ahead || is_stalled_behind {
             (self.stream, self.pending) = (create_live_stream(config, state)?, Vec::new());
         }
         Ok(())

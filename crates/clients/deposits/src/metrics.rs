@@ -1,6 +1,7 @@
 //! What `/metrics` and `/ready` report.
 
 use std::{
+    collections::BTreeMap,
     sync::{Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -40,6 +41,8 @@ pub(crate) struct Values {
     /// Present while a claim of a conflict suspends the stream.
     pub dispute: Option<String>,
     pub webhook: Option<WebhookStatus>,
+    /// For each interface, when it has last worked, and how long it may take to do so again.
+    interface_times: BTreeMap<&'static str, (Instant, Duration)>,
 }
 
 /// The state of a database's credit limit.
@@ -82,6 +85,18 @@ impl Metrics {
             .filter(|it| it.has_stock_node_problem)?
             .hold_reason
             .clone()
+    }
+
+    /// Records that `interface` works. It counts as stalled after `interval` and the stall timeout without another call.
+    pub fn record_working_interface(&self, interface: &'static str, interval: Duration) {
+        self.lock_values().interface_times.insert(interface, (Instant::now(), interval));
+    }
+
+    pub fn find_stalled_interface(&self) -> Option<String> {
+        self.lock_values().interface_times.iter().find_map(|(interface, (time, interval))| {
+            (time.elapsed().saturating_sub(*interval) > self.stall_timeout)
+                .then(|| format!("{interface} has not worked for {} s", time.elapsed().as_secs()))
+        })
     }
 
     pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {
@@ -129,6 +144,7 @@ impl Metrics {
         {
             return Err(reason);
         }
+        self.find_stalled_interface().map_or(Ok(()), Err)?;
         if self.is_awaiting_block() {
             return Ok(());
         }

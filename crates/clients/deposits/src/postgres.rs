@@ -3,18 +3,22 @@
 //! A connection pool may run each transaction in another session, so this module uses no session
 //! state: settings are local to the transaction, and no statement outlives it.
 
-use std::io::Write;
+use std::{pin::pin, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use postgres::{
-    Client, Row, SimpleQueryMessage,
+use futures::SinkExt;
+use hyper::body::Bytes;
+use tokio_postgres::{
+    Row, SimpleQueryMessage,
     error::SqlState,
     types::{ToSql, Type},
 };
 
 use crate::{
     database::{Database, DuplicateKey, Rows, Value},
-    postgres_connection::connect_client,
+    failure::get_sql_state,
+    postgres_connection::connect_session,
+    postgres_session::{ServerIdentity, Session},
 };
 
 /// The timeouts release the lock of an instance that is suspended or disconnected within a
@@ -25,6 +29,9 @@ const SET_TRANSACTION_OPTIONS: &str = "
     SET LOCAL jit = off;
     SELECT set_config('synchronous_commit', 'on', true)
         WHERE current_setting('synchronous_commit') = 'off';";
+
+/// The rows of one message of `COPY`.
+const MESSAGE_ROW_COUNT: usize = 50;
 
 /// The key of the advisory lock: "pawl" in ASCII.
 const LOCK_KEY: u32 = 1885435756;
@@ -61,14 +68,18 @@ const SELECT_RELATION: &str = "
         (SELECT relnamespace FROM pg_class WHERE oid = to_regclass('pawl_cursor')))";
 
 pub(crate) struct PostgresDatabase {
-    client: Client,
+    session: Session,
     /// The schema of the tables. Unless the operator names it, it is `None` until they are located.
     schema: Option<String>,
 }
 
 impl PostgresDatabase {
-    pub fn connect(url: &str, schema: Option<&str>) -> Result<Self> {
-        Ok(Self { client: connect_client(url)?, schema: schema.map(Into::into) })
+    pub fn connect(
+        url: &str,
+        schema: Option<&str>,
+        server: Option<&ServerIdentity>,
+    ) -> Result<Self> {
+        Ok(Self { session: connect_session(url, server)?, schema: schema.map(Into::into) })
     }
 
     fn set_search_path(&mut self) -> Result<()> {
@@ -82,7 +93,8 @@ impl PostgresDatabase {
     /// Returns the schema whose cursor `search_path` selects. Without one, returns the default
     /// schema, unless another may already hold credits of `chain_id`.
     fn locate_schema(&mut self, chain_id: &str) -> Result<String> {
-        let rows = self.client.query_typed(SELECT_SCHEMAS, &[])?;
+        let rows =
+            self.session.call_client(async |it| it.query_typed(SELECT_SCHEMAS, &[]).await)?;
         if let Some(row) = rows.iter().find(|row| row.get(2)) {
             return Ok(row.get(0));
         }
@@ -103,7 +115,7 @@ impl PostgresDatabase {
 
     /// Has no effect if the role lacks a privilege for that.
     fn terminate_stalled_lock_holder(&mut self) -> Result<()> {
-        let result = self.client.batch_execute(&format!(
+        let result = self.session.execute_batch(&format!(
             "SAVEPOINT termination;
              SELECT pg_terminate_backend(pid) FROM pg_locks
              WHERE locktype = 'advisory' AND classid = 0 AND objid = {LOCK_KEY} AND granted
@@ -111,10 +123,10 @@ impl PostgresDatabase {
              RELEASE termination"
         ));
         match result {
-            Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
-                Ok(self.client.batch_execute("ROLLBACK TO termination; RELEASE termination")?)
+            Err(error) if get_sql_state(&error) == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+                self.session.execute_batch("ROLLBACK TO termination; RELEASE termination")
             }
-            result => Ok(result?),
+            result => result,
         }
     }
 
@@ -124,38 +136,48 @@ impl PostgresDatabase {
         parameters: &[(&(dyn ToSql + Sync), Type)],
     ) -> Result<Vec<Vec<String>>> {
         let read_row = |row: &Row| (0..row.len()).map(|index| Ok(row.try_get(index)?)).collect();
-        self.client.query_typed(statement, parameters)?.iter().map(read_row).collect()
+        let rows =
+            self.session.call_client(async |it| it.query_typed(statement, parameters).await)?;
+        rows.iter().map(read_row).collect()
     }
 }
 
 impl Database for PostgresDatabase {
+    fn set_timeout(&mut self, timeout: Duration) {
+        self.session.timeout = timeout;
+    }
+
+    fn get_server(&self) -> Option<ServerIdentity> {
+        Some(self.session.identity.clone())
+    }
+
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
         let level = if is_exclusive { "READ COMMITTED" } else { "REPEATABLE READ" };
-        let messages = self.client.simple_query(&format!(
+        let messages = self.session.begin_transaction(&format!(
             "BEGIN ISOLATION LEVEL {level}; {SET_TRANSACTION_OPTIONS}
-             SELECT 'locked' WHERE {is_exclusive} AND NOT pg_try_advisory_xact_lock({LOCK_KEY})"
+             SELECT 'locked' WHERE {is_exclusive} AND NOT pg_try_advisory_xact_lock({LOCK_KEY});"
         ))?;
         if messages
             .iter()
             .any(|it| matches!(it, SimpleQueryMessage::Row(row) if row.get(0) == Some("locked")))
         {
             self.terminate_stalled_lock_holder()?;
-            self.client.batch_execute(&format!("SELECT pg_advisory_xact_lock({LOCK_KEY})"))?;
+            self.session.execute_batch(&format!("SELECT pg_advisory_xact_lock({LOCK_KEY})"))?;
         }
         self.set_search_path()
     }
 
     /// The lock has two keys, so it is not that of an exclusive transaction.
     fn begin_cache_transaction(&mut self) -> Result<()> {
-        self.client.batch_execute(&format!(
+        self.session.begin_transaction(&format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED; {SET_TRANSACTION_OPTIONS}
-             SET LOCAL synchronous_commit = off; SELECT pg_advisory_xact_lock({LOCK_KEY}, 1)"
+             SET LOCAL synchronous_commit = off; SELECT pg_advisory_xact_lock({LOCK_KEY}, 1);"
         ))?;
         self.set_search_path()
     }
 
     fn disable_idle_timeout(&mut self) -> Result<()> {
-        Ok(self.client.batch_execute("SET LOCAL idle_in_transaction_session_timeout = 0")?)
+        self.session.execute_batch("SET LOCAL idle_in_transaction_session_timeout = 0")
     }
 
     fn select_schema(&mut self, chain_id: &str) -> Result<()> {
@@ -181,7 +203,7 @@ impl Database for PostgresDatabase {
     }
 
     fn execute_statement(&mut self, statement: &str) -> Result<()> {
-        Ok(self.client.batch_execute(statement)?)
+        self.session.execute_batch(statement)
     }
 
     fn query_rows(&mut self, statement: &str, parameters: &[&str]) -> Result<Vec<Vec<String>>> {
@@ -202,7 +224,6 @@ impl Database for PostgresDatabase {
     /// The server parses some rows while the next ones are formatted.
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
         self.execute_statement("SAVEPOINT insertion")?;
-        let mut writer = self.client.copy_in(&format!("COPY {table} ({columns}) FROM STDIN"))?;
         let format_value = |value| match value {
             Value::Null => r"\N".into(),
             Value::Integer(number) => number.to_string(),
@@ -211,11 +232,20 @@ impl Database for PostgresDatabase {
             Value::Text(text) => text,
             Value::Blob(bytes) => format!(r"\\x{}", const_hex::encode(bytes)),
         };
-        for row in rows {
-            writeln!(writer, "{}", Vec::from_iter(row.into_iter().map(format_value)).join("\t"))?;
-        }
-        match writer.finish() {
-            Err(error) if error.code() == Some(&SqlState::UNIQUE_VIOLATION) => {
+        let mut lines =
+            rows.map(|row| Vec::from_iter(row.into_iter().map(format_value)).join("\t") + "\n");
+        let result = self.session.call_client(async |client| {
+            let statement = format!("COPY {table} ({columns}) FROM STDIN");
+            let mut sink = pin!(client.copy_in(&statement).await?);
+            while let text = String::from_iter(lines.by_ref().take(MESSAGE_ROW_COUNT))
+                && !text.is_empty()
+            {
+                sink.send(Bytes::from(text)).await?;
+            }
+            sink.finish().await
+        });
+        match result {
+            Err(error) if get_sql_state(&error) == Some(&SqlState::UNIQUE_VIOLATION) => {
                 self.execute_statement("ROLLBACK TO insertion")?;
                 Err(error).context(DuplicateKey(0))
             }

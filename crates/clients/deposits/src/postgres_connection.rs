@@ -1,68 +1,68 @@
 //! Connects to a PostgreSQL URL, with verified TLS unless the server is on this machine.
 
-use std::{
-    env,
-    net::ToSocketAddrs,
-    sync::{Arc, mpsc},
-    thread,
-};
+use std::{env, net::ToSocketAddrs, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use postgres::{
-    Client, Config, NoTls,
-    config::{Host, SslMode},
-};
 use rustls::{
     ClientConfig, RootCertStore,
     crypto::ring,
     pki_types::{CertificateDer, pem::PemObject},
 };
+use tokio_postgres::{
+    Config, NoTls,
+    config::{Host, SslMode},
+};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::{
     failure::{TemporaryFailure, is_temporary_failure},
+    postgres_session::{ServerIdentity, Session},
     postgres_url::{ConnectionSettings, Server, parse_url},
 };
 
-/// Returns a connection to the first server of `url` that accepts writes.
-pub(crate) fn connect_client(url: &str) -> Result<Client> {
+/// Returns a session with the server of `url` that has the `required` identity. Without one, selects the server
+/// that accepts writes. If a former primary still does, selects its successor.
+pub(crate) fn connect_session(url: &str, required: Option<&ServerIdentity>) -> Result<Session> {
     let ConnectionSettings { common, servers, root_file } =
         parse_url(url, env::var("PGPASSWORD").ok())?;
-    let (mut failures, mut is_temporary) = (Vec::new(), false);
+    let (mut failures, mut is_temporary, mut selected) = (Vec::new(), false, None::<Session>);
     for (host_number, server) in (1..).zip(servers) {
         let results: Vec<_> = match server.resolve_addresses(&common) {
             Ok(configs) => configs.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(TemporaryFailure(format!("{error:#}")).into())],
         };
         for config in results {
-            match config.and_then(|config| connect_with_timeout(config, root_file.clone())) {
-                Ok(client) => {
-                    failures
-                        .iter()
-                        .for_each(|failure| tracing::warn!("skipped database {failure}"));
-                    return Ok(client);
+            let result = config.and_then(|config| connect_server(&config, root_file.as_deref()));
+            match (result, &selected) {
+                (Ok(session), _) if required == Some(&session.identity) => return Ok(session),
+                (Ok(_), _) if required.is_some() => {
+                    is_temporary = true;
+                    failures.push(format!("host {host_number}: crediting uses another server"));
                 }
+                (Ok(session), None) => selected = Some(session),
+                (Ok(session), Some(earlier))
+                    if session.identity.is_successor_of(&earlier.identity) =>
+                {
+                    tracing::warn!(
+                        "a former primary before database host {host_number} accepts writes; stop it"
+                    );
+                    selected = Some(session);
+                }
+                (_, Some(_)) => {}
                 // The host name of a malformed URL may be part of its password.
-                Err(error) => {
+                (Err(error), None) => {
                     is_temporary |= is_temporary_failure(&error);
                     failures.push(format!("host {host_number}: {error:#}"));
                 }
             }
         }
     }
+    if let Some(session) = selected {
+        failures.iter().for_each(|failure| tracing::warn!("skipped database {failure}"));
+        return Ok(session);
+    }
     let message = failures.join("; ");
     Err(if is_temporary { TemporaryFailure(message).into() } else { anyhow!(message) })
-}
-
-/// The `postgres` crate applies `connect_timeout` to the TCP handshake alone, and cannot be
-/// interrupted. The thread of a silent server remains until that server closes the connection.
-fn connect_with_timeout(config: Config, root_file: Option<String>) -> Result<Client> {
-    let timeout = *config.get_connect_timeout().expect("parse_url sets it");
-    let (sender, receiver) = mpsc::channel();
-    thread::spawn(move || sender.send(connect_server(&config, root_file)).ok());
-    receiver
-        .recv_timeout(timeout)
-        .map_err(|_| TemporaryFailure(format!("no response within {timeout:?}")))?
 }
 
 pub(crate) fn create_tls_config(roots: RootCertStore) -> Result<ClientConfig> {
@@ -74,13 +74,13 @@ pub(crate) fn create_tls_config(roots: RootCertStore) -> Result<ClientConfig> {
         .with_no_client_auth())
 }
 
-fn connect_server(config: &Config, root_file: Option<String>) -> Result<Client> {
+fn connect_server(config: &Config, root_file: Option<&str>) -> Result<Session> {
     if config.get_ssl_mode() == SslMode::Disable {
-        return Ok(config.connect(NoTls)?);
+        return Session::connect(config, NoTls);
     }
-    let mut tls = create_tls_config(load_roots(root_file.as_deref())?)?;
+    let mut tls = create_tls_config(load_roots(root_file)?)?;
     tls.alpn_protocols = vec![b"postgresql".to_vec()];
-    (config.connect(MakeRustlsConnect::new(tls)))
+    Session::connect(config, MakeRustlsConnect::new(tls))
         .context("with sslmode=verify-full, which checks the certificate against sslrootcert")
 }
 
@@ -131,7 +131,8 @@ mod tests {
             .map(|name| std::env::var(name).expect(name));
         let query_encryption = |url: &str| -> Result<bool> {
             let query = "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
-            Ok(connect_client(url)?.query_one(query, &[])?.get(0))
+            let mut session = connect_session(url, None)?;
+            Ok(session.call_client(async |client| client.query_one(query, &[]).await)?.get(0))
         };
         let trusted_url = format!("{url}?sslrootcert={root_file}");
         assert!(query_encryption(&trusted_url).unwrap());

@@ -1,4 +1,4 @@
-//! Parses a PostgreSQL URL as libpq does. The `postgres` crate's parser differs from that.
+//! Parses a PostgreSQL URL as libpq does. The `tokio-postgres` crate's parser differs from that.
 //!
 //! No error quotes a value or an unknown name, because it may be part of a password.
 
@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use percent_encoding::percent_decode_str;
-use postgres::{
+use tokio_postgres::{
     Config,
     config::{Host, SslMode, TargetSessionAttrs},
 };

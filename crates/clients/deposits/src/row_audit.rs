@@ -10,14 +10,12 @@ use std::{
 use anyhow::{Context, Result};
 
 use crate::{
-    DatabaseConfig,
     address_filter::create_digest,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     position::Position,
     schema::format_held_query,
     state::{State, TableSummary},
     store::Store,
-    watchdog::Watchdog,
 };
 
 /// In the order of `State::list_summaries`.
@@ -128,7 +126,7 @@ pub(crate) struct RowAudit {
 }
 
 impl RowAudit {
-    pub fn start(config: DatabaseConfig, store: &mut Store, state: &State) -> Result<Self> {
+    pub fn start(store: &mut Store, state: &State) -> Result<Self> {
         let row_count: u64 = state.list_summaries().iter().map(|it| it.row_count).sum();
         let has_counted = row_count <= MAX_FOREGROUND_ROW_COUNT;
         if has_counted {
@@ -136,9 +134,11 @@ impl RowAudit {
             audit_rows(store)?;
         }
         let ((sender, results), (_shutdown, shutdown)) = (mpsc::channel(), mpsc::sync_channel(0));
+        let connector = store.connector.clone();
         thread::Builder::new().name("row-audit".into()).spawn(move || {
             let scan_tables = || {
-                let mut store = Store::open(&config, false, Watchdog::default())?;
+                let mut store = connector.open_store()?;
+                store.scan_timeout = AUDIT_INTERVAL;
                 audit_rows(&mut store)?;
                 sender.send(Ok(())).ok();
                 store.check_pages(false)

@@ -17,6 +17,7 @@ use crate::{
         INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey, Value, get_transfer_key,
         open_database,
     },
+    postgres_session::ServerIdentity,
     registry::Entry,
     row_audit::check_last_rows,
     schema::complete_schema,
@@ -46,7 +47,25 @@ impl TransferRow {
     }
 }
 
+/// Opens the further connections of an instance. They use the server of its first one, so that no command is
+/// confirmed by a database that crediting does not read. If that server is gone, crediting exits.
+#[derive(Clone)]
+pub(crate) struct Connector {
+    config: DatabaseConfig,
+    server: Option<ServerIdentity>,
+}
+
+impl Connector {
+    /// Its scans have the timeout of other operations.
+    pub fn open_store(&self) -> Result<Store> {
+        let database = open_database(&self.config, false, self.server.as_ref())?;
+        Ok(Store::new(database, self.clone(), Watchdog::default(), OPERATION_TIMEOUT))
+    }
+}
+
 pub(crate) struct Store {
+    pub connector: Connector,
+    pub scan_timeout: Duration,
     database: Box<dyn Database>,
     watchdog: Watchdog,
     /// Without them only the cursor prevents a second row, so nothing may be read twice.
@@ -55,11 +74,33 @@ pub(crate) struct Store {
 }
 
 impl Store {
+    fn new(
+        database: Box<dyn Database>,
+        connector: Connector,
+        watchdog: Watchdog,
+        scan_timeout: Duration,
+    ) -> Self {
+        Self {
+            connector,
+            scan_timeout,
+            database,
+            watchdog,
+            has_indexes: true,
+            address_filter: AddressFilter::default(),
+        }
+    }
+
+    /// Opens the first connection of a process, which selects the server.
     pub fn open(config: &DatabaseConfig, should_create: bool, watchdog: Watchdog) -> Result<Self> {
         // Each step of connecting has a timeout of its own.
-        let open = || open_database(config, should_create);
+        let open = || open_database(config, should_create, None);
         let database = watchdog.run_operation("the database to open", Duration::MAX, open)?;
-        Ok(Self { database, watchdog, has_indexes: true, address_filter: AddressFilter::default() })
+        let connector = Connector { config: config.clone(), server: database.get_server() };
+        Ok(Self::new(database, connector, watchdog, Duration::MAX))
+    }
+
+    pub fn reopen_connection(&mut self) -> Result<()> {
+        self.connector.open_store().map(|store| self.database = store.database)
     }
 
     /// Keeps the timeout of an operation from ending the service.
@@ -69,12 +110,14 @@ impl Store {
 
     pub fn call_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
         let subject = "the database, which is locked or does not respond";
+        self.database.set_timeout(OPERATION_TIMEOUT);
         self.watchdog.run_operation(subject, OPERATION_TIMEOUT, || call(&mut *self.database))
     }
 
-    /// Runs a `call` whose duration grows with the tables, and therefore has no timeout.
+    /// Runs a `call` whose duration grows with the tables, and therefore has `scan_timeout`.
     fn scan_database<T>(&mut self, call: impl FnOnce(&mut dyn Database) -> T) -> T {
         let subject = "a scan of the database";
+        self.database.set_timeout(self.scan_timeout);
         self.watchdog.run_operation(subject, Duration::MAX, || call(&mut *self.database))
     }
 

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use http_body_util::{BodyExt, Limited};
 use hyper::{
-    Request, Uri,
+    Request, StatusCode, Uri,
     header::{CONTENT_TYPE, USER_AGENT},
 };
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -28,18 +28,18 @@ use tokio::{
 };
 
 use crate::{
-    DatabaseConfig, WebhookKeys,
+    WebhookKeys,
     credit_page::{CreditPage, load_credit_page},
     metrics::Metrics,
     own_address_check::{OwnAddressCheck, OwnAddressesPending},
     postgres_connection::create_tls_config,
-    store::Store,
-    watchdog::Watchdog,
+    store::{Connector, Store},
     webhook_cursor::{WebhookCursor, compute_webhook_id, load_cursor, replace_cursor},
 };
 
-/// About 60 kB, which the default limits of common servers accept.
 const PAGE_ROW_COUNT: usize = 100;
+/// The lowest default limit of a common server, that of Express, is 102,400 bytes.
+const MAX_PAGE_BYTES: usize = 96_000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// How often the cursor is read without a new credit, to notice a replay or an abandoned claim.
@@ -89,6 +89,8 @@ pub(crate) struct WebhookSender {
     metrics: Arc<Metrics>,
     own_addresses: Arc<OwnAddressCheck>,
     status: WebhookStatus,
+    /// Half the size of the last page that the receiver has refused as too large, if it has.
+    max_page_bytes: usize,
     /// The claim of another instance, and when it was first read.
     foreign_claim: (String, Instant),
 }
@@ -140,6 +142,7 @@ impl WebhookSender {
             metrics,
             own_addresses,
             status: WebhookStatus::default(),
+            max_page_bytes: MAX_PAGE_BYTES,
             foreign_claim: (String::new(), Instant::now()),
         })
     }
@@ -147,15 +150,16 @@ impl WebhookSender {
     /// Delivers until the sender of `newest_ids`, which has the id of the last credit, is dropped.
     pub fn start(
         mut self,
-        database: DatabaseConfig,
+        connector: Connector,
         mut newest_ids: watch::Receiver<i64>,
     ) -> Result<()> {
+        self.record_progress();
         let run = move || {
             let runtime = runtime::Builder::new_current_thread().enable_all().build();
             let (runtime, mut store) = (runtime.expect("the process has free descriptors"), None);
             while newest_ids.has_changed().is_ok() {
                 newest_ids.mark_unchanged();
-                let result = self.run_step(&database, &mut store, &runtime, &newest_ids);
+                let result = self.run_step(&connector, &mut store, &runtime, &newest_ids);
                 self.status.failure_count += u32::from(result.is_err());
                 self.metrics.lock_values().webhook = Some(self.status);
                 match result {
@@ -180,22 +184,27 @@ impl WebhookSender {
     /// A failure of the database drops `connection`.
     fn run_step(
         &mut self,
-        database: &DatabaseConfig,
+        connector: &Connector,
         connection: &mut Option<Store>,
         runtime: &Runtime,
         newest_ids: &watch::Receiver<i64>,
     ) -> Result<Progress> {
-        let open = || Store::open(database, false, Watchdog::default());
-        let mut store = connection.take().map_or_else(open, Ok)?;
+        let mut store = connection.take().map_or_else(|| connector.open_store(), Ok)?;
         let result = self.deliver_pages(&mut store, runtime, newest_ids)?;
         *connection = Some(store);
         result
     }
 
+    /// Records that the cursor has moved, or has no credit after it.
+    fn record_progress(&mut self) {
+        self.status.failure_count = 0;
+        self.metrics.record_working_interface("the webhook", self.config.timeout + POLL_INTERVAL);
+    }
+
     fn record_cursor(&mut self, cursor: &WebhookCursor, next_credit_id: Option<i64>) {
         let previous_id = self.status.last_credit_id.replace(cursor.last_credit_id);
         if previous_id != Some(cursor.last_credit_id) || next_credit_id.is_none() {
-            self.status.failure_count = 0;
+            self.record_progress();
         }
         self.status.next_credit_id = next_credit_id;
         self.metrics.lock_values().webhook = Some(self.status);
@@ -224,7 +233,7 @@ impl WebhookSender {
         let mut cursor = WebhookCursor { claim: create_claim(), ..stored };
         let mut has_claim = replace_cursor(store, &self.id, &stored, &cursor)?;
         while has_claim {
-            let page = match load_credit_page(
+            let mut page = match load_credit_page(
                 store,
                 &self.own_addresses,
                 None,
@@ -238,6 +247,7 @@ impl WebhookSender {
                 }
                 result => result?,
             };
+            page.limit_size(self.max_page_bytes)?;
             if let Some(credit) = page.credits.first() {
                 self.record_cursor(&cursor, Some(credit.id));
             }
@@ -258,12 +268,12 @@ impl WebhookSender {
     }
 
     /// Each request has its own id, so that no receiver discards a replay by it.
-    async fn post_page(&self, page: &CreditPage, claim: &str) -> Result<()> {
+    async fn post_page(&mut self, page: &CreditPage, claim: &str) -> Result<()> {
         if page.credits.is_empty() {
             return Ok(());
         }
         let (id, body) = (format!("msg_{claim}"), serde_json::to_string(page)?);
-        let timestamp_s = UNIX_EPOCH.elapsed()?.as_secs();
+        let (timestamp_s, byte_count) = (UNIX_EPOCH.elapsed()?.as_secs(), body.len());
         let request = Request::post(&self.uri)
             .header(CONTENT_TYPE, "application/json")
             .header(USER_AGENT, concat!("pawl/", env!("CARGO_PKG_VERSION")))
@@ -275,6 +285,9 @@ impl WebhookSender {
         let response = (timeout(max_time, self.client.request(request)).await.ok())
             .with_context(|| format!("the receiver has not answered within {max_time:?}"))??;
         let status = response.status();
+        if status == StatusCode::PAYLOAD_TOO_LARGE && page.credits.len() > 1 {
+            self.max_page_bytes = byte_count / 2;
+        }
         ensure!(status.is_success(), "the receiver has answered {status}, expected 2xx");
         // The status is the acknowledgement. The body is read only to keep the connection.
         let body = Limited::new(response.into_body(), MAX_RESPONSE_BYTES).collect();

@@ -8,9 +8,14 @@
 use anyhow::{Result, ensure};
 use pawl_certificate::{Address, hash_value};
 use pawl_client::SecretUrl;
-use postgres::error::SqlState;
+use tokio_postgres::error::SqlState;
 
-use crate::{Operator, failure::Refusal, state::State, store::Store};
+use crate::{
+    Operator,
+    failure::{Refusal, get_sql_state},
+    state::State,
+    store::Store,
+};
 
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) struct WebhookCursor {
@@ -47,12 +52,10 @@ pub(crate) fn load_cursor(store: &mut Store, id: &str) -> Result<(WebhookCursor,
 
 /// Commits `statement`, and returns whether it has returned a row. A concurrent change counts as none.
 fn change_rows(store: &mut Store, statement: &str, parameters: &[&str]) -> Result<bool> {
-    let is_concurrent = |error: &anyhow::Error| {
-        error.downcast_ref().and_then(postgres::Error::code)
-            == Some(&SqlState::T_R_SERIALIZATION_FAILURE)
-    };
     match store.run_transaction(false, |store| store.query_rows(statement, parameters)) {
-        Err(error) if is_concurrent(&error) => Ok(false),
+        Err(error) if get_sql_state(&error) == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
+            Ok(false)
+        }
         result => Ok(!result?.is_empty()),
     }
 }

@@ -159,14 +159,22 @@ impl Worker {
         let histories = open_histories(&config)?;
         let (state, should_await_history) =
             initialize_database(&config, &mut store, &nodes, &histories, &watchdog)?;
-        let row_audit = RowAudit::start(config.database.clone(), &mut store, &state)?;
+        let row_audit = RowAudit::start(&mut store, &state)?;
         let live = LiveStream::new(&config, &state)?;
         let newest_credit_id = watch::Sender::new(state.credits.last_id);
         webhook
-            .map(|it| it.start(config.database.clone(), newest_credit_id.subscribe()))
+            .map(|it| it.start(store.connector.clone(), newest_credit_id.subscribe()))
             .transpose()?;
         api.map(|(listener, tokens)| {
-            start_api(listener, tokens, &config, &own_addresses, &runtime)
+            start_api(
+                listener,
+                tokens,
+                &config,
+                &store.connector,
+                &own_addresses,
+                &metrics,
+                &runtime,
+            )
         })
         .transpose()?;
         let state = watch::Sender::new(state);
@@ -207,7 +215,7 @@ impl Worker {
         let _pending_monitor = self
             .config
             .should_track_pending
-            .then(|| PendingMonitor::start(&self.config))
+            .then(|| PendingMonitor::start(&self.config, self.store.connector.clone()))
             .transpose()?;
         let State { cursor, address_count, .. } = *self.state.borrow();
         tracing::info!(
@@ -230,11 +238,17 @@ impl Worker {
             delivery.take_if(|(batch, _commit_signal)| batch.transfers.is_empty());
             groups.extend(self.commit_live_checkpoints(observation.confirmed)?);
             self.update_limit(delivery.as_ref(), observation);
-            // Other instances and commands change the state too. Between blocks, only this read reveals a
-            // lost connection, and the next transaction reports it.
-            if !groups.is_empty() || self.reload_state().is_ok() {
-                self.record_metrics();
+            // Other instances and commands change the state too, and between blocks only this read reveals a
+            // lost connection.
+            if groups.is_empty()
+                && let Err(error) = self.reload_state()
+            {
+                ensure!(is_temporary_failure(&error), error);
+                tracing::warn!("connecting to the database again: {error:#}");
+                self.store.reopen_connection()?;
+                self.reload_state()?;
             }
+            self.record_metrics();
             for credits in groups {
                 let report = || report_credits(&credits);
                 self.watchdog.run_operation("the reader of the output", Duration::MAX, report)?;
@@ -558,6 +572,7 @@ impl Worker {
         problems.extend(self.live.stream.describe_dispute());
         problems.extend(self.describe_descriptor_wait());
         problems.extend(self.metrics.find_abnormal_hold());
+        problems.extend(self.metrics.find_stalled_interface());
         problems.iter().for_each(|problem| tracing::warn!("{problem}"));
         !problems.is_empty()
     }

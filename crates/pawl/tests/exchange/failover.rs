@@ -1,8 +1,14 @@
 //! `pawl deposits` while a PostgreSQL primary crashes and its standby is promoted.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    path::Path,
+    process::Command,
+};
 
-use pawl_certificate::Receipt;
+use pawl_certificate::{Address, Receipt};
 use pawl_fixtures::{MockNode, TestChain, TestDatabase, create_receipts};
 use pawl_testnet::process::Process;
 use tempfile::TempDir;
@@ -65,6 +71,12 @@ impl Cluster {
         let directory = self.0.path().display();
         let settings = format!("-o--listen_addresses= -o-p{port} -o-k{directory}");
         self.run_tool(&format!("pg_ctl -D {port} -l {port}.log {settings} start"));
+    }
+
+    fn wait_for_replication(&self) {
+        let query = "DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn >= pg_current_wal_lsn())
+                     LOOP PERFORM pg_sleep(0.05), pg_stat_clear_snapshot(); END LOOP; END $$";
+        self.open_database(PRIMARY).execute_sql(&format!("SET statement_timeout = '60s'; {query}"));
     }
 
     fn crash_server(&self, port: u16) {
@@ -132,11 +144,7 @@ fn run_failover(is_synchronous: bool) {
     let mut service = spawn_pawl(directory, "deposits.log", &arguments);
     credit_checkpoints(&mut service, 3);
     if !is_synchronous {
-        let query = "DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_stat_replication WHERE flush_lsn >= pg_current_wal_lsn())
-                     LOOP PERFORM pg_sleep(0.05), pg_stat_clear_snapshot(); END LOOP; END $$";
-        cluster
-            .open_database(PRIMARY)
-            .execute_sql(&format!("SET statement_timeout = '60s'; {query}"));
+        cluster.wait_for_replication();
         cluster.crash_server(STANDBY);
     }
     credit_checkpoints(&mut service, 6);
@@ -167,4 +175,98 @@ fn each_deposit_has_one_row_after_a_synchronous_standby_is_promoted() {
 #[ignore = "needs PAWL_TEST_POSTGRES_BIN"]
 fn each_deposit_has_one_row_after_a_standby_that_lost_commits_is_promoted() {
     run_failover(false);
+}
+
+/// Instances with the HTTP API, and a database whose URL lists the primary first.
+struct Exchange {
+    cluster: Cluster,
+    node: MockNode,
+    directory: TempDir,
+    api_address: String,
+    runtime: Runtime,
+}
+
+const TOKEN: &str = "0123456789abcdef0123456789abcdef";
+
+impl Exchange {
+    /// No other test uses the loopback `host`, so its port stays free.
+    fn new(host: &str) -> Self {
+        let (chain, runtime) =
+            (TestChain::create_sample(LAST_HEIGHT as _), Runtime::new().unwrap());
+        let (node, directory) =
+            (runtime.block_on(MockNode::start_honest(&chain)), tempfile::tempdir().unwrap());
+        let record = serde_json::to_string(chain.committees[0].get_record()).unwrap();
+        for (name, text) in [("committee.json", &record[..]), ("token.txt", TOKEN)] {
+            fs::write(directory.path().join(name), text).unwrap();
+        }
+        let api_address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
+        Self { cluster: Cluster::start(false), node, directory, api_address, runtime }
+    }
+
+    /// Returns once the instance has migrated the database, and serves its API.
+    fn start_service(&self) -> Process {
+        let arguments = format!(
+            "deposits --committee committee.json --api-token-file token.txt --api-address {} --rpc-url {} --database {}",
+            self.api_address,
+            self.node.url,
+            self.cluster.create_url(&[PRIMARY, STANDBY])
+        );
+        let service = spawn_pawl(self.directory.path(), "deposits.log", &arguments);
+        self.runtime
+            .block_on(wait_until("the API", async || self.send_request("GET /openapi.json", "")));
+        service
+    }
+
+    fn send_request(&self, target: &str, body: &str) -> Option<String> {
+        let (mut socket, mut response) =
+            (TcpStream::connect(&self.api_address).ok()?, String::new());
+        let header = format!("authorization: Bearer {TOKEN}\r\ncontent-length: {}", body.len());
+        write!(socket, "{target} HTTP/1.0\r\n{header}\r\n\r\n{body}").ok()?;
+        socket.read_to_string(&mut response).ok().map(|_| response)
+    }
+
+    fn register_address(&self, byte: u8) {
+        let body =
+            serde_json::json!({"role": "deposit", "addresses": [{"address": Address([byte; 32])}]});
+        let send_request = async || {
+            self.send_request("POST /v1/addresses", &body.to_string())
+                .filter(|it| it.contains(" 200 OK"))
+        };
+        self.runtime.block_on(wait_until("a registration", send_request));
+    }
+
+    fn list_addresses(&self, port: u16) -> Vec<String> {
+        self.cluster
+            .open_database(port)
+            .query_rows("SELECT address FROM pawl_address_roles ORDER BY address")
+            .concat()
+    }
+
+    fn promote_standby(&self) {
+        self.cluster.run_tool(&format!("pg_ctl -D {STANDBY} promote"));
+    }
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_BIN"]
+fn former_primary_that_accepts_writes_gets_no_registration() {
+    let exchange = Exchange::new("127.0.53.1");
+    let service = exchange.start_service();
+    exchange.cluster.wait_for_replication();
+    drop(service);
+    exchange.cluster.crash_server(PRIMARY);
+    exchange.promote_standby();
+    let service = exchange.start_service();
+    exchange.cluster.start_server(PRIMARY);
+    // The sessions of the API connect again, and that of crediting stays.
+    exchange.cluster.open_database(STANDBY).execute_sql(
+        "SELECT pg_terminate_backend(pid, 60000) FROM (SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend'
+             AND pid <> pg_backend_pid() ORDER BY backend_start OFFSET 1) AS later",
+    );
+    exchange.register_address(1);
+    drop(service);
+    let _service = exchange.start_service();
+    exchange.register_address(2);
+    assert_eq!(exchange.list_addresses(STANDBY), [1, 2].map(|it| Address([it; 32]).to_string()));
+    assert_eq!(exchange.list_addresses(PRIMARY), [""; 0]);
 }

@@ -31,8 +31,13 @@ use super::{
     route::{Context, Route},
 };
 use crate::{
-    ApiTokens, Operator, ServiceConfig, failure::Refusal, is_temporary_failure,
-    own_address_check::OwnAddressCheck, registry::pause_registration,
+    ApiTokens, Operator, ServiceConfig,
+    failure::Refusal,
+    is_temporary_failure,
+    metrics::Metrics,
+    own_address_check::OwnAddressCheck,
+    registry::pause_registration,
+    store::{Connector, Store},
 };
 
 pub(super) const MAX_BODY_BYTES: usize = 1 << 20;
@@ -45,6 +50,8 @@ const DATABASE_TIMEOUT: Duration = Duration::from_secs(30);
 /// After it, a connection gets as long again for its last request. That ends a client which does not read.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How often each queue gets a job without a request, which shows whether its threads reach the database.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const READER_COUNT: usize = 2;
 const MAX_ERROR_LENGTH: usize = 500;
 const DOCUMENT_PATH: &str = "/openapi.json";
@@ -53,7 +60,8 @@ const DOCUMENT_PATH: &str = "/openapi.json";
 type Outcome = Result<String, (StatusCode, String)>;
 
 struct Job {
-    route: &'static Route,
+    /// `None` for a probe.
+    route: Option<&'static Route>,
     input: Bytes,
     outcome: oneshot::Sender<Outcome>,
 }
@@ -84,37 +92,74 @@ fn describe_failure(error: &anyhow::Error) -> (StatusCode, String) {
 fn start_threads(
     thread_count: usize,
     config: &ServiceConfig,
+    connector: &Connector,
     own_addresses: &Arc<OwnAddressCheck>,
 ) -> Result<mpsc::Sender<Job>> {
     let (sender, jobs) = mpsc::channel::<Job>(MAX_CONNECTION_COUNT);
     let jobs = Arc::new(Mutex::new(jobs));
     for _ in 0..thread_count {
         let (jobs, config, own_addresses) = (jobs.clone(), config.clone(), own_addresses.clone());
+        let connector = connector.clone();
         thread::Builder::new().name("http-api".into()).spawn(move || {
             let receive_job = || jobs.lock().expect("no receiver panics").blocking_recv();
             let mut connection = None;
             for Job { route, input, outcome } in
                 std::iter::from_fn(receive_job).filter(|it| !it.outcome.is_closed())
             {
-                let operator =
-                    connection.take().map_or_else(|| Operator::open(&config.database), Ok);
+                let open_operator = || connector.open_store().map(|store| Operator { store });
+                let operator = connection.take().map_or_else(open_operator, Ok);
                 let result = operator.and_then(|it| {
                     let context = Context {
                         operator: connection.insert(it),
                         config: &config,
                         own_addresses: &own_addresses,
                     };
-                    (route.handle_request)(&input, context)
+                    match route {
+                        Some(route) => (route.handle_request)(&input, context),
+                        None => context
+                            .operator
+                            .store
+                            .run_transaction(false, Store::load_state)
+                            .map(|_| String::new()),
+                    }
                 });
                 connection.take_if(|_| result.as_ref().is_err_and(|it| !it.is::<Refusal>()));
                 outcome.send(result.map_err(|error| describe_failure(&error))).ok();
-                if route.method != Method::GET {
+                if route.is_some_and(|it| it.method != Method::GET) {
                     pause_registration();
                 }
             }
         })?;
     }
     Ok(sender)
+}
+
+async fn run_job(
+    queue: &mpsc::Sender<Job>,
+    route: Option<&'static Route>,
+    input: Bytes,
+) -> Outcome {
+    let (outcome, receiver) = oneshot::channel();
+    let receive_outcome = async {
+        queue.send(Job { route, input, outcome }).await.ok()?;
+        receiver.await.ok()
+    };
+    timeout(DATABASE_TIMEOUT, receive_outcome).await.ok().flatten().unwrap_or_else(|| {
+        Err((
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the database has not answered; repeat the request".into(),
+        ))
+    })
+}
+
+async fn probe_queue(queue: mpsc::Sender<Job>, interface: &'static str, metrics: Arc<Metrics>) {
+    loop {
+        metrics.record_working_interface(interface, PROBE_INTERVAL);
+        sleep(PROBE_INTERVAL).await;
+        while run_job(&queue, None, Bytes::new()).await.is_err() {
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
 }
 
 async fn read_body(body: Incoming) -> Result<Bytes, (StatusCode, String)> {
@@ -171,17 +216,7 @@ impl Server {
                 ));
             }
         };
-        let (outcome, receiver) = oneshot::channel();
-        let run_job = async {
-            queue.send(Job { route, input, outcome }).await.ok()?;
-            receiver.await.ok()
-        };
-        timeout(DATABASE_TIMEOUT, run_job).await.ok().flatten().unwrap_or_else(|| {
-            Err((
-                StatusCode::SERVICE_UNAVAILABLE,
-                "the database has not answered; repeat the request".into(),
-            ))
-        })
+        run_job(queue, Some(route), input).await
     }
 
     async fn create_response(
@@ -229,15 +264,19 @@ pub(crate) fn start_api(
     listener: TcpListener,
     tokens: ApiTokens,
     config: &ServiceConfig,
+    connector: &Connector,
     own_addresses: &Arc<OwnAddressCheck>,
+    metrics: &Arc<Metrics>,
     runtime: &Handle,
 ) -> Result<()> {
     let server = Arc::new(Server {
         tokens,
         document: serde_json::to_string_pretty(&create_openapi_document())?,
-        reads: start_threads(READER_COUNT, config, own_addresses)?,
-        writes: start_threads(1, config, own_addresses)?,
+        reads: start_threads(READER_COUNT, config, connector, own_addresses)?,
+        writes: start_threads(1, config, connector, own_addresses)?,
     });
+    runtime.spawn(probe_queue(server.reads.clone(), "GET of the HTTP API", metrics.clone()));
+    runtime.spawn(probe_queue(server.writes.clone(), "POST of the HTTP API", metrics.clone()));
     let connections = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     runtime.spawn(async move {
         while let Ok(permit) = connections.clone().acquire_owned().await {

@@ -24,7 +24,7 @@ pub(crate) use table::{CACHE_COLUMNS, CACHE_TABLE, VIEW_COLUMNS, format_view_que
 pub use table::{PendingDeposit, PendingState};
 use tracker::Tracker;
 
-use crate::{ServiceConfig, store::Store, watchdog::Watchdog};
+use crate::{ServiceConfig, store::Connector};
 
 const MIN_PAUSE: Duration = Duration::from_millis(250);
 const MAX_PAUSE: Duration = Duration::from_secs(10);
@@ -39,16 +39,14 @@ pub(crate) struct PendingMonitor {
 
 impl PendingMonitor {
     /// The tables must exist.
-    pub fn start(config: &ServiceConfig) -> Result<Self> {
+    pub fn start(config: &ServiceConfig, connector: Connector) -> Result<Self> {
         let (stop_sender, stop_receiver) = mpsc::channel();
-        let (mut tracker, database) = (Tracker::new(config)?, config.database.clone());
+        let mut tracker = Tracker::new(config)?;
         let stall_timeout = config.stall_timeout;
         thread::Builder::new().name("pending".into()).spawn(move || {
             let (mut connection, mut report_time) = (None, Instant::now());
             loop {
-                let open_store = || {
-                    Ok((Store::open(&database, false, Watchdog::default())?, StoredRows::default()))
-                };
+                let open_store = || Ok((connector.open_store()?, StoredRows::default()));
                 let result = connection.take().map_or_else(open_store, Ok).and_then(
                     |(mut store, mut stored)| {
                         let duration = tracker.run_round(&mut store, &mut stored)?;

@@ -112,7 +112,7 @@ impl Service {
     }
 }
 
-fn create_registration(byte: u8, label: &str) -> Value {
+pub fn create_registration(byte: u8, label: &str) -> Value {
     json!({"role": "deposit", "is_unused": true, "addresses": [{"address": Address([byte; 32]), "label": label}]})
 }
 

@@ -125,3 +125,19 @@ fn upgraded_database_awaits_a_block_before_its_first_checkpoint() {
     setup.node.set_final_height(5);
     service.join().unwrap().unwrap();
 }
+
+#[test]
+fn instance_whose_nodes_have_pruned_its_position_continues_at_the_stored_cursor() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
+    let other_setup = Setup::new(TestChain::create_sample(9));
+    setup.node.set_final_height(1);
+    let (address, service) = start_service(setup.create_config(&database, 9), "127.0.26.4");
+    wait_for_metrics(&address, |text| text.contains("\npawl_deposits_checkpoint_height 1"));
+    other_setup.run_until(&database, 7).unwrap();
+    setup.node.set_first_retained_height(7);
+    setup.node.set_final_height(9);
+    crate::pending::wait_until(|| service.is_finished());
+    service.join().unwrap().unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(9));
+}

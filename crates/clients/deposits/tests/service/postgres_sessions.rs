@@ -1,11 +1,124 @@
 //! Connection pools, changes of `search_path` and silent hosts.
 
-use std::{env, net::TcpListener};
+use std::{
+    env,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+    time::Duration,
+};
 
-use pawl_deposits::{DatabaseConfig, Operator};
+use pawl_deposits::{DatabaseConfig, Operator, RegistrationStart, Role, ServiceConfig};
 use pawl_fixtures::*;
 
-use crate::{Setup, assert_error, create_database_config, run_with};
+use crate::{
+    Setup, assert_error, create_database_config,
+    descriptors::create_deposits,
+    http_api::{Service, create_registration, select_address, send_text},
+    pending::wait_until,
+    push::Receiver,
+    register, run_with,
+};
+
+/// Forwards connections to the test server.
+#[derive(Default)]
+struct Proxy {
+    connection_count: AtomicUsize,
+    /// The connections from the second up to this number stay open, and discard all data.
+    hung_count: AtomicUsize,
+}
+
+impl Proxy {
+    /// Returns the proxy, and `database` behind it.
+    fn start(database: &TestDatabase) -> (Arc<Self>, TestDatabase) {
+        let (_, name) = database.location.rsplit_once("dbname=").unwrap();
+        let url = env::var("PAWL_TEST_POSTGRES_TCP_URL").unwrap();
+        let target = url.split(['@', '/']).nth(3).unwrap().to_owned();
+        let (listener, proxy) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<Self>::default());
+        let url = url.replace(&target, &listener.local_addr().unwrap().to_string());
+        let shared = proxy.clone();
+        thread::spawn(move || {
+            for client in listener.incoming() {
+                let sockets = [client.unwrap(), TcpStream::connect(&target).unwrap()];
+                let index = shared.connection_count.fetch_add(1, Ordering::SeqCst);
+                for order in [[0, 1], [1, 0]] {
+                    let (shared, sockets) =
+                        (shared.clone(), order.map(|it| sockets[it].try_clone().unwrap()));
+                    thread::spawn(move || shared.forward_data(index, sockets));
+                }
+            }
+        });
+        (proxy, TestDatabase::open_postgres(format!("{url}?dbname={name}")))
+    }
+
+    fn forward_data(&self, index: usize, [mut source, mut target]: [TcpStream; 2]) {
+        let mut buffer = [0; 8192];
+        target.set_nodelay(true).unwrap();
+        while let Ok(length @ 1..) = source.read(&mut buffer) {
+            if !(1..self.hung_count.load(Ordering::SeqCst)).contains(&index) {
+                target.write_all(&buffer[..length]).ok();
+            }
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_TCP_URL"]
+fn hung_sessions_of_the_webhook_and_the_api_fail_readiness_and_are_replaced() {
+    let (setup, database) = (create_deposits(&[&[0], &[1], &[]]), TestDatabase::create_postgres());
+    let ((proxy, proxied), receiver) = (Proxy::start(&database), Receiver::start());
+    let address = select_address();
+    setup.node.set_final_height(1);
+    let service = Service::start(ServiceConfig {
+        metrics_address: Some(address.clone()),
+        stall_timeout: Duration::from_secs(2),
+        ..receiver.create_config(&setup, &proxied, 3, 30)
+    });
+    let is_stalled =
+        || send_text(&address, "GET /ready HTTP/1.0\r\n\r\n").1.contains("has not worked");
+    let register_address =
+        |byte| service.post_json("/v1/addresses", create_registration(byte, "label")).0;
+    assert_eq!((receiver.answer_delivery(200), register_address(7)), (vec![0], 200));
+    wait_until(|| database.query_rows("SELECT claim FROM pawl_webhooks") == [[""]]);
+    proxy.hung_count.store(proxy.connection_count.load(Ordering::SeqCst), Ordering::SeqCst);
+    setup.node.set_final_height(2);
+    wait_until(is_stalled);
+    assert_eq!(receiver.answer_delivery(200), [1]);
+    wait_until(|| register_address(8) == 200 && !is_stalled());
+    setup.node.set_final_height(3);
+    service.wait_for_exit().unwrap();
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn connection_that_is_lost_between_blocks_delays_no_backfill() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_postgres());
+    setup.node.set_final_height(2);
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 2).unwrap();
+    let config = setup.create_config(&database, 3);
+    let service = thread::spawn(|| run_with(config, |_| {}));
+    let sessions = "pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid()
+        AND backend_type = 'client backend' AND state = 'idle' AND backend_start < now() - interval '5s'";
+    wait_until(|| {
+        !database
+            .query_rows(&format!(
+                "SELECT CAST(pg_terminate_backend(pid, 60000) AS text) FROM {sessions}"
+            ))
+            .is_empty()
+    });
+    for byte in 0..4 {
+        register(&database, byte, Role::Deposit, RegistrationStart::Earliest).unwrap();
+    }
+    wait_until(|| database.read_credits().len() == setup.list_receipts(2).len());
+    setup.node.set_final_height(3);
+    service.join().unwrap().unwrap();
+}
 
 #[test]
 #[ignore = "needs PAWL_TEST_PGBOUNCER_URL"]
@@ -33,7 +146,7 @@ fn settings_apply_to_each_transaction_behind_pgbouncer() {
          CREATE CONSTRAINT TRIGGER check_settings AFTER UPDATE ON exchange.pawl_cursor
              INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION check_settings()",
     );
-    std::thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(|| run_until(30)))));
+    thread::scope(|scope| (0..3).for_each(|_| drop(scope.spawn(|| run_until(30)))));
     assert_eq!(database.read_transfers("exchange.pawl_credits"), setup.list_receipts(30));
 }
 
@@ -110,7 +223,7 @@ fn instance_that_is_suspended_within_a_statement_loses_the_lock() {
     let mut client = postgres::Client::connect(&database.location, postgres::NoTls).unwrap();
     client.batch_execute("BEGIN; SELECT pg_advisory_xact_lock(1885435756)").unwrap();
     let _writer = client.copy_in("COPY pawl_credits FROM STDIN").unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(31));
+    thread::sleep(Duration::from_secs(31));
     setup.run_until(&database, 3).unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(3));
 }
@@ -128,10 +241,10 @@ fn wait_for_the_lock_needs_no_catalog_privilege() {
     let mut client = postgres::Client::connect(&database.location, postgres::NoTls).unwrap();
     client.batch_execute("SELECT pg_advisory_lock(1885435756)").unwrap();
     let config = setup.create_config(&restricted, 3);
-    let service = std::thread::spawn(|| run_with(config, |_| {}));
+    let service = thread::spawn(|| run_with(config, |_| {}));
     let query = "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY(pg_blocking_pids(pid))";
     while !service.is_finished() && client.query(query, &[]).unwrap().is_empty() {
-        std::thread::sleep(std::time::Duration::from_millis(50));
+        thread::sleep(Duration::from_millis(50));
     }
     drop(client);
     assert_eq!(service.join().unwrap().unwrap(), setup.list_receipts(3));

@@ -26,7 +26,7 @@ test_on_each_database!(
 
 const KEYS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
 
-struct Receiver {
+pub struct Receiver {
     url: SecretUrl,
     deliveries: mpsc::Receiver<Delivery>,
 }
@@ -34,6 +34,7 @@ struct Receiver {
 /// A request with valid signatures that awaits its response.
 struct Delivery {
     page: Value,
+    byte_count: usize,
     socket: TcpStream,
 }
 
@@ -59,7 +60,7 @@ fn read_delivery(socket: TcpStream) -> Delivery {
         &document["webhooks"]["credits"]["post"]["requestBody"]["content"]["application/json"]["schema"],
         &page,
     );
-    Delivery { page, socket: reader.into_inner() }
+    Delivery { page, byte_count: body.len(), socket: reader.into_inner() }
 }
 
 impl Delivery {
@@ -78,7 +79,7 @@ impl Delivery {
 }
 
 impl Receiver {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let (listener, (sender, deliveries)) =
             (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
         let url = SecretUrl::new(&format!("http://{}/credits", listener.local_addr().unwrap()));
@@ -88,7 +89,7 @@ impl Receiver {
         Self { url, deliveries }
     }
 
-    fn create_config(
+    pub fn create_config(
         &self,
         setup: &Setup,
         database: &TestDatabase,
@@ -111,7 +112,7 @@ impl Receiver {
         self.deliveries.recv_timeout(Duration::from_secs(120)).unwrap()
     }
 
-    fn answer_delivery(&self, status: u16) -> Vec<u64> {
+    pub fn answer_delivery(&self, status: u16) -> Vec<u64> {
         self.receive_delivery().send_response(status)
     }
 }
@@ -146,6 +147,36 @@ fn webhook_retries_pages_in_order_across_a_restart_and_replays(database: TestDat
     setup.node.set_final_height(2);
     service.wait_for_exit().unwrap();
     assert!(receiver.deliveries.try_recv().is_err());
+}
+
+#[test]
+fn memos_make_no_page_that_a_receiver_refuses_for_its_size() {
+    let pay_index = |index| create_payment(CUSTOMER, 0, index, "\u{1}".repeat(128));
+    let (setup, receiver) =
+        (create_setup([Vec::from_iter((0..200).map(pay_index)), Vec::new()]), Receiver::start());
+    setup.node.set_final_height(1);
+    let database = TestDatabase::create_sqlite();
+    let config = receiver.create_config(&setup, &database, 2, 600);
+    let service = Service::start(config);
+    let first = receiver.receive_delivery();
+    assert!(first.byte_count <= 102_400, "{} bytes", first.byte_count);
+    let (mut indexes, mut refusal_count) = (first.send_response(200), 0);
+    // A receiver with a lower limit than any default.
+    while indexes.len() < 200 {
+        match receiver.receive_delivery() {
+            delivery if delivery.byte_count <= 30_000 => {
+                indexes.extend(delivery.send_response(200))
+            }
+            delivery => {
+                refusal_count += 1;
+                assert!(refusal_count <= 2, "{} bytes", delivery.byte_count);
+                delivery.send_response(413);
+            }
+        }
+    }
+    assert_eq!(indexes, Vec::from_iter(0..200));
+    setup.node.set_final_height(2);
+    service.wait_for_exit().unwrap();
 }
 
 fn stalled_receiver_delays_no_credit_and_another_instance_takes_over(database: TestDatabase) {
