@@ -96,15 +96,17 @@ impl Outbox {
         self.push_output(VoterOutput::Send { recipients: vec![recipient], message });
     }
 
-    /// Asks the guard, unless a request for `purpose` is pending or was refused. As with the other
-    /// requests, a component calls this in every pass for as long as it needs the result.
+    /// Asks the guard, unless this node is a standby, or a request for `purpose` is pending or was recently
+    /// refused. As with the other requests, a component calls this in every pass while it needs the result.
     pub fn request_signature(
         &mut self,
         view: &View,
         purpose: Purpose,
         create_request: impl FnOnce() -> SignRequest,
     ) {
-        if let Some(id) = self.requests.add_request(view.now, purpose) {
+        if !view.is_standby()
+            && let Some(id) = self.requests.add_request(view.now, purpose)
+        {
             self.push_output(VoterOutput::Sign { id, request: create_request() });
         }
     }

@@ -9,7 +9,7 @@ use pawl_certificate::{Hash, PublicKey};
 
 use crate::instance::InstanceRequest;
 
-/// After this time a request counts as lost, so that it is repeated if its result is still needed.
+/// A request that is lost or refused is repeated after this time, if its result is still needed.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Beyond this many requests the oldest is forgotten. At under 2 KiB each, they take 512 KiB.
 const MAX_REQUESTS: usize = 256;
@@ -53,14 +53,16 @@ pub(crate) struct RequestTable {
     next_id: RequestId,
     /// Each request's purpose and timeout. A completion is also accepted after the timeout.
     requests: BTreeMap<RequestId, (Purpose, Duration)>,
-    /// The newest requests that the guard has refused, and would refuse again.
-    refusals: VecDeque<Purpose>,
+    /// The requests that the guard has refused, newest first, each with its timeout. None is permanent.
+    refusals: VecDeque<(Purpose, Duration)>,
 }
 
 impl RequestTable {
-    /// Returns the id of a new request, unless one for `purpose` is pending or was refused.
+    /// Returns the id of a new request, unless one for `purpose` is pending or was recently refused.
     pub fn add_request(&mut self, now: Duration, purpose: Purpose) -> Option<RequestId> {
-        if self.refusals.contains(&purpose) || self.has_pending(now, |other| *other == purpose) {
+        self.refusals.retain(|(_, timeout)| now < *timeout);
+        let is_refused = self.refusals.iter().any(|(other, _)| *other == purpose);
+        if is_refused || self.has_pending(now, |other| *other == purpose) {
             return None;
         }
         if self.requests.len() == MAX_REQUESTS {
@@ -85,11 +87,12 @@ impl RequestTable {
     }
 
     pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        self.requests.values().map(|(_, timeout)| *timeout).find(|timeout| now < *timeout)
+        let timeouts = self.requests.values().chain(&self.refusals).map(|(_, timeout)| *timeout);
+        timeouts.filter(|timeout| now < *timeout).min()
     }
 
-    pub fn add_refusal(&mut self, purpose: Purpose) {
-        self.refusals.push_front(purpose);
+    pub fn add_refusal(&mut self, now: Duration, purpose: Purpose) {
+        self.refusals.push_front((purpose, now + REQUEST_TIMEOUT));
         self.refusals.truncate(MAX_REFUSALS);
     }
 

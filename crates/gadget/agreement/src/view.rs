@@ -110,6 +110,10 @@ impl View<'_> {
         self.state == VoterState::Active
     }
 
+    pub fn is_standby(&self) -> bool {
+        self.state == VoterState::Standby
+    }
+
     pub fn may_sign(&self) -> bool {
         matches!(self.state, VoterState::Active | VoterState::SignOnly)
     }

@@ -138,10 +138,12 @@ impl Voter {
                     }
                     // The guard's state is the whole result of these.
                     (None | Some(Purpose::MarkStale | Purpose::Recover), _) => {}
+                    // The request's guard lease has ended. A later one may have begun already.
+                    (Some(_), Err(GuardError::Standby)) => {}
                     (Some(purpose), Ok(None)) => panic!("{purpose:?} yielded no signature"),
                     (Some(purpose), Err(error)) => {
                         debug!(?purpose, %error, "the guard refused a request");
-                        self.outbox.requests.add_refusal(purpose);
+                        self.outbox.requests.add_refusal(environment.now, purpose);
                         if matches!(error, GuardError::WrongQuorum | GuardError::WrongParent)
                             && self.guard_error.replace(error.clone()).is_none()
                         {

@@ -204,3 +204,33 @@ fn guard_that_refuses_a_valid_vote_is_reported() {
     assert_eq!(list_signed(&harness.deliver_proposal(1)), [VoteKind::Prepare]);
     assert_eq!(get_status(&harness.node), (true, false));
 }
+
+/// Completes the request to sign the decided checkpoint with `error`, and returns the outputs.
+fn refuse_sign(harness: &mut Harness, error: pawl_signer::GuardError) -> Vec<VoterOutput> {
+    let persist = take_request(harness.deliver_quorum(Phase::Commit, 0));
+    let request = take_request(harness.node.complete_request(persist));
+    let (id, mut completion) = harness.node.execute_request(request);
+    let VoterCompletion::Signed(response) = &mut completion else { panic!("expected Signed") };
+    response.result = Err(error);
+    harness.node.is_deferred = |_| false;
+    harness.node.deliver_completion((id, completion))
+}
+
+#[test]
+fn request_that_an_earlier_guard_lease_cancelled_is_repeated_at_once() {
+    let mut harness = Harness::new(is_disk_request);
+    let outputs = refuse_sign(&mut harness, pawl_signer::GuardError::Standby);
+    assert_eq!(list_signed(&outputs), [VoteKind::Sign]);
+}
+
+#[test]
+fn refused_request_is_repeated_after_the_request_timeout() {
+    use pawl_signer::GuardError::{NeedsRecovery, WrongParent, WrongQuorum};
+    for error in [NeedsRecovery, WrongParent, WrongQuorum] {
+        let mut harness = Harness::new(is_disk_request);
+        assert_eq!(list_signed(&refuse_sign(&mut harness, error)), []);
+        let timeout = harness.node.chain.now + REQUEST_TIMEOUT;
+        assert_eq!(list_signed(&harness.node.advance_to(timeout - to_millis(1))), []);
+        assert_eq!(list_signed(&harness.node.advance_to(timeout)), [VoteKind::Sign]);
+    }
+}
