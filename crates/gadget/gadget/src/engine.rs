@@ -436,8 +436,8 @@ impl<B: ChainBackend> Gadget<B> {
         let (now, mut sender) = (context.now, None);
         if let Some(peer) = context.peers.get_mut(connection) {
             (peer.last_received_at, sender) = (now, peer.signer);
-            if message.implies_guard_lease() {
-                peer.voted_at = Some(now);
+            if let Some(is_standby) = message.is_from_standby() {
+                peer.record_role(now, is_standby);
             }
             // Rule S9. The handlers charge the other messages, except requested certificates.
             if matches!(

@@ -48,12 +48,12 @@ pub enum Message<M> {
 }
 
 impl<M> Message<M> {
-    /// Returns whether this message shows that its sender is no standby (rule G11).
-    pub(crate) fn implies_guard_lease(&self) -> bool {
+    /// Returns whether the sender is a standby, if this message shows that (rule G11).
+    pub(crate) fn is_from_standby(&self) -> Option<bool> {
         match self {
-            Self::Voter(message) => message.implies_guard_lease(),
-            Self::Heartbeat(heartbeat) => heartbeat.state != HeartbeatState::Standby,
-            _ => false,
+            Self::Voter(message) => message.implies_guard_lease().then_some(false),
+            Self::Heartbeat(heartbeat) => Some(heartbeat.state == HeartbeatState::Standby),
+            _ => None,
         }
     }
 }

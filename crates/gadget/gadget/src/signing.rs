@@ -301,8 +301,8 @@ fn find_write_position(
     Ok(WritePosition { checkpoint_height: checkpoint.height - 1, arrival_index_end })
 }
 
-/// Sends `answer` on each link of `recipient`, and adds what this node knows of other processes with
-/// that key. Rule G7.
+/// Sends `answer` on each link of `recipient`, and adds what this node knows of other processes that may
+/// vote with that key. Rule G7.
 fn send_answer<M: BorshSerialize + Clone>(
     context: &mut Context<M>,
     recipient: &PublicKey,
@@ -310,12 +310,13 @@ fn send_answer<M: BorshSerialize + Clone>(
 ) {
     let Context { now, peers, .. } = context;
     let links = peers.get_signer_links(recipient).iter().filter_map(|&connection| {
-        peers.get(connection).map(|peer| (connection, peer.instance_id, peer.last_received_at))
+        peers.get(connection).map(|peer| (connection, peer.instance_id, peer.get_voter_time(*now)))
     });
     let links = Vec::from_iter(links);
     for &(connection, instance_id, _) in &links {
         let other_links = links.iter().filter(|(_, other_id, _)| *other_id != instance_id);
-        let idle_times = other_links.map(|&(_, _, received_at)| now.saturating_sub(received_at));
+        let idle_times =
+            other_links.filter_map(|&(_, _, heard_at)| Some(now.saturating_sub(heard_at?)));
         let other_process_idle_ms = idle_times.min().map(|time| time.as_millis() as u64);
         let answer = Box::new(Answer { other_process_idle_ms, ..answer.clone() });
         peers.send(connection, Message::Voter(Arc::new(VoterMessage::Answer(answer))));

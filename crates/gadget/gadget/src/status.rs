@@ -285,7 +285,9 @@ fn create_signer_status<M: BorshSerialize + Clone>(
     let (status, public_key) = (voter.get_status(), voter.get_public_key());
     let committee = checkpoints.get_committee();
     let is_reachable = |member: &Member| {
-        member.public_key == public_key || !peers.get_signer_links(&member.public_key).is_empty()
+        let mut links = peers.get_signer_links(&member.public_key).iter();
+        member.public_key == public_key
+            || links.any(|link| peers.get(*link).is_some_and(|peer| !peer.is_standby))
     };
     let members = &committee.get_record().members;
     let reachable_seats = members.iter().filter(|it| is_reachable(it)).map(|it| it.seats).sum();

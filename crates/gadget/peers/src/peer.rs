@@ -9,6 +9,14 @@ use crate::{
     Endpoint, Hello, NodeId, SignedAddressRecord, Subscription, eviction::draw_eviction_rank,
 };
 
+/// A standby names its role within this time after a link has opened: one tick and one round trip.
+const ROLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Ignores the IPv6 scope, which the encoding of an address omits.
+pub(crate) fn is_same_address(first: SocketAddr, second: SocketAddr) -> bool {
+    (first.ip(), first.port()) == (second.ip(), second.port())
+}
+
 /// A link whose handshake is complete.
 pub struct Peer {
     pub node_id: NodeId,
@@ -57,7 +65,9 @@ pub struct Peer {
     pub(crate) relay_rank: Duration,
     pub last_received_at: Duration,
     /// When the peer last sent a message that no standby sends (rule G11).
-    pub voted_at: Option<Duration>,
+    pub(crate) voted_at: Option<Duration>,
+    /// Whether the peer has since said that it is a standby.
+    pub is_standby: bool,
     /// When the peer last was the first to deliver a live block. Unlike a claim, that cannot be forged.
     pub block_delivered_at: Option<Duration>,
     /// The unknown block in the peer's `Hello`, and when it was mined, if no other link has shown it.
@@ -83,10 +93,7 @@ impl Peer {
             true => (Some(remote_address), hello.advertised_address),
             false => (hello.dialed_address, own_address),
         };
-        // The encoding of an address omits its IPv6 scope.
-        let is_indirect = |it: &SocketAddr| {
-            (it.ip(), it.port()) != (acceptor_address.ip(), acceptor_address.port())
-        };
+        let is_indirect = |it: &SocketAddr| !is_same_address(*it, acceptor_address);
         Self {
             node_id,
             instance_id: hello.instance_id,
@@ -115,6 +122,7 @@ impl Peer {
             relay_rank: Duration::ZERO,
             last_received_at: now,
             voted_at: None,
+            is_standby: false,
             block_delivered_at: None,
             shown_block: None,
             status_sent_at: now,
@@ -122,6 +130,19 @@ impl Peer {
             ping_times: None,
             addresses_due_at: now,
         }
+    }
+
+    /// Records a message that shows whether the peer is a standby (rule G11).
+    pub fn record_role(&mut self, now: Duration, is_standby: bool) {
+        self.is_standby = is_standby;
+        self.voted_at = (!is_standby).then_some(now).or(self.voted_at);
+    }
+
+    /// Returns when the peer was last heard while it may have had a guard (rule G7). Like a stopped
+    /// process, a standby signs nothing before it has queried the members (rule G6).
+    pub fn get_voter_time(&self, now: Duration) -> Option<Duration> {
+        let is_role_pending = self.voted_at.is_none() && now < self.opened_at + ROLE_TIMEOUT;
+        if self.is_standby || is_role_pending { self.voted_at } else { Some(self.last_received_at) }
     }
 
     pub fn has_subscription(&self) -> bool {

@@ -36,6 +36,26 @@ pub enum Action {
         node: usize,
         duration: Duration,
     },
+    /// Freezes the remote guard of the node's key. Its calls queue up.
+    PauseGuard {
+        node: usize,
+        duration: Duration,
+    },
+    /// Restarts the remote guard of the node's key. `max_faulty_seats` limits `guard` as in `Start`.
+    RestartGuard {
+        node: usize,
+        guard: Medium,
+    },
+    /// Drops, or again delivers, all frames between the node and its remote guard.
+    SetGuardLinkCut {
+        node: usize,
+        is_cut: bool,
+    },
+    /// Delays the replies of the remote guard to the node.
+    SetGuardLinkLag {
+        node: usize,
+        lag: Duration,
+    },
     /// Sets the speed of the node's CPU and disk.
     SetHardware {
         node: usize,

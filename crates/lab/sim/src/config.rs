@@ -97,7 +97,7 @@ pub enum Role {
     Twin {
         original: usize,
     },
-    /// An honest node that shares a remote guard with node `original`. A network has at most one.
+    /// An honest node that shares a remote guard with node `original`.
     Standby {
         original: usize,
     },

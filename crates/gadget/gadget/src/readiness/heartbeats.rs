@@ -17,6 +17,8 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_HEARTBEAT_RATE: u32 = 32;
 /// A heartbeat is valid for its member's interval plus this, which covers a lost one or a round trip.
 const HEARTBEAT_MARGIN: Duration = Duration::from_secs(2);
+/// The interval of a standby whose key has no seat. It is that of a member with one seat.
+const UNSEATED_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 
 /// All members send at this phase of the wall clock, when no lease is being renewed.
 const HEARTBEAT_PHASE: Duration = Duration::from_millis(1500);
@@ -64,6 +66,9 @@ struct Evidence {
 #[derive(Default)]
 pub(crate) struct Heartbeats {
     received: BTreeMap<ConnectionId, Evidence>,
+    /// For each member, until when a standby's heartbeat counts as contact: one margin beyond the newest
+    /// heartbeat of a node with the guard. So one member's takeover causes none at the others.
+    voter_contacts: BTreeMap<PublicKey, Duration>,
     /// The links that have been sent a dated heartbeat.
     informed_links: BTreeSet<ConnectionId>,
     /// When the next heartbeat to all links is due.
@@ -76,14 +81,17 @@ impl Heartbeats {
         self.broadcast_at
     }
 
-    /// Sends `state` if `own_key` is a member: once per interval, when it changes, and on each new link.
+    /// Sends `state` if `own_key` is a member or this node is a standby (rule G7): once per interval, when
+    /// it changes, and on each new link.
     pub fn send_heartbeats<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
         own_key: &PublicKey,
         state: HeartbeatState,
     ) {
-        let Some(interval) = compute_heartbeat_interval(&context.checkpoints, own_key) else {
+        let is_standby = state == HeartbeatState::Standby;
+        let interval = compute_heartbeat_interval(&context.checkpoints, own_key);
+        let Some(interval) = interval.or(is_standby.then_some(UNSEATED_HEARTBEAT_INTERVAL)) else {
             self.broadcast_at = None;
             return;
         };
@@ -94,10 +102,12 @@ impl Heartbeats {
             self.broadcast_at = Some(schedule_broadcast(context, own_key, interval));
         }
         let Context { lease_time, checkpoints, peers, .. } = context;
+        self.voter_contacts.retain(|_, end_time| *lease_time < *end_time);
         let recipients = Vec::from_iter(peers.iter().filter_map(|(connection, peer)| {
             let is_due = is_broadcast || !self.informed_links.contains(&connection);
             let key = peer.signer.filter(|key| is_due && key != own_key)?;
-            checkpoints.is_member(&key).then_some((connection, key))
+            // A standby that is syncing may not know the current members.
+            (is_standby || checkpoints.is_member(&key)).then_some((connection, key))
         }));
         if recipients.is_empty() {
             return;
@@ -139,6 +149,10 @@ impl Heartbeats {
             heartbeat.state = HeartbeatState::NotReady;
         }
         let expires_at = sent_at + interval + HEARTBEAT_MARGIN;
+        if heartbeat.state != HeartbeatState::Standby {
+            let end_time = self.voter_contacts.entry(*sender).or_default();
+            *end_time = (expires_at + HEARTBEAT_MARGIN).max(*end_time);
+        }
         if self
             .received
             .get(&connection)
@@ -191,16 +205,18 @@ impl Heartbeats {
         matches!(self.get_member_state(peers, lease_time, member), MemberState::Ready { .. })
     }
 
-    pub fn has_contact(
+    /// Returns whether the node with the guard of `member` is heard, or a standby may be taking over.
+    fn has_contact(
         &self,
         peers: &Peers<impl WireMessage>,
         lease_time: Duration,
         member: &PublicKey,
     ) -> bool {
-        self.get_member_state(peers, lease_time, member) != MemberState::Unknown
+        self.voter_contacts.get(member).is_some_and(|end_time| lease_time < *end_time)
+            && self.iter_heartbeats(peers, lease_time, member).next().is_some()
     }
 
-    /// Returns the seats of `own_key` and of the members with a valid heartbeat.
+    /// Returns the seats of `own_key` and of the members whose voter is in contact.
     pub fn count_contact_seats(
         &self,
         peers: &Peers<impl WireMessage>,

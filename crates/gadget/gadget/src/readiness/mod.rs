@@ -37,7 +37,7 @@ pub enum NotReadyReason {
     #[error("a sync of data_directory has taken over {SYNC_TIMEOUT:?}")]
     SlowStore,
     #[error("the node has no lease, so it is unknown whether it has the newest checkpoint")]
-    NoLease,
+    NoLease { has_contact: bool },
     #[error("no member has answered the last pings")]
     Isolated,
     #[error("recent heartbeats show contact with {seats} seats, and a quorum is {quorum}")]
@@ -64,10 +64,13 @@ impl NotReadyReason {
             | Self::Behind(_)
             | Self::ChainUnavailable
             | Self::SlowStore
-            | Self::NoLease
+            | Self::NoLease { has_contact: false }
             | Self::Isolated
             | Self::NoQuorumContact { .. } => TakeoverPriority::NotReady,
-            Self::WallClock | Self::TrailingPivotTimes(_) => TakeoverPriority::Degraded,
+            // A standby cannot attest for its own key (rule R5), so only a takeover may bring it a lease.
+            Self::NoLease { has_contact: true } | Self::WallClock | Self::TrailingPivotTimes(_) => {
+                TakeoverPriority::Degraded
+            }
             Self::Voter(_) | Self::GuardDisk(_) => TakeoverPriority::Ready,
         }
     }
@@ -106,20 +109,22 @@ pub(crate) fn check_readiness<B: ChainBackend>(
     if sync_monitor.is_disk_slow(now) {
         return Err(NotReadyReason::SlowStore);
     }
-    if !context.peers.get_leases().is_valid(lease_time) {
-        return Err(NotReadyReason::NoLease);
-    }
-    if voter.is_isolated() {
-        return Err(NotReadyReason::Isolated);
-    }
     // A key without a seat keeps no links to the members, and its guard is not probed.
     let is_member = checkpoints.is_member(&own_key);
     let committee = checkpoints.get_committee();
     let seats = heartbeats.count_contact_seats(&context.peers, lease_time, committee, &own_key);
     let quorum = committee.get_quorum();
-    if is_member && seats < quorum {
-        return Err(NotReadyReason::NoQuorumContact { seats, quorum });
+    let contact = if voter.is_isolated() {
+        Err(NotReadyReason::Isolated)
+    } else if is_member && seats < quorum {
+        Err(NotReadyReason::NoQuorumContact { seats, quorum })
+    } else {
+        Ok(())
+    };
+    if !context.peers.get_leases().is_valid(lease_time) {
+        return Err(NotReadyReason::NoLease { has_contact: contact.is_ok() });
     }
+    contact?;
     if !voter.get_policy().accepts_certified_time(checkpoints.election.get_context(), now) {
         return Err(NotReadyReason::WallClock);
     }

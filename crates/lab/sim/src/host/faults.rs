@@ -29,6 +29,18 @@ impl<C: SimulatedChain> Simulator<C> {
                 return Some("pause");
             }
             Action::Pause { .. } => {}
+            Action::PauseGuard { node, duration } => {
+                self.pause_remote_guard(node, duration);
+                return Some("guard_pause");
+            }
+            Action::SetGuardLinkCut { node, is_cut } => {
+                self.set_guard_link_cut(node, is_cut);
+                return is_cut.then_some("guard_link_cut");
+            }
+            Action::SetGuardLinkLag { node, lag } => {
+                self.remote_guard.reply_lags.insert(node, lag);
+                return (!lag.is_zero()).then_some("guard_link_lag");
+            }
             Action::SetHardware { node, hardware } => {
                 self.nodes[node].hardware = hardware;
                 let (normal, faults) = (self.config.get_hardware(node), &mut self.outcome.faults);
@@ -80,6 +92,7 @@ impl<C: SimulatedChain> Simulator<C> {
         self.network.conditions = self.config.conditions.clone();
         self.network.node_lags.fill(Duration::ZERO);
         self.network.filter = None;
+        self.remote_guard.end_faults();
         self.set_partition(None);
         for node in 0..self.nodes.len() {
             self.nodes[node].disk.lock_state().armed_fault = None;

@@ -1,4 +1,4 @@
-//! A `pawl signer` process that serves a signer and its standby, and its links to them.
+//! The `pawl signer` processes, each of which serves a signer and its standbys, and their links.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,9 +19,22 @@ const TICK_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum GuardTask {
     Tick,
-    Call { node: usize, connection: u64, frame: Vec<u8> },
-    Reply { node: usize, connection: u64, reply: Result<Vec<u8>, String> },
-    Close { connection: u64 },
+    /// `timeout` is `None` once the node has given up the call, which the guard still carries out.
+    Call {
+        node: usize,
+        connection: u64,
+        frame: Vec<u8>,
+        timeout: Option<Duration>,
+    },
+    Reply {
+        node: usize,
+        connection: u64,
+        reply: Result<Vec<u8>, String>,
+    },
+    Close {
+        node: usize,
+        connection: u64,
+    },
 }
 
 struct Client {
@@ -32,8 +45,11 @@ struct Client {
 
 #[derive(Default)]
 pub(super) struct RemoteGuard {
-    /// Opened at the first call after a restart.
-    server: Option<GuardServer>,
+    /// By the key's owner. Each is opened at the first call after a restart.
+    servers: BTreeMap<usize, GuardServer>,
+    /// By the key's owner.
+    paused_until: BTreeMap<usize, Duration>,
+    pub reply_lags: BTreeMap<usize, Duration>,
     clients: BTreeMap<usize, Client>,
     cut_nodes: BTreeSet<usize>,
     connection_count: u64,
@@ -60,6 +76,12 @@ impl RemoteGuard {
         Ok(())
     }
 
+    pub fn end_faults(&mut self) {
+        self.paused_until.clear();
+        self.reply_lags.clear();
+        self.cut_nodes.clear();
+    }
+
     fn allocate_connection(&mut self) -> u64 {
         self.connection_count += 1;
         self.connection_count
@@ -76,9 +98,18 @@ impl<C: SimulatedChain> Simulator<C> {
         }
     }
 
-    /// Restarts the remote guard from its disk, without its nodes noticing.
-    pub fn restart_remote_guard(&mut self) {
-        self.remote_guard.server = None;
+    /// Restarts the remote guard of `node` from its disk, without its nodes noticing.
+    pub fn restart_remote_guard(&mut self, node: usize) {
+        self.remote_guard.servers.remove(&self.config.get_key_owner(node));
+    }
+
+    pub(super) fn pause_remote_guard(&mut self, node: usize, duration: Duration) {
+        self.remote_guard.paused_until.insert(self.config.get_key_owner(node), self.now + duration);
+    }
+
+    fn is_guard_paused(&self, node: usize) -> bool {
+        let end_time = self.remote_guard.paused_until.get(&self.config.get_key_owner(node));
+        end_time.is_some_and(|end_time| self.now < *end_time)
     }
 
     /// Called for each new process of a node that uses the remote guard.
@@ -99,7 +130,7 @@ impl<C: SimulatedChain> Simulator<C> {
             && !is_power_loss
             && !self.remote_guard.cut_nodes.contains(&node)
         {
-            self.push_guard_task(LINK_DELAY, GuardTask::Close { connection });
+            self.push_guard_task(LINK_DELAY, GuardTask::Close { node, connection });
         }
     }
 
@@ -120,17 +151,35 @@ impl<C: SimulatedChain> Simulator<C> {
                     }
                 }
             }
-            GuardTask::Close { connection } => {
-                if let Some(server) = &mut self.remote_guard.server {
+            GuardTask::Call { node, connection, frame, mut timeout }
+                if self.is_guard_paused(node) =>
+            {
+                if timeout.take_if(|timeout| self.now >= *timeout).is_some() {
+                    let reply = Err("the call timed out".into());
+                    self.run_guard_task(GuardTask::Reply { node, connection, reply });
+                }
+                self.push_guard_task(
+                    TICK_INTERVAL,
+                    GuardTask::Call { node, connection, frame, timeout },
+                );
+            }
+            GuardTask::Call { node, connection, frame, timeout: None } => {
+                self.handle_guard_call(node, connection, &frame);
+                self.run_guard_task(GuardTask::Close { node, connection });
+            }
+            GuardTask::Close { node, connection } => {
+                let owner = self.config.get_key_owner(node);
+                if let Some(server) = self.remote_guard.servers.get_mut(&owner) {
                     server.release_connection(connection);
                 }
             }
-            GuardTask::Call { node, connection, frame } => {
+            GuardTask::Call { node, connection, frame, .. } => {
                 let (delay, reply) = match self.remote_guard.cut_nodes.contains(&node) {
                     true => (CALL_TIMEOUT, Err("the call was lost".into())),
                     false => (LINK_DELAY, Ok(self.handle_guard_call(node, connection, &frame))),
                 };
-                self.push_guard_task(delay, GuardTask::Reply { node, connection, reply });
+                let lag = self.remote_guard.reply_lags.get(&node).copied().unwrap_or_default();
+                self.push_guard_task(delay + lag, GuardTask::Reply { node, connection, reply });
             }
             GuardTask::Reply { node, connection, reply: Ok(_) }
                 if self.remote_guard.cut_nodes.contains(&node) =>
@@ -165,15 +214,16 @@ impl<C: SimulatedChain> Simulator<C> {
         let now = self.nodes[node].read_clock(self.now);
         let entry = self.remote_guard.clients.get_mut(&node).expect("the process has a client");
         if let Some(frame) = entry.client.poll_call(now, priority, &approved_changes) {
-            let connection = entry.connection;
-            self.push_guard_task(LINK_DELAY, GuardTask::Call { node, connection, frame });
+            let (connection, timeout) = (entry.connection, Some(self.now + CALL_TIMEOUT));
+            self.push_guard_task(LINK_DELAY, GuardTask::Call { node, connection, frame, timeout });
         }
     }
 
     /// The guard is stored where the key's owner would store its own.
     fn handle_guard_call(&mut self, node: usize, connection: u64, frame: &[u8]) -> Vec<u8> {
-        let owner = &self.nodes[self.config.get_key_owner(node)];
-        let server = self.remote_guard.server.get_or_insert_with(|| {
+        let owner_index = self.config.get_key_owner(node);
+        let owner = &self.nodes[owner_index];
+        let server = self.remote_guard.servers.entry(owner_index).or_insert_with(|| {
             let key = Arc::clone(owner.key.as_ref().expect("the owner has a key"));
             let signer = Signer::open(key, Box::new(owner.disk.clone()), self.chain_id);
             GuardServer::new(signer.expect("the disk has no fault"), self.scheme.clone(), self.now)

@@ -39,6 +39,15 @@ pub(super) const HOST_EPISODES: &[fn(&mut Generator, Duration)] = &[
     Generator::add_outage_at_step,
 ];
 
+/// The episodes that a run with standbys adds to the faults of its remote guards.
+pub(super) const STANDBY_EPISODES: &[fn(&mut Generator, Duration)] = &[
+    Generator::add_bad_links,
+    Generator::add_partitions,
+    Generator::add_connection_resets,
+    Generator::add_pause,
+    Generator::add_restart,
+];
+
 impl Generator {
     pub(super) fn add_faults(&mut self, episodes: &[fn(&mut Generator, Duration)]) {
         let enabled_probability = self.draw_item(&[0.2, 0.5, 0.5, 1.0]);

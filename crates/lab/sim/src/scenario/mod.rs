@@ -6,6 +6,7 @@ mod faults;
 mod hardware;
 mod network;
 mod pruning;
+mod standbys;
 
 use std::{ops::Range, time::Duration};
 
@@ -42,6 +43,12 @@ struct Generator {
 }
 
 impl Generator {
+    fn into_scenario(self) -> Scenario {
+        let Self { config, mut actions, duration, .. } = self;
+        actions.sort_by_key(|&(time, _)| time);
+        Scenario { config, actions, duration }
+    }
+
     fn draw_bool(&mut self, probability: f64) -> bool {
         self.rng.random_bool(probability)
     }
@@ -118,9 +125,7 @@ impl Scenario {
         generator.add_proposer_guard_losses();
         generator.add_protocol_changes(newest_version);
         generator.add_pruned_nodes();
-        let Generator { config, mut actions, duration, .. } = generator;
-        actions.sort_by_key(|&(time, _)| time);
-        Self { config, actions, duration }
+        generator.into_scenario()
     }
 
     /// Runs the faults and the healed phase, after `prepare` has seen the simulation.
@@ -133,6 +138,9 @@ impl Scenario {
                 simulation.schedule_action(*time, action.clone());
             }
             simulation.run_until(self.duration);
+            if self.config.has_remote_guard(0) {
+                simulation.check_keys_vote();
+            }
             simulation.finish()
         });
         let properties = [

@@ -23,6 +23,13 @@ impl Simulation {
     fn perform_action(&mut self, action: Action) -> Option<&'static str> {
         match action {
             Action::Start { node, disk, guard } => self.start_node(node, disk, guard),
+            Action::RestartGuard { node, guard } => {
+                self.restart_remote_guard(node);
+                if guard != Medium::Intact {
+                    self.lose_guard(self.config.get_key_owner(node), guard == Medium::Backup);
+                }
+                return Some("guard_restart");
+            }
             Action::SetWallClock { node, origin } => {
                 self.nodes[node].get_engine()?.set_unix_time_origin(origin);
                 self.nodes[node].max_time_origin = origin.max(self.nodes[node].max_time_origin);

@@ -14,6 +14,7 @@ mod observation;
 mod pruning_checks;
 mod setup;
 mod stake_checks;
+mod voter_checks;
 
 use std::{io::Write, sync::Arc, time::Duration};
 

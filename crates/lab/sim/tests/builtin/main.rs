@@ -24,5 +24,6 @@ mod seed_grinding;
 mod seed_groups;
 mod seeds;
 mod signer_faults;
+mod standby_faults;
 mod start_in_pause;
 mod status;

@@ -154,7 +154,7 @@ fn no_partition_pause_or_restart_makes_the_key_sign_twice_or_lose_its_guard() {
                     simulation.apply_action(Action::Kill { node });
                     simulation.apply_action(Action::start_intact(node));
                 }
-                _ => simulation.restart_remote_guard(),
+                _ => simulation.restart_remote_guard(node),
             }
             simulation.run_for(duration);
             if let Some(node) = find_active_node(&mut simulation) {
@@ -244,4 +244,29 @@ fn standby_replaces_an_active_node_whose_clock_refuses_the_certified_time() {
         simulation.apply_action(Action::SetWallClock { node, origin });
     };
     check_failover(0, step_clock, 3);
+}
+
+/// The other running member has under a third of the seats, so only the holder of the guard has a lease.
+#[test]
+fn standby_without_a_lease_replaces_an_isolated_node() {
+    let mut config = Config::with_equal_signers(3, Duration::from_secs(1));
+    for (node, stake) in config.nodes.iter_mut().zip([130, 85, 85]) {
+        (node.stake, node.block_rate) = (stake, 2.0);
+    }
+    config.parameters.term_length = 1000;
+    let role = Role::Standby { original: 0 };
+    config.nodes.push(NodeConfig { role, has_key: true, ..NodeConfig::create_observer() });
+    let mut simulation = Simulation::new(config);
+    // All nodes have started by then, and the guard has granted no lease.
+    simulation.run_for(Duration::from_millis(1500));
+    [2, 3].into_iter().for_each(|node| simulation.apply_action(Action::Kill { node }));
+    simulation.run_for(Duration::from_secs(15));
+    simulation.apply_action(Action::SetPartition(Some(Partition::isolate_group(4, &[0]))));
+    simulation.run_for(Duration::from_secs(6));
+    simulation.apply_action(Action::start_intact(3));
+    let height = simulation.get_final_height() + 3;
+    assert!(height > 3);
+    let has_advanced = |it: &mut Simulation| it.get_final_height() >= height;
+    assert!(simulation.wait_until(Duration::from_secs(15), has_advanced));
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
 }
