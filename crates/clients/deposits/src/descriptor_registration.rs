@@ -76,7 +76,10 @@ fn select_network(
 /// Returns the next indexes that `record` lacks.
 fn derive_range(record: &DescriptorRecord) -> Result<DerivedRange> {
     let start = record.registered_count;
-    let end = record.get_required_count().min(start + MAX_RANGE_LENGTH);
+    let end = match record.is_nearly_complete() {
+        true => record.get_target_count().min(start + REGISTRATION_CHUNK_SIZE as u32),
+        false => record.get_required_count().min(start + MAX_RANGE_LENGTH),
+    };
     let indexes = start..record.progress.map_or(end, |(end, _)| end);
     let network = find_network(&record.network_name).with_context(|| {
         format!("the database has a descriptor of the unknown network {}", record.network_name)
@@ -94,8 +97,7 @@ impl DerivedRange {
         let (descriptor_id, Range { start, end }) = (self.descriptor_id, self.indexes.clone());
         let Some(record) = state.find_descriptor(descriptor_id) else { return Ok(false) };
         let (stored_end, done_count) = record.progress.unwrap_or((end, 0));
-        if (record.registered_count, stored_end) != (start, end)
-            || end > record.get_required_count()
+        if (record.registered_count, stored_end) != (start, end) || end > record.get_target_count()
         {
             return Ok(false);
         }
@@ -169,10 +171,10 @@ impl DescriptorRegistration {
         Ok(())
     }
 
-    /// Completes each descriptor that lacks few addresses, takes one step for one of the others, and keeps
-    /// `state` current.
+    /// Completes each descriptor that lacks few addresses, adds a chunk to its reserve, takes one step for one of
+    /// the others, and keeps `state` current.
     pub fn advance_registration(&mut self, store: &mut Store, state: &mut State) -> Result<()> {
-        let is_due = |it: &&DescriptorRecord| it.count_missing_addresses() > 0;
+        let is_due = |it: &&DescriptorRecord| it.is_incomplete();
         let is_small = |it: &&DescriptorRecord| it.is_nearly_complete() && it.progress.is_none();
         let records = state.descriptors.iter().filter(is_due).filter(is_small);
         for range in records.map(derive_range).collect::<Result<Vec<_>>>()? {
@@ -208,7 +210,7 @@ impl DescriptorRegistration {
         match self.bulk {
             Some(BulkStatus::Deriving(_)) => false,
             Some(BulkStatus::Registering(_)) => true,
-            None => state.count_missing_addresses() > 0,
+            None => state.has_incomplete_descriptor(),
         }
     }
 }

@@ -4,8 +4,8 @@
 //!    transfer, no clock and no node's height.
 //! 2. A registration only adds. A late or lost one delays credits, and falsifies none.
 //! 3. Each checkpoint from the database's first position up to its cursor is either scanned for the
-//!    whole registry, or in the stored set `State::unscanned`. `lookahead` says which addresses of a
-//!    descriptor that includes.
+//!    whole registry, or in the stored set `State::unscanned`. `lookahead` adds the backfill for a
+//!    descriptor's new addresses once their range is complete.
 //! 4. One transaction writes the rows of checkpoints and removes them from that set. New checkpoints,
 //!    registrations, rescans, missing rows and recoveries only add to it.
 //! 5. A doubtful transfer is held, and crediting continues.

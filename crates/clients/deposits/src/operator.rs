@@ -223,7 +223,7 @@ impl Operator {
         max_lookahead: NonZero<u32>,
     ) -> Result<()> {
         let limit = |_: &mut Store, state: &mut State| {
-            descriptors.iter().try_for_each(|it| state.limit_lookahead(it.id, max_lookahead.get()))
+            descriptors.iter().try_for_each(|it| state.limit_lookahead(it, max_lookahead.get()))
         };
         self.store.update_state(limit).map(drop)
     }
@@ -248,7 +248,7 @@ impl Operator {
     /// Ends `--all-addresses` after the cursor.
     pub fn end_wildcard(&mut self) -> Result<()> {
         let end_range = |_: &mut Store, state: &mut State| {
-            state.wildcard_ranges.remove(state.get_next_position()..Position::MAX);
+            state.end_wildcard();
             Ok(())
         };
         self.store.update_state(end_range).map(drop)

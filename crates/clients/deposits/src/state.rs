@@ -209,11 +209,9 @@ impl State {
     /// Fails while a transfer that the database covers may lack its row.
     pub fn require_scanned(&self) -> Result<(), TemporaryFailure> {
         match count_checkpoints(self.unscanned.iter().cloned()) {
-            0 if self.descriptors.iter().any(|it| it.rescan_position.is_some()) => {
-                Err(TemporaryFailure(
-                    "a descriptor is being registered; try again after its backfill".into(),
-                ))
-            }
+            0 if self.has_incomplete_descriptor() => Err(TemporaryFailure(
+                "a descriptor is being registered; try again after its backfill".into(),
+            )),
             0 => Ok(()),
             count => Err(TemporaryFailure(format!(
                 "{count} checkpoints are unscanned; try again after the backfill"

@@ -112,19 +112,6 @@ fn find_start(batch: &Batch, state: &State) -> Result<Position> {
     })
 }
 
-/// Scans `batch`. A late row may show an index to have been used earlier than the scans of the following
-/// checkpoints assumed, so those become unscanned.
-fn scan_and_reopen(store: &mut Store, state: &mut State, batch: Batch) -> Result<Vec<Credit>> {
-    let start = find_start(&batch, state)?;
-    let end = Position { height: start.height + batch.transfers.len() as u64, ..start };
-    let summaries = state.list_summaries();
-    let credits = scan_batch(store, state, batch)?;
-    if !state.descriptors.is_empty() && state.list_summaries() != summaries {
-        state.add_unscanned_for_registry(end);
-    }
-    Ok(credits)
-}
-
 impl Worker {
     fn start(
         config: ServiceConfig,
@@ -265,7 +252,7 @@ impl Worker {
             }
             let is_busy = iter_valid_files(&self.files).any(AddressFile::is_busy)
                 || self.store.address_filter.is_loading()
-                || self.state.borrow().count_missing_addresses() > 0;
+                || self.state.borrow().has_incomplete_descriptor();
             let poll_interval = match is_busy {
                 true if self.descriptors.has_ready_work(&self.state.borrow()) => Duration::ZERO,
                 true => BUSY_POLL_INTERVAL,
@@ -381,7 +368,7 @@ impl Worker {
             }
             advance_filter(store, state)?;
             let batch = get_batch(store, &mut self.live, &self.config, state)?;
-            batch.map(|batch| scan_and_reopen(store, state, batch)).transpose()
+            batch.map(|batch| scan_batch(store, state, batch)).transpose()
         })?;
         self.publish_state(state)?;
         Ok(credits)
@@ -402,7 +389,7 @@ impl Worker {
                 return Ok(None);
             }
             let recipients = batch.transfers.iter().flatten().map(|it| it.receipt.recipient);
-            if !admit_recipients(store, state, start, recipients)? {
+            if !admit_recipients(store, state, recipients)? {
                 return Ok(None);
             }
             let receipts =
@@ -436,7 +423,7 @@ impl Worker {
             let start = Position::new(state.chain_index, height);
             let recipients = checkpoints.clone().flat_map(|it| &it.receipts).map(|it| it.recipient);
             if state.has_backlog_before(start, &pruned)
-                || !admit_recipients(store, state, start, recipients)?
+                || !admit_recipients(store, state, recipients)?
             {
                 return Ok(None);
             }
@@ -495,7 +482,7 @@ impl Worker {
         let state = self.state.borrow();
         Ok(self.has_reached_end()
             && !iter_valid_files(&self.files).any(AddressFile::is_busy)
-            && state.count_missing_addresses() == 0
+            && !state.has_incomplete_descriptor()
             && self.metrics.lock_values().webhook.is_none_or(|it| {
                 it.failure_count > 0 || it.last_credit_id >= Some(state.credits.last_id)
             })

@@ -90,7 +90,7 @@ pub enum Command {
     },
     /// Lower the stored lookahead of a descriptor. Correct the options of the service first
     LimitLookahead {
-        /// A descriptor, or a wallet's export
+        /// A descriptor, or a wallet's export, whose range and next_index also lower the stored ones
         descriptor: String,
         /// The greatest lookahead that each of its paths keeps
         count: std::num::NonZero<u32>,

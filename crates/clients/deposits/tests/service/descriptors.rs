@@ -105,25 +105,25 @@ fn run_wallet(setup: &Setup, database: &TestDatabase, height: u64, lookahead: u3
 fn edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond(
     database: TestDatabase,
 ) {
-    let setup = create_deposits(&[&[14, 9, 4, 20], &[19], &[27], &[40]]);
+    let setup = create_deposits(&[&[14, 9, 4], &[19], &[64], &[109]]);
     assert_eq!(run_wallet(&setup, &database, 1, 5), [4, 9, 14]);
     assert_eq!(run_wallet(&setup, &database, 4, 5), [19]);
     let rescan = Some(RescanRequest::Complete);
     assert_eq!(
         run_config(ServiceConfig { rescan, ..create_config(&setup, &database, 4, 5) }).unwrap(),
-        [20]
+        [0; 0]
     );
-    assert_eq!(run_wallet(&setup, &database, 4, 13), [27, 40]);
+    assert_eq!(run_wallet(&setup, &database, 4, 45), [64, 109]);
     let query = "SELECT descriptor_label, CAST(count(*) AS text) FROM pawl_credits JOIN pawl_addresses USING (recipient)
         WHERE CAST(derivation_index AS text) = CAST(amount AS text) AND address LIKE 'rltc1q%' GROUP BY descriptor_label";
-    assert_eq!(database.query_rows(query), [["main", "7"]]);
+    assert_eq!(database.query_rows(query), [["main", "6"]]);
 }
 
 fn registered_or_listed_address_counts_as_used(database: TestDatabase) {
-    let setup = create_deposits(&[&[8], &[4], &[13], &[18, 23]]);
+    let setup = create_deposits(&[&[], &[4], &[14], &[34]]);
     assert_eq!(run_wallet(&setup, &database, 1, 5), [0; 0]);
     assert_eq!(run_wallet(&setup, &database, 2, 5), [4]);
-    let (address, label) = (derive_address(0, 8), "a \\N 'customer' é");
+    let (address, label) = (derive_address(0, 14), "a \\N 'customer' é");
     let register_label = |label: &str| {
         let labels = vec![(address, label.into())];
         open_operator(&database).register_labeled_addresses(
@@ -134,23 +134,24 @@ fn registered_or_listed_address_counts_as_used(database: TestDatabase) {
         )
     };
     register_label(label).unwrap();
+    assert_eq!(read_state(&database)["descriptors"][0]["used_count"], 15);
     assert_error(register_label("another customer"), "already has the label");
-    write_addresses(&setup.address_file, [derive_address(0, 18)]);
+    write_addresses(&setup.address_file, [derive_address(0, 29)]);
     let address_file = Some(setup.address_file.path().into());
     assert_eq!(
         run_config(ServiceConfig { address_file, ..create_config(&setup, &database, 4, 5) })
             .unwrap(),
-        [8, 13, 18, 23]
+        [14, 34]
     );
     assert_eq!(
-        database.query_rows("SELECT label FROM pawl_credits WHERE derivation_index = 8"),
+        database.query_rows("SELECT label FROM pawl_credits WHERE derivation_index = 14"),
         [[label]]
     );
 }
 
-/// Checkpoint 5 has extended the registry before checkpoint 3 shows that index 7 was within the lookahead.
+/// Checkpoint 4 is scanned before checkpoint 3 shows that index 8 was within the lookahead.
 fn late_payment_of_an_earlier_checkpoint_has_the_later_ones_scanned_again(database: TestDatabase) {
-    let setup = create_deposits(&[&[], &[], &[3], &[7], &[4]]);
+    let setup = create_deposits(&[&[], &[], &[3], &[8], &[]]);
     let run_from = |start_height, height| {
         run_config(ServiceConfig {
             start_height: Some(start_height),
@@ -158,7 +159,7 @@ fn late_payment_of_an_earlier_checkpoint_has_the_later_ones_scanned_again(databa
         })
         .unwrap()
     };
-    assert_eq!([run_from(4, 4), run_from(4, 5), run_from(1, 5)], [vec![], vec![4], vec![3, 7]]);
+    assert_eq!([run_from(4, 4), run_from(4, 5), run_from(1, 5)], [vec![], vec![], vec![3, 8]]);
 }
 
 fn credit_limit_counts_the_payments_beyond_the_first_lookahead(database: TestDatabase) {
@@ -180,7 +181,7 @@ fn bulk_registration_resumes_in_other_instances(database: TestDatabase) {
     let end_fault = fail_at_address(&database, derive_address(0, 10_000));
     assert_error(run_config(create_config(&setup, &database, 2, 20_000)), "crash");
     database.execute_sql(end_fault);
-    assert_eq!((database.read_credits().len(), count_registered()), (1, 6.into()));
+    assert_eq!((database.read_credits().len(), count_registered()), (1, 9.into()));
     assert!(read_state(&database)["descriptors"][0]["progress"][1].as_u64() > Some(0));
     // Neither instance has the descriptors in its options.
     let config =
@@ -188,10 +189,10 @@ fn bulk_registration_resumes_in_other_instances(database: TestDatabase) {
     let instances =
         [config.clone(), config].map(|config| thread::spawn(|| run_config(config).unwrap()));
     assert_eq!(instances.map(|it| it.join().unwrap()).concat(), [1, 20_001]);
-    assert_eq!(count_registered(), 40_002);
+    assert_eq!(count_registered(), 60_003);
     assert_eq!(
         database.query_rows("SELECT CAST(count(*) AS text) FROM pawl_address_changes"),
-        [["40005"]]
+        [["60006"]]
     );
 }
 
@@ -368,17 +369,99 @@ fn descriptor_of_another_network_or_without_change_is_refused() {
 fn export_with_a_next_index_covers_the_issued_addresses() {
     let (setup, database) = (create_deposits(&[&[704]]), TestDatabase::create_sqlite());
     assert_eq!(run_wallet(&setup, &database, 1, 5), [0; 0]);
-    let export =
-        serde_json::json!({"desc": format!("wpkh({}/0/*)", create_key(1)), "next_index": 700});
-    fs::write(&setup.address_file, export.to_string()).unwrap();
-    let mut descriptors =
-        read_descriptors(setup.address_file.path().to_str().unwrap(), Role::Deposit).unwrap();
+    let mut descriptors = read_export(&setup, "next_index", 700.into());
     descriptors[0].lookahead = 5;
     assert_eq!(
         run_config(ServiceConfig { descriptors, ..create_config(&setup, &database, 1, 5) })
             .unwrap(),
         [704]
     );
+}
+
+fn read_export(setup: &Setup, member: &str, value: serde_json::Value) -> Vec<WalletDescriptor> {
+    let export = serde_json::json!({"desc": format!("wpkh({}/0/*)", create_key(1)), member: value});
+    fs::write(&setup.address_file, export.to_string()).unwrap();
+    read_descriptors(setup.address_file.path().to_str().unwrap(), Role::Deposit).unwrap()
+}
+
+#[test]
+fn export_that_would_stop_crediting_is_refused_and_a_stored_one_is_corrected() {
+    for member in ["range", "next_index"] {
+        let (setup, database) = (create_deposits(&[&[], &[90]]), TestDatabase::create_sqlite());
+        run_wallet(&setup, &database, 1, 5);
+        let (mut operator, start) = (open_operator(&database), RegistrationStart::Earliest);
+        let read_export = |index: u32| read_export(&setup, member, index.into());
+        let result = operator.register_descriptors(&read_export(1_000_000_099), start);
+        assert_error(result, "expected at most");
+        operator.register_descriptors(&read_export(9_000_000), start).unwrap();
+        let lookahead = 5.try_into().unwrap();
+        let read_greatest_count = || {
+            let record = &read_state(&database)["descriptors"][0];
+            record["used_count"].as_u64().max(record["min_count"].as_u64()).unwrap()
+        };
+        // A descriptor without the member says nothing about it.
+        operator.limit_lookaheads(&create_wallet(5), lookahead).unwrap();
+        assert!(read_greatest_count() >= 9_000_000);
+        operator.limit_lookaheads(&read_export(99), lookahead).unwrap();
+        assert!(read_greatest_count() <= 100);
+        assert_eq!(run_wallet(&setup, &database, 2, 5), [90]);
+    }
+}
+
+/// Each of the 24 checkpoints pays a new index, and so extends the lookahead.
+#[test]
+fn most_deposits_cause_no_backfill_and_none_precedes_an_unused_descriptor() {
+    let indexes = Vec::from_iter((0..24).map(|index| [4 * index]));
+    let checkpoints = [&[][..]].into_iter().chain(indexes.iter().map(|it| &it[..]));
+    let (mut setup, database) =
+        (create_deposits(&Vec::from_iter(checkpoints)), TestDatabase::create_sqlite());
+    let (sender, first_heights) = std::sync::mpsc::channel();
+    setup.node = setup.runtime.block_on(MockNode::start(&setup.chain, move |page| {
+        page.checkpoints.first().map(|it| sender.send(it.certificate.checkpoint.height));
+    }));
+    setup.node.set_network("litecoin-regtest");
+    setup.run_until(&database, 1).unwrap();
+    let start = RegistrationStart::Unused;
+    open_operator(&database).register_descriptors(&create_wallet(5), start).unwrap();
+    setup.node.set_first_retained_height(2);
+    let has_backfill = |height: &u64| {
+        assert_eq!(run_wallet(&setup, &database, *height, 5), [4 * (height - 2)]);
+        first_heights.try_iter().filter(|it| *it == 2).count() > 0
+    };
+    let heights = Vec::from_iter((2..=25).filter(has_backfill));
+    assert!((2..=8).contains(&heights.len()), "{heights:?}");
+}
+
+#[test]
+fn address_types_of_one_key_share_their_used_indexes() {
+    let key = derive_key(create_key(1), 0, 41);
+    let script = bitcoin::ScriptBuf::new_p2pkh(&key.to_pub().pubkey_hash());
+    let legacy = Receipt { recipient: map_script(&script), ..create_payment(CUSTOMER, 0, 41, "") };
+    let payments = (1..=10).map(|number| create_payment(CUSTOMER, 0, 4 * number, ""));
+    let (setup, database) =
+        (create_setup([payments.collect(), vec![legacy]]), TestDatabase::create_sqlite());
+    let mut descriptors =
+        read_descriptors(&format!("combo({}/0/*)", create_key(1)), Role::Deposit).unwrap();
+    descriptors.iter_mut().for_each(|it| it.lookahead = 5);
+    let config = ServiceConfig { descriptors, ..setup.create_config(&database, 2) };
+    assert_eq!(run_config(config).unwrap().last(), Some(&41));
+}
+
+/// Release 0.4.0 has registered index 7 after checkpoint 1, and has not looked for it there.
+#[test]
+fn upgrade_looks_for_the_registered_addresses_in_every_checkpoint() {
+    let (setup, database) = (create_deposits(&[&[7], &[4]]), TestDatabase::create_sqlite());
+    run_wallet(&setup, &database, 2, 5);
+    database.execute_sql("DELETE FROM pawl_credits WHERE derivation_index = 7");
+    edit_state(&database, |state| {
+        let id = database.query_rows("SELECT CAST(id AS text) FROM pawl_credits")[0][0].clone();
+        state["credits"] =
+            serde_json::json!({"row_count": 1, "last_id": id.parse::<i64>().unwrap()});
+        for name in ["first_position", "searched_count", "reserve_count"] {
+            state["descriptors"][0].as_object_mut().unwrap().remove(name);
+        }
+    });
+    assert_eq!(run_wallet(&setup, &database, 2, 5), [7]);
 }
 
 const MODEL_HEIGHT: u64 = 18;

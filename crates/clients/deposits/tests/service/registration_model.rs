@@ -1,7 +1,10 @@
 //! Seeded runs against an oracle in which every registration is complete as soon as it is accepted.
 //!
-//! Each seed adds too many addresses for one transaction, and may stop that registration at a random address.
+//! Each seed of the first model adds too many addresses for one transaction, and may stop that registration at a random address.
 //! Sweeps among those addresses and a listed one are in checkpoints on both sides of the cursor.
+//!
+//! The second pays a descriptor's addresses in any order, while the wildcard ends and roles change. Its oracle
+//! knows all payments at once.
 //!
 //! `PAWL_SEED_COUNT` selects the number of seeds.
 
@@ -13,7 +16,7 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    descriptors::{CUSTOMER, create_setup, derive_address},
+    descriptors::{CUSTOMER, create_config, create_deposits, create_setup, derive_address},
     wallet_exports::create_key,
     *,
 };
@@ -167,6 +170,91 @@ fn rows_do_not_depend_on_the_progress_of_a_registration_on_sqlite() {
 #[ignore = "needs PAWL_TEST_POSTGRES_URL"]
 fn rows_do_not_depend_on_the_progress_of_a_registration_on_postgres() {
     run_seeds(1600, TestDatabase::create_postgres);
+}
+
+const LOOKAHEAD: u32 = 5;
+const LAST_HEIGHT: u64 = 12;
+
+/// Returns the payments that lack their credit or its label. Each is a recipient's index.
+fn run_descriptor_seed(seed: u64, database: TestDatabase) -> Vec<u32> {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let (has_wildcard, has_role_changes) = (seed % 2 == 1, seed / 2 % 2 == 1);
+    let mut create_indexes = |height: u64| {
+        let indexes = 3 * height as u32..3 * height as u32 + if seed % 8 < 4 { 2 } else { 25 };
+        Vec::from_iter(
+            (0..3).map(|_| random.random_range(indexes.clone())).collect::<BTreeSet<_>>(),
+        )
+    };
+    let mut checkpoints = Vec::from_iter((0..LAST_HEIGHT).map(&mut create_indexes));
+    checkpoints.push((0..15).step_by(3).collect());
+    let setup = create_deposits(&Vec::from_iter(checkpoints.iter().map(Vec::as_slice)));
+    let mut height = 0;
+    if has_wildcard {
+        height = random.random_range(3..LAST_HEIGHT - 2);
+        run_with(enable_wildcard(setup.create_config(&database, height)), |_| {}).unwrap();
+        open_operator(&database).end_wildcard().unwrap();
+    }
+    let set_role = |index, role| {
+        open_operator(&database).set_role((derive_address(0, index), None), role).unwrap();
+    };
+    let (mut foreign_indexes, mut labeled_indexes) = (Vec::new(), BTreeSet::new());
+    let count_registered =
+        || read_state(&database)["descriptors"][0]["registered_count"].as_u64().unwrap() as u32;
+    while height <= LAST_HEIGHT {
+        height = (height + random.random_range(1..4)).min(LAST_HEIGHT + 1);
+        run_with(create_config(&setup, &database, height, LOOKAHEAD), |_| {}).unwrap();
+        foreign_indexes.drain(..).for_each(|index| set_role(index, Role::Deposit));
+        let later_indexes = checkpoints[height as usize..].iter().flatten().copied();
+        let registered_count = count_registered();
+        for index in later_indexes.filter(|it| has_role_changes && *it < registered_count) {
+            let address = derive_address(0, index);
+            if random.random_bool(0.3) && labeled_indexes.iter().all(|(it, _)| *it != index) {
+                let (list, labels) = (vec![(address, None)], vec![(address, index.to_string())]);
+                let start = RegistrationStart::Unused;
+                (open_operator(&database))
+                    .register_labeled_addresses(list, labels, Role::Deposit, start)
+                    .unwrap();
+                set_role(index, Role::Foreign);
+                foreign_indexes.push(index);
+                labeled_indexes.insert((index, height));
+            }
+        }
+    }
+    run_with(create_config(&setup, &database, height, LOOKAHEAD), |_| {}).unwrap();
+
+    let paid_indexes = BTreeSet::from_iter(checkpoints.iter().flatten().copied());
+    let extend = |end: u32, index| if index < end { end.max(index + 1 + LOOKAHEAD) } else { end };
+    let watched_count = paid_indexes.into_iter().fold(LOOKAHEAD, extend).max(count_registered());
+    let rows = database.query_rows(
+        "SELECT CAST(checkpoint_height AS text), CAST(amount AS text), coalesce(label, '') FROM pawl_credits",
+    );
+    let has_credit = |&(height, index): &(u64, u32)| {
+        let is_labeled = labeled_indexes.iter().any(|it| it.0 == index && it.1 < height);
+        rows.iter().any(|row| {
+            row[..2] == [height.to_string(), index.to_string()] && (!is_labeled || row[2] == row[1])
+        })
+    };
+    let payments = (1..).zip(&checkpoints);
+    let payments = payments.flat_map(|(height, it)| it.iter().map(move |index| (height, *index)));
+    payments.filter(|it| it.1 < watched_count && !has_credit(it)).map(|(_, index)| index).collect()
+}
+
+fn run_descriptor_seeds(first_seed: u64, create_database: fn() -> TestDatabase) {
+    let seed_count = std::env::var("PAWL_SEED_COUNT").map_or(8, |it| it.parse().unwrap());
+    let seeds = first_seed..first_seed + seed_count;
+    let results = seeds.map(|seed| (seed, run_descriptor_seed(seed, create_database())));
+    assert_eq!(Vec::from_iter(results.filter(|(_, indexes)| !indexes.is_empty())), []);
+}
+
+#[test]
+fn each_payment_to_a_watched_index_has_its_credit_on_sqlite() {
+    run_descriptor_seeds(0, TestDatabase::create_sqlite);
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn each_payment_to_a_watched_index_has_its_credit_on_postgres() {
+    run_descriptor_seeds(1600, TestDatabase::create_postgres);
 }
 
 /// Each list stops at its greatest address, which checkpoint 2 pays.
