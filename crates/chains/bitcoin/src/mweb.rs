@@ -16,6 +16,9 @@ const RANGE_PROOF_BYTES: usize = 675;
 /// A public key, a view tag, a masked value and a masked nonce.
 const OUTPUT_FIELDS_BYTES: usize = POINT_BYTES + 1 + 8 + 16;
 
+/// Witness version 9, and the length of a kernel's hash.
+const PEG_IN_PREFIX: &[u8] = &[0x59, 0x20];
+
 /// Feature bits of an input or an output.
 const STANDARD_FIELDS_FLAG: u8 = 0x01;
 const EXTRA_DATA_FLAG: u8 = 0x02;
@@ -155,9 +158,16 @@ pub(crate) fn list_kernel_hashes(extension_block: &[u8]) -> Option<Vec<Hash>> {
     reader.read_kernel_hashes()
 }
 
-/// Returns the hash of the first kernel of a transaction's `mweb_part`.
-pub(crate) fn find_first_kernel_hash(mweb_part: &[u8]) -> Option<Hash> {
-    Reader(mweb_part.get(OFFSETS_BYTES..)?).read_kernel_hashes()?.first().copied()
+/// As [`list_kernel_hashes`], for a transaction's `mweb_part`.
+pub(crate) fn list_transaction_kernels(mweb_part: &[u8]) -> Option<Vec<Hash>> {
+    Reader(mweb_part.get(OFFSETS_BYTES..)?).read_kernel_hashes()
+}
+
+/// Returns the hash of the kernel that an output with `script` funds, if it is a peg-in.
+pub(crate) fn find_peg_in_kernel(script: &[u8]) -> Option<Hash> {
+    let mut hash = Hash(script.strip_prefix(PEG_IN_PREFIX)?.try_into().ok()?);
+    hash.0.reverse();
+    Some(hash)
 }
 
 /// Returns the ids of the outputs that the MWEB part of a transaction spends, or `None` if

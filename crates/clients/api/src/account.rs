@@ -78,7 +78,8 @@ pub struct TransactionInfo {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub halted_chain_id: Option<Hash>,
     /// Once `failed` beside a Bitcoin-family chain: the final transaction that conflicts with it or with
-    /// an ancestor. That one may have made the same payment.
+    /// an ancestor. That one may have made the same payment. A `pending` transaction has it while
+    /// another one can still have its MWEB part.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conflicting_transaction_hash: Option<Hash>,
 }

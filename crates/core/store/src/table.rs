@@ -110,7 +110,7 @@ define_tables! {
     Outbox,
     /// Output id to the hashes of the outbox's transactions that spend it.
     OutboxSpenders,
-    /// Hash of a failed transaction, or id of one of its MWEB outputs, to the hash of the final conflict.
+    /// What schema version 2 has in place of [`Self::ConflictRecords`]. It is only read.
     FailedTransactions,
     /// Hash of a branch's newest block whose transactions have entered the outbox, to its fork's height.
     DisplacedBlocks,
@@ -122,4 +122,10 @@ define_tables! {
     ReceiptChunks,
     /// Hash, or pivot height, to the arrival index of a final block that precedes a gap in the history.
     ArchivedBlocks,
+
+    // Outcomes of payments beside a Bitcoin-family chain.
+    /// Output id or MWEB kernel hash to the hash of the final transaction that spends or has it.
+    FinalSpenders,
+    /// Transaction hash to the final conflict that has ended its delivery, and its MWEB effect.
+    ConflictRecords,
 }

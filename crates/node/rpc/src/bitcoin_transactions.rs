@@ -152,6 +152,16 @@ pub(crate) async fn get_transaction(
                     (info.status, info.block_hash) = (TransactionStatus::Mined, Some(block_hash));
                 }
                 _ if status.checkpoint_height != read_height => return Ok(Search::Outdated),
+                (TransactionState::FinalByKernels { checkpoint_height }, _) => {
+                    if checkpoint_height <= read_height {
+                        info.status = TransactionStatus::Final;
+                        info.checkpoint_height = Some(checkpoint_height);
+                        return Ok(Search::Found(info));
+                    }
+                }
+                (TransactionState::Conflicted(conflict), _) => {
+                    info.conflicting_transaction_hash = Some(conflict);
+                }
                 (TransactionState::Pending, _) | (_, Some((true, _))) => {}
                 (_, None) => return Ok(Search::NeedsMempool),
                 (state, Some((false, tip))) => {
@@ -197,7 +207,12 @@ pub(crate) async fn get_deposit_proof(
     parameters: GetDepositProof,
 ) -> Result<DepositProof, RpcError> {
     let hash = parameters.transaction_hash;
-    let (code, message) = match get_transaction(&methods, &handle, hash).await?.status {
+    let status = get_transaction(&methods, &handle, hash).await?.status;
+    let read_position = move |view: &NodeView| Ok(load_position(&*view.snapshot, &hash)?);
+    let (code, message) = match status {
+        TransactionStatus::Final if handle.read_view(read_position).await?.is_none() => {
+            (ErrorCode::NotFound, format!("transaction {hash} is final only inside MWEB"))
+        }
         // Every later snapshot has a final transaction, so this reads no mempool.
         TransactionStatus::Final => return proofs::get_deposit_proof(handle, parameters).await,
         TransactionStatus::Failed => {

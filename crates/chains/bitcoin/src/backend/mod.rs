@@ -113,12 +113,17 @@ impl BitcoinBackend {
             let committee = gadget_genesis.create_committee();
             let seated_keys = committee.get_record().members.iter().map(|it| it.public_key);
             let mirror = Mirror::open(store.clone(), genesis)?;
+            let has_mweb = genesis.work_chain.get_profile().has_mweb;
             Ok(Self {
                 stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
                 enforcer: Enforcer::open(&mirror, config.may_probe, now)?,
                 activation: Activation::new(genesis, &config, is_signer, &mirror.tree),
-                transactions: Transactions::open(&mirror, config.transaction_batch_delay)?,
+                transactions: Transactions::open(
+                    &mirror,
+                    has_mweb,
+                    config.transaction_batch_delay,
+                )?,
                 mirror,
                 parameters: genesis.parameters,
                 execution: None,
@@ -295,8 +300,9 @@ impl ChainBackend for BitcoinBackend {
     type DriverCommand = NodeCommand;
     type DriverEvent = NodeEvent;
 
-    /// Version 1 has `Table::RetainedTransactions` in place of the outbox.
-    const SCHEMA_VERSION: u16 = 2;
+    /// Version 1 has `Table::RetainedTransactions` in place of the outbox, and version 2 lacks
+    /// `Table::FinalSpenders` and `Table::ConflictRecords`.
+    const SCHEMA_VERSION: u16 = 3;
     const STATE_TABLES: &'static [Table] =
         &[Table::Stakes, Table::ImmatureReceipts, Table::StakeOutputs, Table::OutputRecipients];
 

@@ -171,7 +171,7 @@ impl Transactions {
                 for (id, block) in
                     self.branch_readers[index].handle_response(step.mirror, response)?
                 {
-                    self.scan.queue_rescan(step.mirror, fork_height)?;
+                    self.scan.extend_index(step.mirror, fork_height)?;
                     self.add_displaced_block(step, origin, &block)?;
                     store_cursor(step.mirror, id, &block, fork_height)?;
                 }
@@ -192,8 +192,7 @@ impl Transactions {
         let block = step.mirror.load_body(&id.hash)?;
         self.add_displaced_block(step, Origin::Displaced, &block)?;
         if dead_block.is_some() {
-            // The scan waits for the dead blocks, so it has not passed the height of their fork.
-            store_cursor(step.mirror, id, &block, self.scan.get_scanned_height())?;
+            store_cursor(step.mirror, id, &block, step.mirror.final_chain.anchor.height)?;
             step.mirror.delete_dead_block()?;
         }
         Ok(true)

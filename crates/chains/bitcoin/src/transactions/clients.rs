@@ -3,12 +3,12 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use pawl_certificate::Hash;
-use pawl_finality::receipt_tables::load_position;
 use pawl_gadget::SyncTicket;
 use pawl_store::StoreResult;
 
 use super::{
-    TransactionStep, Transactions,
+    TransactionState, TransactionStep, Transactions,
+    conflicts::Outcome,
     decoded::DecodedTransaction,
     outbox::{ACKNOWLEDGED, CopyKind, Origin, Outbox, is_mined},
 };
@@ -32,7 +32,7 @@ pub enum SubmissionResult {
     Undecodable,
     /// The transaction with this hash is final, and conflicts with it or with an ancestor.
     Failed(Hash),
-    /// The enforcing node has refused it for this reason.
+    /// The enforcing node has refused it, or would, for this reason.
     Refused(String),
     /// The outbox or the queue for the node is full.
     Overloaded,
@@ -126,11 +126,19 @@ impl Transactions {
         submission: &Submission,
     ) -> StoreResult<Option<SubmissionResult>> {
         let Submission { hash, transaction, .. } = submission;
-        if self.outbox.is_acknowledged(hash) || load_position(&*mirror.store, hash)?.is_some() {
-            return Ok(Some(SubmissionResult::Acknowledged(*hash)));
+        let outcome = self.outbox.record_outcome(transaction)?;
+        if let Some(Outcome::Conflict(record)) = outcome {
+            return Ok(Some(match self.outbox.conflicts.decide_state(&record)? {
+                TransactionState::Failed(conflict) => SubmissionResult::Failed(conflict),
+                TransactionState::FinalByKernels { .. } => SubmissionResult::Acknowledged(*hash),
+                _ => SubmissionResult::Refused(format!(
+                    "the final transaction {} conflicts with it, but another transaction can have its MWEB part",
+                    record.conflict
+                )),
+            }));
         }
-        if let Some(conflict) = self.outbox.load_conflict(hash)? {
-            return Ok(Some(SubmissionResult::Failed(conflict)));
+        if outcome.is_some() || self.outbox.is_acknowledged(hash) {
+            return Ok(Some(SubmissionResult::Acknowledged(*hash)));
         }
         if !self.outbox.has_capacity(Origin::Acknowledged) {
             return Ok(Some(SubmissionResult::Overloaded));
@@ -210,7 +218,7 @@ impl Transactions {
             (_, NodeResponse::Admitted { refusals, transactions, tip }) => {
                 // A block that the mirror lacks may have the only copy of an ancestor, or the transaction.
                 let (has_tip, mut accepted) = (mirror.contains_block(tip)?, Vec::new());
-                self.scan.queue_rescan(mirror, tip.height.min(self.submissions.request_height))?;
+                self.scan.extend_index(mirror, tip.height.min(self.submissions.request_height))?;
                 for copy in transactions.into_iter().filter(|_| has_tip) {
                     accepted.extend(
                         DecodedTransaction::decode(&copy).map(|it| (it.hash, copy.clone())),

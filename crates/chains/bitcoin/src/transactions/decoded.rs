@@ -30,27 +30,49 @@ pub(super) struct DecodedTransaction {
     pub body: Transaction,
     pub mweb_inputs: Vec<OutputId>,
     pub mweb_outputs: Vec<OutputId>,
+    pub mweb_kernels: Vec<Hash>,
 }
 
 impl DecodedTransaction {
     pub fn decode(transaction: &RawTransaction) -> Option<Self> {
         let (body, mweb_part) = transaction.decode_parts()?;
-        let hash = match mweb_part.filter(|_| body.input.is_empty() && body.output.is_empty()) {
-            Some(mweb_part) => mweb::find_first_kernel_hash(mweb_part)?,
-            None => convert_hash(body.compute_txid()),
+        let mweb_kernels = mweb_part.and_then(mweb::list_transaction_kernels).unwrap_or_default();
+        let hash = match mweb_part.is_some() && body.input.is_empty() && body.output.is_empty() {
+            true => *mweb_kernels.first()?,
+            false => convert_hash(body.compute_txid()),
         };
         let mweb_inputs = mweb_part.and_then(mweb::list_spent_outputs).unwrap_or_default();
         let mweb_outputs = mweb_part.and_then(mweb::list_created_outputs).unwrap_or_default();
-        Some(Self { hash, body, mweb_inputs, mweb_outputs })
+        Some(Self { hash, body, mweb_inputs, mweb_outputs, mweb_kernels })
+    }
+
+    /// Returns whether it has only an MWEB part, so that its hash is that of a kernel.
+    pub fn is_inside_mweb(&self) -> bool {
+        self.mweb_kernels.first() == Some(&self.hash)
+    }
+
+    /// A block's copy has these too, although it lacks the MWEB part.
+    pub fn list_peg_in_kernels(&self) -> Vec<Hash> {
+        let scripts = self.body.output.iter().map(|it| it.script_pubkey.as_bytes());
+        scripts.filter_map(mweb::find_peg_in_kernel).collect()
     }
 
     pub fn iter_inputs(&self) -> impl Iterator<Item = OutputId> {
         list_input_ids(&self.body).into_iter().chain(self.mweb_inputs.iter().copied())
     }
 
+    /// Yields its outputs outside MWEB, which no other transaction can create.
+    pub fn iter_outpoints(&self) -> impl Iterator<Item = OutputId> {
+        (0..self.body.output.len() as u32).map(|it| compute_output_id(self.hash, it))
+    }
+
     pub fn iter_outputs(&self) -> impl Iterator<Item = OutputId> {
-        let indexes = 0..self.body.output.len() as u32;
-        indexes.map(|it| compute_output_id(self.hash, it)).chain(self.mweb_outputs.iter().copied())
+        self.iter_outpoints().chain(self.mweb_outputs.iter().copied())
+    }
+
+    /// Yields the transactions whose outputs outside MWEB it spends.
+    pub fn iter_parent_hashes(&self) -> impl Iterator<Item = Hash> {
+        self.body.input.iter().map(|it| convert_hash(it.previous_output.txid))
     }
 
     /// Yields the keys by which its children refer to it.
@@ -60,8 +82,7 @@ impl DecodedTransaction {
 
     /// Yields one of [`Self::iter_keys`] of each parent.
     pub fn iter_parent_keys(&self) -> impl Iterator<Item = Hash> {
-        let hashes = self.body.input.iter().map(|it| convert_hash(it.previous_output.txid));
-        hashes.chain(self.mweb_inputs.iter().copied())
+        self.iter_parent_hashes().chain(self.mweb_inputs.iter().copied())
     }
 
     /// Returns the least height of a tip at which a mempool can accept it.

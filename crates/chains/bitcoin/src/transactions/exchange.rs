@@ -51,8 +51,6 @@ struct OtherExchange {
     /// What the node has announced or listed, and has yet to be read from it.
     hashes: VecDeque<Hash>,
     list_at: Duration,
-    /// [`TransactionStep::final_only_common_height`] before the outstanding request.
-    request_height: u64,
 }
 
 #[derive(Default)]
@@ -181,7 +179,6 @@ impl Transactions {
                 }
             }
             Some(NodeResponse::Transactions(found)) => {
-                self.scan.queue_rescan(mirror, self.exchanges.final_only.request_height)?;
                 for transaction in found.into_iter().flatten() {
                     self.outbox.add_transaction(ACKNOWLEDGED, CopyKind::Verified, transaction)?;
                 }
@@ -191,10 +188,8 @@ impl Transactions {
         }
         let exchange = &mut self.exchanges.final_only;
         // Below the anchor, the node's mempool can have final transactions that no index has.
-        let height =
-            step.final_only_common_height.filter(|it| *it >= mirror.final_chain.anchor.height);
-        if let Some(height) = height.filter(|_| sessions.is_idle(ROLE, LANE)) {
-            exchange.request_height = height;
+        let has_anchor = step.final_only_common_height >= Some(mirror.final_chain.anchor.height);
+        if has_anchor && sessions.is_idle(ROLE, LANE) {
             if !exchange.hashes.is_empty() && self.outbox.has_capacity(Origin::Acknowledged) {
                 let count = exchange.hashes.len().min(MAX_REQUESTED_TRANSACTIONS);
                 let hashes = exchange.hashes.drain(..count).collect();
@@ -338,7 +333,7 @@ impl Transactions {
                 common_height.min(mirror.tree.get_checkpoint().height);
         }
         if !lost.is_empty() && self.outbox.has_capacity(Origin::Evicted) {
-            self.scan.queue_rescan(mirror, height)?;
+            self.scan.extend_index(mirror, height)?;
             let terms = (Origin::Evicted, compute_expiry_time_ms(context));
             for transaction in lost {
                 self.outbox.add_transaction(terms, CopyKind::Verified, transaction)?;

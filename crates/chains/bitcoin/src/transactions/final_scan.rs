@@ -1,4 +1,4 @@
-//! Compares final blocks with the outbox, and so ends its rows (rule O3).
+//! Indexes what the final blocks spend, and so ends the outbox's rows (rule O3).
 
 use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
@@ -8,25 +8,20 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 use super::{TransactionStep, decoded::list_input_ids, outbox::Outbox};
 use crate::{NodeRole, RawBlock, mirror::Mirror, nodes::Recipient};
 
-const CURSORS_KEY: &[u8] = b"bitcoin/outbox-scan";
+const CURSORS_KEY: &[u8] = b"bitcoin/spender-index";
+/// Schema version 2 has no index. It stores the next height, and the heights that it has yet to scan again.
+const OLD_CURSORS_KEY: &[u8] = b"bitcoin/outbox-scan";
 const RECIPIENT: Recipient = Recipient::Node(NodeRole::Enforcing);
 const BLOCKS_PER_READ: usize = 32;
 /// The time before a read that returned no block is repeated.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The pause after a rescan, for each of its blocks and bytes. A growing fork requests one per block.
-const PAUSE_PER_BLOCK: Duration = Duration::from_millis(2);
-const PAUSE_PER_BYTE: Duration = Duration::from_nanos(200);
 
-/// No final block has a row or a conflict of one, except possibly those that this names. The anchor and
-/// its ancestors are final too.
+/// The anchor and its ancestors are final too.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Cursors {
-    /// The blocks from this height on.
-    next_height: u64,
-    /// The rest of the rescan in progress.
-    rescan_heights: Range<u64>,
-    /// The blocks from this height on, for the rows that have entered since that rescan started.
-    queued_height: Option<u64>,
+    indexed_heights: Range<u64>,
+    /// The index is extended down to this height, which is at most that of the anchor's child.
+    target_height: u64,
 }
 
 #[derive(Default)]
@@ -35,14 +30,19 @@ pub(crate) struct FinalScan {
     /// Blocks from the enforcing node, whose bodies the mirror has deleted.
     read_blocks: VecDeque<RawBlock>,
     read_at: Duration,
-    rescan_pause: Duration,
-    rescan_at: Duration,
 }
 
 impl Cursors {
-    fn new(mirror: &Mirror) -> Self {
+    fn new(mirror: &Mirror) -> StoreResult<Self> {
+        let old: Option<(u64, Range<u64>, Option<u64>)> =
+            mirror.store.load(Table::Metadata, OLD_CURSORS_KEY)?;
+        let (_, rescan_heights, queued_height) = old.unwrap_or_default();
+        let heights = rescan_heights.take(1).chain(queued_height);
         let next_height = mirror.tree.get_checkpoint().height + 1;
-        Self { next_height, rescan_heights: 0..0, queued_height: None }
+        Ok(Self {
+            indexed_heights: next_height..next_height,
+            target_height: heights.fold(mirror.final_chain.anchor.height + 1, u64::min),
+        })
     }
 }
 
@@ -50,7 +50,7 @@ impl FinalScan {
     pub(super) fn open(mirror: &Mirror) -> StoreResult<Self> {
         let cursors = mirror.store.load(Table::Metadata, CURSORS_KEY)?;
         let mut scan = Self::default();
-        scan.set_cursors(&*mirror.store, cursors.unwrap_or_else(|| Cursors::new(mirror)))?;
+        scan.set_cursors(&*mirror.store, cursors.map_or_else(|| Cursors::new(mirror), Ok)?)?;
         Ok(scan)
     }
 
@@ -63,25 +63,17 @@ impl FinalScan {
         store.write(batch)
     }
 
-    pub(super) fn get_scanned_height(&self) -> u64 {
-        self.cursors.next_height - 1
-    }
-
-    /// Returns whether a block up to `height` has yet to be compared with some row.
+    /// Returns whether a block up to `height` has yet to be indexed.
     pub(super) fn has_unscanned_block(&self, height: u64) -> bool {
-        let Cursors { rescan_heights, queued_height, .. } = &self.cursors;
-        rescan_heights.clone().take(1).chain(*queued_height).any(|it| it <= height)
+        self.cursors.target_height < self.cursors.indexed_heights.start.min(height + 1)
     }
 
     /// Precedes the entry of rows whose inputs are known to be unspent only up to the final block at
     /// `checked_height`.
-    pub(super) fn queue_rescan(&mut self, mirror: &Mirror, checked_height: u64) -> StoreResult<()> {
+    pub(super) fn extend_index(&mut self, mirror: &Mirror, checked_height: u64) -> StoreResult<()> {
         let height = checked_height.max(mirror.final_chain.get_min_height()) + 1;
-        if height >= self.cursors.queued_height.unwrap_or(self.cursors.next_height) {
-            return Ok(());
-        }
-        let cursors = Cursors { queued_height: Some(height), ..self.cursors.clone() };
-        self.set_cursors(&*mirror.store, cursors)
+        let target_height = self.cursors.target_height.min(height);
+        self.set_cursors(&*mirror.store, Cursors { target_height, ..self.cursors.clone() })
     }
 
     /// Takes the result of a [`crate::nodes::HistoryReader::queue_read`].
@@ -90,32 +82,18 @@ impl FinalScan {
         self.read_blocks = blocks.into();
     }
 
-    /// Scans one block or queues its read, and returns whether it has.
+    /// Scans one block or queues its read, and returns whether it has. New blocks precede older ones.
     pub(super) fn run_step(
         &mut self,
         step: &mut TransactionStep,
         outbox: &mut Outbox,
     ) -> StoreResult<bool> {
         let (now, mirror) = (step.context.now, &*step.mirror);
-        // The transactions of a dead block enter first, so that they need no rescan.
-        if mirror.tree.get_oldest_dead_block().is_some() {
-            return Ok(false);
-        }
-        if outbox.count_rows() == 0 {
-            self.read_blocks.clear();
-            return self.set_cursors(&*mirror.store, Cursors::new(mirror)).map(|()| false);
-        }
-        let mut cursors = self.cursors.clone();
-        let new_heights = cursors.next_height..mirror.tree.get_checkpoint().height + 1;
-        if cursors.rescan_heights.is_empty()
-            && let Some(height) = cursors.queued_height.take_if(|_| now >= self.rescan_at)
-        {
-            cursors.rescan_heights = height..cursors.next_height;
-        }
-        let is_rescan = new_heights.is_empty();
-        let heights = if is_rescan { cursors.rescan_heights.clone() } else { new_heights };
-        let height = heights.start;
-        let mut hashes = heights.filter_map(|height| mirror.get_chain_hash(height).transpose());
+        let Cursors { indexed_heights: Range { start, end }, target_height } = self.cursors;
+        let new_heights = end..mirror.tree.get_checkpoint().height + 1;
+        let mut heights = new_heights.chain((target_height..start).rev()).peekable();
+        let Some(&height) = heights.peek() else { return Ok(false) };
+        let mut hashes = heights.map_while(|height| mirror.get_chain_hash(height).transpose());
         let Some(hash) = hashes.next().transpose()? else { return Ok(false) };
         let block = self.read_blocks.pop_front_if(|it| it.compute_hash() == Some(hash));
         let Some(block) = block.map_or_else(|| mirror.get_body(&hash), |it| Ok(Some(it)))? else {
@@ -127,34 +105,23 @@ impl FinalScan {
             return Ok(is_due);
         };
         scan_block(outbox, height, &block)?;
-        if is_rescan {
-            cursors.rescan_heights.start += 1;
-            self.rescan_pause += PAUSE_PER_BLOCK + PAUSE_PER_BYTE * block.0.len() as u32;
-            if cursors.rescan_heights.is_empty() {
-                self.rescan_at = now + mem::take(&mut self.rescan_pause);
-            }
-        } else {
-            cursors.next_height += 1;
-        }
-        self.set_cursors(&*mirror.store, cursors).map(|()| true)
+        let indexed_heights = start.min(height)..end.max(height + 1);
+        self.set_cursors(&*mirror.store, Cursors { indexed_heights, target_height }).map(|()| true)
     }
 }
 
-/// Removes the rows that the final `block` has, and fails those that conflict with it.
 fn scan_block(outbox: &mut Outbox, height: u64, block: &RawBlock) -> StoreResult<()> {
     let transactions = block.decode_transactions().map_err(|error| {
         StoreError::io(format!("final block {height}"), format!("cannot decode it: {error}"))
     })?;
-    for hash in transactions.iter().map(|it| it.hash).chain(block.list_kernel_hashes()) {
-        outbox.remove_row(&hash, Batch::default())?;
-    }
+    let mut spenders = Vec::new();
     for transaction in &transactions {
-        let inputs = list_input_ids(&transaction.body);
+        let mut ids = list_input_ids(&transaction.body);
         // An extension block merges its transactions, so the one that integrates it stands for them.
-        let mweb_inputs = transaction.is_integration.then(|| block.list_mweb_inputs());
-        for input in inputs.iter().chain(mweb_inputs.iter().flatten()) {
-            outbox.fail_spenders(input, transaction.hash)?;
+        if transaction.is_integration {
+            ids.extend(block.list_mweb_inputs().into_iter().chain(block.list_kernel_hashes()));
         }
+        spenders.extend(ids.into_iter().map(|id| (id, transaction.hash)));
     }
-    Ok(())
+    outbox.record_final_spends(&spenders)
 }

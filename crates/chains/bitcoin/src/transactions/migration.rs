@@ -52,7 +52,6 @@ impl Transactions {
         }
         if !rows.is_empty() {
             info!(row_count = rows.len(), "moving the retained transactions into the outbox");
-            self.scan.queue_rescan(mirror, mirror.final_chain.anchor.height)?;
         }
         for (old_origin, expiry_time_s, transaction) in rows {
             let expiry_time_ms = expiry_time_s.saturating_mul(1000);

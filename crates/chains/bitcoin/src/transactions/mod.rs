@@ -5,6 +5,7 @@
 
 mod branches;
 mod clients;
+mod conflicts;
 mod decoded;
 mod exchange;
 mod final_scan;
@@ -46,9 +47,14 @@ use crate::{
 pub enum TransactionState {
     /// In this pivot block. That is unfinalized, unless the transaction is an immature coinbase.
     Mined(Hash),
-    /// The transaction with this hash is final, and conflicts with it or with an ancestor.
+    /// Other transactions have made its whole payment, which consists of MWEB kernels.
+    FinalByKernels { checkpoint_height: u64 },
+    /// The transaction with this hash is final, and conflicts with it or with an ancestor. No transaction can
+    /// make its payment any more.
     Failed(Hash),
-    /// In the outbox, or in a block that is about to enter it.
+    /// As [`Self::Failed`], but another transaction can have, or has had, its MWEB part.
+    Conflicted(Hash),
+    /// In the outbox, in a block that is about to enter it, or failed by an unproven record.
     Pending,
     /// A block that has yet to be read may have it: a displaced one of the enforcing node, or one up to
     /// the anchor.
@@ -88,9 +94,9 @@ pub(crate) struct Transactions {
 }
 
 impl Transactions {
-    pub fn open(mirror: &Mirror, batch_delay: Duration) -> StoreResult<Self> {
+    pub fn open(mirror: &Mirror, has_mweb: bool, batch_delay: Duration) -> StoreResult<Self> {
         let mut transactions = Self {
-            outbox: Outbox::open(mirror.store.clone())?,
+            outbox: Outbox::open(mirror.store.clone(), has_mweb)?,
             scan: FinalScan::open(mirror)?,
             submissions: Submissions::default(),
             branch_readers: Default::default(),
@@ -115,14 +121,16 @@ impl Transactions {
 
     /// Returns the state of a transaction that is neither final nor mined.
     pub fn find_state(&self, mirror: &Mirror, hash: &Hash) -> StoreResult<TransactionState> {
-        Ok(if let Some(conflict) = self.outbox.load_conflict(hash)? {
-            TransactionState::Failed(conflict)
+        Ok(if let Some(record) = self.outbox.conflicts.load_record(hash)? {
+            self.outbox.conflicts.decide_state(&record)?
         } else if self.outbox.contains(hash) {
             // No index has the transactions up to the anchor, so only the scan shows that one is final.
             let may_be_final = !self.outbox.is_acknowledged(hash)
                 && self.scan.has_unscanned_block(mirror.final_chain.anchor.height);
             if may_be_final { TransactionState::Undecided } else { TransactionState::Pending }
-        } else if !mirror.load_containing_hashes(hash)?.is_empty() {
+        } else if !mirror.load_containing_hashes(hash)?.is_empty()
+            || self.outbox.conflicts.has_unproven_record(hash)?
+        {
             TransactionState::Pending
         } else if self.branch_readers[0].is_reading() {
             TransactionState::Undecided

@@ -13,6 +13,7 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
 use tracing::warn;
 
 use super::{
+    conflicts::{ConflictIndex, ConflictRecord, Outcome},
     decoded::{DecodedTransaction, OutputId},
     queue::{Queued, TransactionQueue},
 };
@@ -25,6 +26,9 @@ const CAPACITY_BYTES: usize = 256 << 20;
 const ROW_BYTES: usize = 1 << 10;
 /// Bounds a row that has several copies. It is over ten times the largest transaction that nodes relay.
 const MAX_COPIES_BYTES: usize = 4 << 20;
+/// Bounds the records of transactions that had no row, which any client can cause. About 500,000 fit.
+const MAX_CLIENT_RECORD_BYTES: u64 = 32 << 20;
+const CLIENT_RECORD_BYTES_KEY: &[u8] = b"bitcoin/client-record-bytes";
 /// Bounds the store reads of one slice.
 const MAX_READS_PER_STEP: usize = 256;
 const SELECTION_INTERVAL: Duration = Duration::from_secs(1);
@@ -118,6 +122,7 @@ impl Entry {
 
 pub(crate) struct Outbox {
     store: Arc<dyn Store>,
+    pub(super) conflicts: ConflictIndex,
     entries: BTreeMap<Hash, Entry>,
     /// By [`Origin`].
     used_bytes: [usize; 4],
@@ -151,8 +156,9 @@ pub(super) fn compute_expiry_time_ms(context: &Context) -> u64 {
 }
 
 impl Outbox {
-    pub fn open(store: Arc<dyn Store>) -> StoreResult<Self> {
+    pub fn open(store: Arc<dyn Store>, has_mweb: bool) -> StoreResult<Self> {
         let mut outbox = Self {
+            conflicts: ConflictIndex::new(store.clone(), has_mweb),
             store,
             entries: BTreeMap::new(),
             used_bytes: [0; 4],
@@ -204,9 +210,8 @@ impl Outbox {
         self.used_bytes[origin as usize] < CAPACITY_BYTES
     }
 
-    /// Returns the final transaction because of which the transaction `hash` has failed.
-    pub fn load_conflict(&self, hash: &Hash) -> StoreResult<Option<Hash>> {
-        self.store.load(Table::FailedTransactions, &hash.0)
+    fn is_verified(&self, hash: &Hash) -> bool {
+        self.entries.get(hash).is_some_and(|entry| entry.header.kind == CopyKind::Verified)
     }
 
     fn load_spenders(&self, output: &OutputId) -> StoreResult<Vec<Hash>> {
@@ -270,7 +275,7 @@ impl Outbox {
         Ok(())
     }
 
-    /// Stores `transaction` and makes it due, unless it is final or has failed. An existing row keeps the
+    /// Stores `transaction` and makes it due, unless it has an [`Outcome`]. An existing row keeps the
     /// origin with the higher priority, and loses a copy only to its first verified one or to [`limit_copies`].
     pub(super) fn add_transaction(
         &mut self,
@@ -280,14 +285,6 @@ impl Outbox {
     ) -> StoreResult<()> {
         let Some(mut decoded) = DecodedTransaction::decode(&transaction) else { return Ok(()) };
         let hash = decoded.hash;
-        if load_position(&*self.store, &hash)?.is_some() {
-            return Ok(());
-        }
-        for key in decoded.iter_parent_keys().chain([hash]) {
-            if let Some(conflict) = self.load_conflict(&key)? {
-                return self.remove_descendants(&decoded, Some(conflict));
-            }
-        }
         let (rank, mut batch) = ((origin, self.next_sequence), Batch::default());
         let (mut header, mut copies) =
             (Header { rank, expiry_time_ms, min_tip_height: u64::MAX, kind }, vec![transaction]);
@@ -304,6 +301,11 @@ impl Outbox {
             }
             (header.rank, header.expiry_time_ms) =
                 (old.rank.min(rank), old.expiry_time_ms.max(expiry_time_ms));
+        }
+        if let Some(outcome) =
+            self.conflicts.find_outcome(&decoded, header.kind == CopyKind::Verified)?
+        {
+            return self.apply_outcome(&decoded, outcome);
         }
         if header.kind != CopyKind::Integration {
             header.min_tip_height = decoded.get_min_tip_height();
@@ -325,17 +327,71 @@ impl Outbox {
         if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
     }
 
-    /// Fails the rows that spend `output`, which the final transaction `conflict` has spent. The row of
-    /// `conflict` has been removed.
-    pub(super) fn fail_spenders(&mut self, output: &OutputId, conflict: Hash) -> StoreResult<()> {
-        while let Some(hash) = self.load_spenders(output)?.pop() {
-            self.remove_descendants(&self.load_row(&hash)?.1, Some(conflict))?;
+    /// Takes each input and kernel of a final block, with the hash of its transaction.
+    pub(super) fn record_final_spends(&mut self, spenders: &[(Hash, Hash)]) -> StoreResult<()> {
+        self.conflicts.add_spenders(spenders)?;
+        for (id, _) in spenders {
+            if !self.entries.is_empty() {
+                for hash in self.load_spenders(id)?.iter().chain([id]) {
+                    self.check_row(hash)?;
+                }
+            }
         }
         Ok(())
     }
 
-    fn list_children(&self, parent: &DecodedTransaction) -> StoreResult<Vec<Hash>> {
-        let spenders = parent.iter_outputs().map(|output| self.load_spenders(&output));
+    /// Ends the row of `hash` if it has an outcome. Returns it otherwise, if there is one.
+    fn check_row(
+        &mut self,
+        hash: &Hash,
+    ) -> StoreResult<Option<(Vec<RawTransaction>, DecodedTransaction)>> {
+        if !self.contains(hash) {
+            return Ok(None);
+        }
+        let row = self.load_row(hash)?;
+        match self.conflicts.find_outcome(&row.1, self.is_verified(hash))? {
+            Some(outcome) => self.apply_outcome(&row.1, outcome).map(|()| None),
+            None => Ok(Some(row)),
+        }
+    }
+
+    /// Returns the outcome of a client's `transaction`, and stores it within [`MAX_CLIENT_RECORD_BYTES`].
+    pub(super) fn record_outcome(
+        &mut self,
+        transaction: &RawTransaction,
+    ) -> StoreResult<Option<Outcome>> {
+        let Some(decoded) = DecodedTransaction::decode(transaction) else { return Ok(None) };
+        self.check_row(&decoded.hash)?;
+        let outcome = self.conflicts.find_outcome(&decoded, false)?;
+        if let Some(Outcome::Conflict(record)) = &outcome
+            && self.conflicts.load_record(&decoded.hash)?.is_none()
+        {
+            let byte_count =
+                self.store.load(Table::Metadata, CLIENT_RECORD_BYTES_KEY)?.unwrap_or(0)
+                    + borsh::object_length(&(decoded.hash, record)).expect("it is small") as u64;
+            if byte_count <= MAX_CLIENT_RECORD_BYTES {
+                let mut batch = Batch::default();
+                batch.put(Table::Metadata, CLIENT_RECORD_BYTES_KEY, &byte_count);
+                self.store.write(batch)?;
+                self.remove_descendants(&decoded, Some(record.clone()))?;
+            }
+        }
+        Ok(outcome)
+    }
+
+    fn apply_outcome(
+        &mut self,
+        transaction: &DecodedTransaction,
+        outcome: Outcome,
+    ) -> StoreResult<()> {
+        match outcome {
+            Outcome::Final => self.remove_row(&transaction.hash, Batch::default()),
+            Outcome::Conflict(record) => self.remove_descendants(transaction, Some(record)),
+        }
+    }
+
+    fn list_spenders(&self, outputs: impl Iterator<Item = OutputId>) -> StoreResult<Vec<Hash>> {
+        let spenders = outputs.map(|output| self.load_spenders(&output));
         Ok(spenders.collect::<StoreResult<Vec<_>>>()?.concat())
     }
 
@@ -347,27 +403,34 @@ impl Outbox {
         Ok(())
     }
 
-    /// Removes the rows of `root` and its descendants. With a `conflict`, tombstones replace them.
+    /// Removes the rows of `root` and its descendants. With a `record` for `root`, records replace them, and
+    /// a spender of an MWEB output stays, because another transaction can create that.
     fn remove_descendants(
         &mut self,
         root: &DecodedTransaction,
-        conflict: Option<Hash>,
+        record: Option<ConflictRecord>,
     ) -> StoreResult<()> {
-        let mut keys = IndexMap::from([(root.hash, Vec::from_iter(root.iter_keys()))]);
-        let mut hashes = self.list_children(root)?;
+        let conflict = record.as_ref().map(|it| it.conflict);
+        let list_children = |parent: &DecodedTransaction| match conflict {
+            Some(_) => self.list_spenders(parent.iter_outpoints()),
+            None => self.list_spenders(parent.iter_outputs()),
+        };
+        let (mut records, mut hashes) =
+            (IndexMap::from([(root.hash, record)]), list_children(root)?);
         while let Some(hash) = hashes.pop() {
-            if !keys.contains_key(&hash) {
-                let (_, decoded) = self.load_row(&hash)?;
-                keys.insert(hash, decoded.iter_keys().collect());
-                hashes.extend(self.list_children(&decoded)?);
+            if !records.contains_key(&hash) {
+                let ((_, decoded), is_verified) = (self.load_row(&hash)?, self.is_verified(&hash));
+                records.insert(
+                    hash,
+                    conflict.map(|it| self.conflicts.create_record(&decoded, is_verified, it)),
+                );
+                hashes.extend(list_children(&decoded)?);
             }
         }
         // In reverse, so that after a crash the remaining descendants are still reachable from `root`.
-        for (hash, keys) in keys.into_iter().rev() {
+        for (hash, record) in records.into_iter().rev() {
             let mut batch = Batch::default();
-            if let Some(conflict) = conflict {
-                keys.iter().for_each(|key| batch.put(Table::FailedTransactions, &key.0, &conflict));
-            }
+            record.iter().for_each(|it| batch.put(Table::ConflictRecords, &hash.0, it));
             self.remove_row(&hash, batch)?;
         }
         Ok(())
@@ -493,9 +556,12 @@ impl Outbox {
                 entry.set_state(now, State::Mined);
                 continue;
             }
-            let (header, (copies, decoded)) = (entry.header, self.load_row(&hash)?);
+            let header = entry.header;
+            let Some((copies, decoded)) = self.check_row(&hash)? else { continue };
             // Children expire first, so no ancestor of an acknowledged row does.
-            if time_ms >= header.expiry_time_ms && self.list_children(&decoded)?.is_empty() {
+            if time_ms >= header.expiry_time_ms
+                && self.list_spenders(decoded.iter_outputs())?.is_empty()
+            {
                 warn!(%hash, origin = ?header.rank.0, "an unmined transaction of the outbox has expired");
                 self.remove_row(&hash, Batch::default())?;
             } else if !self.is_withheld(&copies[0])? {

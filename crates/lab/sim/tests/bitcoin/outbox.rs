@@ -532,9 +532,7 @@ fn open_defect_side_block_leaves_no_payment_from_before_the_anchor_pending() {
 }
 
 #[test]
-#[ignore = "no index has the outputs that final blocks spend"]
-#[should_panic(expected = "the payment has not failed on the new data directory")]
-fn open_defect_payment_fails_by_a_conflict_that_was_final_before_a_lost_disk() {
+fn payment_fails_by_a_conflict_that_was_final_before_a_lost_disk() {
     let mut network = Network::new();
     let payment = network.create_payment();
     let conflict = create_conflict(&payment, FEE);

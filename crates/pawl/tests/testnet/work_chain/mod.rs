@@ -15,6 +15,7 @@ mod large_blocks;
 mod lossy_proxy;
 mod mining;
 mod mweb;
+mod mweb_conflicts;
 mod node_checks;
 mod node_faults;
 mod operator;

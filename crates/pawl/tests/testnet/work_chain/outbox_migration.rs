@@ -1,36 +1,51 @@
-//! The transactions that b94fd333 has retained. `tests/data/create_retained_transactions.py` wrote the archive.
+//! The transactions that releases have stored. `tests/data/create_retained_transactions.py` wrote the archives.
 
 use std::{fs, process::Command};
 
-use pawl_api::{ErrorCode, TransactionStatus};
+use pawl_api::{ErrorCode, TransactionStatus, work_chain::SendRawTransaction};
 use pawl_certificate::Hash;
 use pawl_disk::DiskStore;
 use pawl_store::{Batch, Store, StoreReader, Table};
-use pawl_testnet::process::stop_processes;
+use pawl_testnet::process::{Process, stop_processes};
 use serde_json::{Value, json};
 
 use super::{cluster::*, fixture::*, retention::*};
 use crate::support::*;
 
-const ARCHIVE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/retained-transactions-b94fd333.tar.gz");
+const ARCHIVE_PREFIX: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/retained-transactions");
 /// The stored origins of a peer's and of a client's transaction, and of one from the node's mempool.
 const PEER_ORIGIN: u8 = 0;
 const MEMPOOL_ORIGIN: u8 = 1;
 const CLIENT_ORIGIN: u8 = 4;
 
 /// Gives the signer the archive's files. Returns its `chain.json`.
-fn extract_archive(cluster: &Cluster) -> Value {
+fn extract_archive(cluster: &Cluster, release: &str) -> Value {
     let directory = &cluster.launcher.network_directory;
     let mut command = Command::new("tar");
     assert!(
-        command.args(["-xzf", ARCHIVE_PATH]).current_dir(directory).status().unwrap().success()
+        command
+            .args(["-xzf", &format!("{ARCHIVE_PREFIX}-{release}.tar.gz")])
+            .current_dir(directory)
+            .status()
+            .unwrap()
+            .success()
     );
     let path = directory.join("nodes/node-0/config.toml");
     let config = fs::read_to_string(&path).unwrap();
     let lines = Vec::from_iter(config.lines().filter(|line| !line.starts_with("chain_id")));
     fs::write(path, lines.join("\n")).unwrap();
     serde_json::from_slice(&fs::read(directory.join("chain.json")).unwrap()).unwrap()
+}
+
+/// As [`extract_archive`], and starts the signer's node with the archive's blocks.
+fn restore_archive(cluster: &Cluster, release: &str) -> (Process, Value) {
+    let (node, chain) = (cluster.get_enforcing_node(0), extract_archive(cluster, release));
+    let process = start_work_node(&cluster.launcher, node, &[]);
+    for block in chain["blocks"].as_array().unwrap() {
+        assert_eq!(call_node(node, "submitblock", json!([block])), Value::Null);
+    }
+    (process, chain)
 }
 
 fn open_store(cluster: &Cluster) -> DiskStore {
@@ -45,12 +60,8 @@ fn retained_transactions_of_b94fd333_become_final_or_failed() {
         return;
     }
     let cluster = Cluster::create_files();
-    let (node, chain) = (cluster.get_enforcing_node(0), extract_archive(&cluster));
+    let (_process, chain) = restore_archive(&cluster, "b94fd333");
     let hashes = &chain["hashes"];
-    let _process = start_work_node(&cluster.launcher, node, &[]);
-    for block in chain["blocks"].as_array().unwrap() {
-        assert_eq!(call_node(node, "submitblock", json!([block])), Value::Null);
-    }
 
     // An expiry time of 0 stands for 14 days of downtime, which the clients' rows and their ancestors
     // survive. Those ancestors are the rows of peers and the MWEB rows of the mempool.
@@ -79,10 +90,10 @@ fn retained_transactions_of_b94fd333_become_final_or_failed() {
     });
     stop_processes(vec![signer]);
 
-    // Every earlier release opens only schema version 1.
+    // No earlier release opens schema version 3.
     let store = open_store(&cluster);
     let identity = (&store as &dyn Store).load::<(u16, Hash)>(Table::Metadata, b"engine/identity");
-    assert_eq!(identity.unwrap().unwrap().0, 2);
+    assert_eq!(identity.unwrap().unwrap().0, 3);
     assert_eq!(store.scan(Table::RetainedTransactions, &[], 1).unwrap(), []);
     drop(store);
     let _signer = cluster.start_pawl(0);
@@ -90,4 +101,33 @@ fn retained_transactions_of_b94fd333_become_final_or_failed() {
         get_transaction(&cluster, 0, &hashes["failed"])
             .is_ok_and(|it| it.status == TransactionStatus::Failed)
     });
+}
+
+/// That release has reported all but `pending` as failed, although another transaction has made `deposit`, and
+/// `withdrawal` spends that coin.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn failures_that_fac1b692_has_stored_decide_nothing_until_they_are_proven() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let (_process, chain) = restore_archive(&cluster, "fac1b692");
+    let (hashes, _signer) = (&chain["hashes"], cluster.start_pawl(0));
+    for name in ["failed", "deposit", "withdrawal"] {
+        assert_eq!(
+            wait_for_info(&cluster, &hashes[name]).status,
+            TransactionStatus::Pending,
+            "{name}"
+        );
+    }
+    for name in ["failed", "deposit", "withdrawal"] {
+        wait_until("the payment is acknowledged or has failed", || {
+            let transaction = chain["transactions"][name].as_str().unwrap().into();
+            let result = call_pawl(cluster.get_rpc_url(0), SendRawTransaction { transaction });
+            result.err().is_none_or(|it| it.has_code(ErrorCode::InapplicableTransaction))
+        });
+    }
+    assert_eq!(wait_for_failure(&cluster, 0, &hashes["failed"]), hashes["conflict"]);
+    mine_until_final(&cluster, &["deposit", "withdrawal", "pending"].map(|it| hashes[it].clone()));
 }

@@ -87,6 +87,17 @@ pub fn get_transaction(
     call_pawl(cluster.get_rpc_url(index), GetTransaction { transaction_hash })
 }
 
+/// Returns the signer's first answer for the payment `hash` that is no error.
+#[track_caller]
+pub fn wait_for_info(cluster: &Cluster, hash: &Value) -> TransactionInfo {
+    let mut info = None;
+    wait_until("the payment has a status", || {
+        info = get_transaction(cluster, 0, hash).ok();
+        info.is_some()
+    });
+    info.unwrap()
+}
+
 /// Waits until the pawl node `index` reports that the payment `hash` has failed, and returns its conflict.
 #[track_caller]
 pub fn wait_for_failure(cluster: &Cluster, index: usize, hash: &Value) -> Value {
@@ -579,7 +590,9 @@ fn evicted_payment_from_mweb_is_pending_until_its_input_is_spent() {
     let mut block = call_node(node, "getblock", json!([mine_blocks(node, 1)]));
     let integration_hash = block["tx"].as_array_mut().unwrap().pop().unwrap();
     let _signer = cluster.start_pawl(0);
-    hashes.iter().for_each(|it| assert_eq!(wait_for_failure(&cluster, 0, it), integration_hash));
+    assert_eq!(wait_for_failure(&cluster, 0, &hashes[0]), integration_hash);
+    // The first one's signer can create its change output again.
+    assert_eq!(wait_for_info(&cluster, &hashes[1]).status, TransactionStatus::Pending);
 }
 
 #[test]

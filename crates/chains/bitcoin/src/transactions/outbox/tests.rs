@@ -4,7 +4,7 @@ use bitcoin::{
 use pawl_store::{MemoryStore, StoreReader};
 
 use super::*;
-use crate::convert_hash;
+use crate::{TransactionState, convert_hash, transactions::decoded::list_input_ids};
 
 const EXPIRY_TIME_MS: u64 = 1000;
 
@@ -39,6 +39,11 @@ fn add_row(outbox: &mut Outbox, origin: Origin, kind: CopyKind, transaction: &Tr
     outbox.add_transaction(terms, kind, RawTransaction::encode(transaction)).unwrap();
 }
 
+fn find_state(outbox: &Outbox, hash: Hash) -> Option<TransactionState> {
+    let record = outbox.conflicts.load_record(&hash).unwrap();
+    record.map(|it| outbox.conflicts.decide_state(&it).unwrap())
+}
+
 /// Returns what is submitted at `now_s`, which the node refuses.
 fn refuse_due_rows(outbox: &mut Outbox, now_s: u64, time_ms: u64) -> Vec<RawTransaction> {
     let now = Duration::from_secs(now_s);
@@ -50,7 +55,7 @@ fn refuse_due_rows(outbox: &mut Outbox, now_s: u64, time_ms: u64) -> Vec<RawTran
 #[test]
 fn displaced_row_expires_unless_it_has_an_acknowledged_descendant() {
     let store = Arc::new(MemoryStore::default());
-    let mut outbox = Outbox::open(store.clone()).unwrap();
+    let mut outbox = Outbox::open(store.clone(), true).unwrap();
     let (needed, unneeded) = (create_chain(0, 200), create_chain(1, 3));
     for transaction in needed.iter().chain(&unneeded) {
         add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, transaction);
@@ -59,21 +64,21 @@ fn displaced_row_expires_unless_it_has_an_acknowledged_descendant() {
     refuse_due_rows(&mut outbox, 0, EXPIRY_TIME_MS - 1);
     assert_eq!(outbox.count_rows(), 203);
     (1..10).for_each(|now_s| _ = refuse_due_rows(&mut outbox, now_s, EXPIRY_TIME_MS));
-    let outbox = Outbox::open(store.clone()).unwrap();
+    let outbox = Outbox::open(store.clone(), true).unwrap();
     assert!(needed.iter().all(|it| outbox.contains(&compute_hash(it))));
     assert_eq!(outbox.count_rows(), 200);
     assert_eq!(store.scan(Table::OutboxSpenders, &[], 1000).unwrap().len(), 200);
-    assert_eq!(outbox.load_conflict(&compute_hash(&unneeded[0])).unwrap(), None);
+    assert_eq!(find_state(&outbox, compute_hash(&unneeded[0])), None);
 }
 
 #[test]
 fn acknowledged_row_is_submitted_after_any_downtime() {
     let (store, payment) = (Arc::new(MemoryStore::default()), &create_chain(0, 1)[0]);
-    let mut outbox = Outbox::open(store.clone()).unwrap();
+    let mut outbox = Outbox::open(store.clone(), true).unwrap();
     add_row(&mut outbox, Origin::Acknowledged, CopyKind::Verified, payment);
     // A copy from a displaced block brings an expiry time.
     add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, payment);
-    let mut outbox = Outbox::open(store).unwrap();
+    let mut outbox = Outbox::open(store, true).unwrap();
     outbox.record_listing(Duration::ZERO, |_| false);
     for now_s in [0, 15 * 24 * 3600] {
         let submitted = refuse_due_rows(&mut outbox, now_s, u64::MAX - 1);
@@ -85,7 +90,7 @@ fn acknowledged_row_is_submitted_after_any_downtime() {
 fn only_a_verified_copy_replaces_another_and_is_never_replaced() {
     use CopyKind::*;
     let store = Arc::new(MemoryStore::default());
-    let mut outbox = Outbox::open(store.clone()).unwrap();
+    let mut outbox = Outbox::open(store.clone(), true).unwrap();
     let copies = [0, 1, 2, 3].map(|byte| create_copy(&[byte]));
     // Each step adds the copy at an index, and lists the indexes of those that are then submitted.
     let steps: [(_, _, &[usize]); 8] = [
@@ -100,7 +105,7 @@ fn only_a_verified_copy_replaces_another_and_is_never_replaced() {
     ];
     for (now_s, (kind, index, expected_indexes)) in (0..).zip(steps) {
         add_row(&mut outbox, Origin::Displaced, kind, &copies[index]);
-        outbox = Outbox::open(store.clone()).unwrap();
+        outbox = Outbox::open(store.clone(), true).unwrap();
         outbox.record_listing(Duration::from_secs(now_s), |_| false);
         let expected = expected_indexes.iter().map(|it| RawTransaction::encode(&copies[*it]));
         assert_eq!(refuse_due_rows(&mut outbox, now_s, 0), Vec::from_iter(expected), "{now_s}");
@@ -109,7 +114,7 @@ fn only_a_verified_copy_replaces_another_and_is_never_replaced() {
 
 #[test]
 fn row_at_its_size_limit_discards_its_largest_copies() {
-    let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+    let mut outbox = Outbox::open(Arc::new(MemoryStore::default()), true).unwrap();
     let (small_copy, large_copies) =
         (create_copy(&[0]), (0..8).map(|it| create_copy(&vec![it; 1 << 20])));
     for copy in large_copies.clone().take(4).chain([small_copy.clone()]).chain(large_copies) {
@@ -122,7 +127,7 @@ fn row_at_its_size_limit_discards_its_largest_copies() {
 
 #[test]
 fn copies_that_exceed_a_batch_take_turns_and_count_against_the_capacity() {
-    let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+    let mut outbox = Outbox::open(Arc::new(MemoryStore::default()), true).unwrap();
     let copies = [0, 1, 2].map(|byte| create_copy(&vec![byte; 1 << 20]));
     copies.iter().for_each(|it| add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, it));
     assert!(outbox.used_bytes[Origin::Displaced as usize] > 3 << 20);
@@ -135,7 +140,7 @@ fn copies_that_exceed_a_batch_take_turns_and_count_against_the_capacity() {
 #[test]
 fn refused_displaced_row_backs_off_further_than_an_acknowledged_one() {
     let count_attempts = |origin| {
-        let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+        let mut outbox = Outbox::open(Arc::new(MemoryStore::default()), true).unwrap();
         add_row(&mut outbox, origin, CopyKind::Verified, &create_chain(0, 1)[0]);
         let attempts =
             (0..8192).filter(|now_s| !refuse_due_rows(&mut outbox, *now_s, 0).is_empty());
@@ -147,16 +152,14 @@ fn refused_displaced_row_backs_off_further_than_an_acknowledged_one() {
 
 #[test]
 fn child_of_a_failed_transaction_fails_at_its_entry_with_its_descendants() {
-    let mut outbox = Outbox::open(Arc::new(MemoryStore::default())).unwrap();
+    let mut outbox = Outbox::open(Arc::new(MemoryStore::default()), true).unwrap();
     let (chain, conflict) = (create_chain(0, 3), Hash([7; 32]));
     add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, &chain[0]);
     add_row(&mut outbox, Origin::Acknowledged, CopyKind::Verified, &chain[2]);
-    outbox
-        .fail_spenders(&crate::transactions::decoded::list_input_ids(&chain[0])[0], conflict)
-        .unwrap();
+    outbox.record_final_spends(&[(list_input_ids(&chain[0])[0], conflict)]).unwrap();
     add_row(&mut outbox, Origin::Displaced, CopyKind::Unverified, &chain[1]);
     assert_eq!(outbox.count_rows(), 0);
-    assert!(
-        chain.iter().all(|it| outbox.load_conflict(&compute_hash(it)).unwrap() == Some(conflict))
-    );
+    assert!(chain.iter().all(
+        |it| find_state(&outbox, compute_hash(it)) == Some(TransactionState::Failed(conflict))
+    ));
 }

@@ -1,0 +1,173 @@
+//! Decides from final blocks alone whether a transaction has failed (rule O3).
+//!
+//! A payment has failed only if no transaction can make it any more. An outpoint names the transaction that
+//! creates it, so one final conflict proves that outside MWEB. An MWEB part is valid in any transaction that
+//! funds its peg-ins, and another one can create the same MWEB outputs. So only the spending of its own MWEB
+//! inputs without its kernels proves it there.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_certificate::Hash;
+use pawl_finality::receipt_tables::load_position;
+use pawl_store::{Batch, Store, StoreResult, Table};
+
+use super::{
+    TransactionState,
+    decoded::{DecodedTransaction, OutputId, list_input_ids},
+};
+
+/// Replaces the row of a transaction whose outputs outside MWEB will never be spent.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct ConflictRecord {
+    /// The final transaction that has ended the row.
+    pub conflict: Hash,
+    mweb: Option<MwebEffect>,
+}
+
+/// What another transaction can still do, or has done, with the MWEB part.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct MwebEffect {
+    kernels: Vec<Hash>,
+    /// Once all are spent, the part is invalid. Anyone can add inputs without changing the transaction's
+    /// hash, so one proves nothing. Empty if no set of inputs gives that proof.
+    inputs: Vec<OutputId>,
+    /// Whether the transaction pays nobody outside its MWEB part.
+    is_whole_payment: bool,
+}
+
+/// Why a transaction needs no delivery.
+pub(super) enum Outcome {
+    Final,
+    Conflict(ConflictRecord),
+}
+
+pub(super) struct ConflictIndex {
+    store: Arc<dyn Store>,
+    has_mweb: bool,
+}
+
+impl ConflictIndex {
+    pub fn new(store: Arc<dyn Store>, has_mweb: bool) -> Self {
+        Self { store, has_mweb }
+    }
+
+    /// Stores the final transaction that has each input or kernel. A block's are stored together, so a spent
+    /// MWEB input is never known without the kernel that has spent it.
+    pub fn add_spenders(&self, spenders: &[(Hash, Hash)]) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        spenders.iter().for_each(|(id, hash)| batch.put(Table::FinalSpenders, &id.0, hash));
+        self.store.write(batch)
+    }
+
+    fn load_spender(&self, id: &Hash) -> StoreResult<Option<Hash>> {
+        self.store.load(Table::FinalSpenders, &id.0)
+    }
+
+    /// Returns the spender of the last of `ids`, if each has one.
+    fn find_last_spender(&self, ids: &[Hash]) -> StoreResult<Option<Hash>> {
+        let spenders: StoreResult<Option<Vec<_>>> =
+            ids.iter().map(|id| self.load_spender(id)).collect();
+        Ok(spenders?.and_then(|mut it| it.pop()))
+    }
+
+    pub fn load_record(&self, hash: &Hash) -> StoreResult<Option<ConflictRecord>> {
+        match self.store.load(Table::ConflictRecords, &hash.0)? {
+            None if !self.has_mweb => {
+                let conflict = self.store.load(Table::FailedTransactions, &hash.0)?;
+                Ok(conflict.map(|conflict| ConflictRecord { conflict, mweb: None }))
+            }
+            record => Ok(record),
+        }
+    }
+
+    /// Returns whether schema version 2 has reported `hash` as failed. With MWEB, that proves nothing.
+    pub fn has_unproven_record(&self, hash: &Hash) -> StoreResult<bool> {
+        Ok(self.store.get(Table::FailedTransactions, &hash.0)?.is_some())
+    }
+
+    /// `is_verified` tells whether a mempool has returned this copy. Any other may have a forged MWEB part.
+    fn describe_effect(
+        &self,
+        transaction: &DecodedTransaction,
+        is_verified: bool,
+    ) -> Option<MwebEffect> {
+        let peg_in_kernels = transaction.list_peg_in_kernels();
+        let is_whole_payment = peg_in_kernels.len() == transaction.body.output.len();
+        let kernels =
+            if transaction.is_inside_mweb() { vec![transaction.hash] } else { peg_in_kernels };
+        // The hash covers no further kernel, which may be another payment or the payment itself.
+        let has_other_kernel = transaction.mweb_kernels.iter().any(|it| !kernels.contains(it));
+        let has_proof = is_verified && !has_other_kernel;
+        (self.has_mweb && (!kernels.is_empty() || has_other_kernel)).then(|| MwebEffect {
+            inputs: if has_proof { transaction.mweb_inputs.clone() } else { Vec::new() },
+            is_whole_payment: is_whole_payment && !has_other_kernel,
+            kernels,
+        })
+    }
+
+    /// Returns the record of a `transaction` that `conflict` has invalidated, directly or by an ancestor.
+    pub fn create_record(
+        &self,
+        transaction: &DecodedTransaction,
+        is_verified: bool,
+        conflict: Hash,
+    ) -> ConflictRecord {
+        ConflictRecord { conflict, mweb: self.describe_effect(transaction, is_verified) }
+    }
+
+    /// Returns `None` while `transaction` needs delivery.
+    pub fn find_outcome(
+        &self,
+        transaction: &DecodedTransaction,
+        is_verified: bool,
+    ) -> StoreResult<Option<Outcome>> {
+        let hash = transaction.hash;
+        let is_final = load_position(&*self.store, &hash)?.is_some()
+            || transaction.is_inside_mweb() && self.load_spender(&hash)?.is_some();
+        if is_final {
+            return Ok(Some(Outcome::Final));
+        }
+        if let Some(record) = self.load_record(&hash)? {
+            return Ok(Some(Outcome::Conflict(record)));
+        }
+        let inputs = list_input_ids(&transaction.body);
+        let spenders = inputs.iter().map(|input| self.load_spender(input));
+        let parent_conflicts = transaction
+            .iter_parent_hashes()
+            .map(|it| Ok(self.load_record(&it)?.map(|it| it.conflict)));
+        let conflict = spenders.chain(parent_conflicts).find_map(Result::transpose).transpose()?;
+        if conflict == Some(hash) {
+            return Ok(Some(Outcome::Final));
+        }
+        let mweb = self.describe_effect(transaction, is_verified);
+        let conflict = match (conflict, &mweb) {
+            (None, Some(it)) if transaction.is_inside_mweb() => {
+                self.find_last_spender(&it.inputs)?
+            }
+            (None, Some(it)) if it.is_whole_payment => self.find_last_spender(&it.kernels)?,
+            _ => conflict,
+        };
+        Ok(conflict.map(|conflict| Outcome::Conflict(ConflictRecord { conflict, mweb })))
+    }
+
+    /// This is the only source of [`TransactionState::Failed`].
+    pub fn decide_state(&self, record: &ConflictRecord) -> StoreResult<TransactionState> {
+        let Some(effect) = &record.mweb else {
+            return Ok(TransactionState::Failed(record.conflict));
+        };
+        let (mut heights, mut has_final_kernel) = (Vec::new(), false);
+        for kernel in &effect.kernels {
+            heights.push(load_position(&*self.store, kernel)?.map(|it| it.checkpoint_height));
+            has_final_kernel |= self.load_spender(kernel)?.is_some();
+        }
+        let height = Option::<Vec<_>>::from_iter(heights).and_then(|it| it.into_iter().max());
+        Ok(match height.filter(|_| effect.is_whole_payment) {
+            Some(checkpoint_height) => TransactionState::FinalByKernels { checkpoint_height },
+            None if !has_final_kernel && self.find_last_spender(&effect.inputs)?.is_some() => {
+                TransactionState::Failed(record.conflict)
+            }
+            None => TransactionState::Conflicted(record.conflict),
+        })
+    }
+}
