@@ -15,6 +15,7 @@ import {
   RecoveryError,
 } from "./errors.js";
 import { Certificate, CheckpointEntry, CommitteeRecord, HistoryProof, type Receipt, ReceiptList } from "./formats.js";
+import { PageRequests } from "./page-requests.js";
 import { verifyCompleteness } from "./receipts.js";
 import { readRecoveredCheckpoints } from "./recovery.js";
 import { callRpc, RpcError, runWithTimeout } from "./rpc.js";
@@ -179,10 +180,18 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
     if (lacksDelay) cursor = { ...cursor, min_confirmation_delay_ms: origin.version1DelayMs };
   }
 
+  /** The nodes whose last answer was that they cannot tell whether they are current, as in a finality pause. */
+  const syncingUrls = new Set<string>();
+  const pageRequests = new PageRequests();
+
   async function* readPage(url: string): AsyncGenerator<DepositBatch, void> {
     const include_committee = committee.hash !== cursor.committee_hash;
     const params = { height: cursor.next_height, limit: PAGE_LIMIT, include_committee, wait_ms: waitMs };
-    const page = Page.decode(await callNode(url, "pawl_getCheckpoints", params), "result");
+    const key = `${cursor.next_height} ${include_committee}`;
+    const result = await pageRequests.pollNode(url, key, () => callNode(url, "pawl_getCheckpoints", params));
+    if (result === undefined) return;
+    const page = Page.decode(result, "result");
+    syncingUrls.delete(url);
     if (page.checkpoints.length > 0) await applyOrigin();
     const isBeforeAnchor = policy.getAnchor(cursor) !== null;
     if (isBeforeAnchor) await verifyPageHistory(url, page.checkpoints);
@@ -223,8 +232,6 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
     }
   }
 
-  /** The nodes whose last answer was that they cannot tell whether they are current, as in a finality pause. */
-  const syncingUrls = new Set<string>();
   try {
     await monitor.startChecks();
     while (!signal?.aborted) {
@@ -233,7 +240,6 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
           for (let requestedHeight = -1n; requestedHeight !== cursor.next_height;) {
             requestedHeight = cursor.next_height;
             yield* readPage(url);
-            syncingUrls.delete(url);
           }
         } catch (error) {
           controller.signal.throwIfAborted();

@@ -15,6 +15,7 @@ import {
   ZERO_HASH,
 } from "../src/index.js";
 import { MockChain } from "./mock-chain.js";
+import { startNode } from "./mock-node.js";
 
 const DAY_MS = 86_400_000;
 const [version1Term, oldTerm, recentTerm] = [
@@ -248,4 +249,15 @@ test("a committee refuses the signatures of an expired record, unless it was tru
   assert.throws(() => {
     recent.verifyCertificate(recentCertificate);
   }, /term 3 has expired/);
+});
+
+test("a node that holds its page does not delay the feed", async (context) => {
+  const silentUrl = await startNode(context, { pawl_getCheckpoints: () => new Promise(() => undefined) });
+  const urls = [silentUrl, await recentChain.startNode(context)];
+  // The silent node's timeout would be the first error, and end the feed.
+  const onNodeError = (_: string, error: unknown) => {
+    if (error instanceof DOMException) throw error;
+  };
+  const { heights, error } = await readChain(context, recentChain, 3, { urls, onNodeError, timeoutMs: 60_000 });
+  assert.deepEqual([heights, error], [[7, 8], undefined]);
 });
