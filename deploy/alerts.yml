@@ -212,6 +212,13 @@ groups:
         annotations:
           summary: "The webhook's receiver has not acknowledged a credit of {{ $labels.instance }} for five minutes."
 
+      - alert: PawlDepositsMissingJournal
+        expr: pawl_deposits_missing_journals > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The database of {{ $labels.instance }} may have lost registrations. Its log names the journal that has them."
+
       - alert: PawlDepositsMissingRows
         expr: pawl_deposits_missing_rows > 0
         labels: { severity: critical }

@@ -113,6 +113,7 @@ fn main() {
             has_wildcard: address_file.is_none(),
             address_file: address_file.as_ref().map(|file| file.path().into()),
             until_height: Some(height),
+            journal_directory: Some(database.get_directory().into()),
             ..ServiceConfig::new(vec![SecretUrl::new(&url)], database_config, &chain.committees[0])
         };
         run_service(ServiceConfig { until_height: Some(0), ..config.clone() }, |_| Ok(())).unwrap();

@@ -28,8 +28,7 @@ pub(crate) struct Transfer {
     recipient: Address,
     /// The recipient in Base58 or Bech32, if it was registered so.
     address: Option<String>,
-    /// The label with which the recipient was registered. A restore can lose it until that is repeated, so
-    /// without one, find the customer by `address`, `recipient` or `derivation_index`.
+    /// The label with which the recipient was registered.
     label: Option<String>,
     /// The label of the recipient's descriptor.
     descriptor_label: Option<String>,
@@ -139,13 +138,12 @@ pub(crate) fn load_credit_page(
     limit: usize,
 ) -> Result<CreditPage> {
     let condition = recipient.map(|it| format!("AND recipient = '{it}'")).unwrap_or_default();
-    store.run_transaction(false, |store| {
-        let state = store.load_state()?;
+    store.read_state(|store, state| {
         own_addresses.require_registered(&state)?;
         let (mut credits, last_id, has_more) =
             load_rows(store, CREDITS_TABLE, &condition, after_id, limit)?;
         let entries = load_entries(store, &state, credits.iter().map(|it| it.recipient))?;
-        // The address may have got its label after the row, as when a registration is repeated after a restore.
+        // The address may have got its label after the row.
         for credit in &mut credits {
             let label = entries.get(&credit.recipient).and_then(|it| it.label.clone());
             credit.label = label.or(credit.label.take());
@@ -165,6 +163,6 @@ pub(crate) fn load_held_page(
 ) -> Result<HeldTransferPage> {
     let source = format!("({}) AS held", format_held_query());
     let (held_transfers, last_id, has_more) =
-        store.run_transaction(false, |store| load_rows(store, &source, "", after_id, limit))?;
+        store.read_state(|store, _| load_rows(store, &source, "", after_id, limit))?;
     Ok(HeldTransferPage { held_transfers, last_id, has_more })
 }

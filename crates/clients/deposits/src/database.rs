@@ -52,6 +52,17 @@ pub(crate) trait Database {
         None
     }
 
+    /// Names the database independently of its content, without a secret.
+    fn describe_location(&self) -> String;
+
+    /// Returns the directory of a database that is a file.
+    fn get_directory(&self) -> Option<&Path> {
+        None
+    }
+
+    /// Returns a value that a promotion, or a restore to a new file or new tables, changes.
+    fn query_incarnation(&mut self) -> Result<String>;
+
     /// Starts a transaction. If it `is_exclusive`, it waits for and blocks every other exclusive
     /// one. Otherwise it reads one snapshot.
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()>;

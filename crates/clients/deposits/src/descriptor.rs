@@ -152,6 +152,24 @@ pub(crate) struct RangedDescriptor {
     context: Secp256k1<VerifyOnly>,
 }
 
+impl PartialEq for RangedDescriptor {
+    fn eq(&self, other: &Self) -> bool {
+        self.format_text() == other.format_text()
+    }
+}
+
+impl serde::Serialize for RangedDescriptor {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&self.format_text())
+    }
+}
+
+impl<'a> serde::Deserialize<'a> for RangedDescriptor {
+    fn deserialize<D: serde::Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::parse_stored(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
 impl RangedDescriptor {
     /// Returns each descriptor that `text` stands for, as one element for each of its paths.
     pub fn parse_all(text: &str) -> Result<Vec<Vec<Self>>> {

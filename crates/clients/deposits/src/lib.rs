@@ -2,7 +2,8 @@
 //!
 //! 1. Only a recipient with the role `deposit` is credited. The rule, in `scan`, reads no row of a
 //!    transfer, no clock and no node's height.
-//! 2. A registration only adds. A late or lost one delays credits, and falsifies none.
+//! 2. A registration only adds. A late one delays credits, and falsifies none. `commands` keeps a restore
+//!    from losing one.
 //! 3. Each checkpoint from the database's first position up to its cursor is either scanned for the
 //!    whole registry, or in the stored set `State::unscanned`. `lookahead` adds the backfill for a
 //!    descriptor's new addresses once their range is complete.
@@ -18,6 +19,7 @@ mod address_filter;
 mod ambiguous_rows;
 mod backfill;
 mod block_range;
+mod commands;
 mod comparison;
 mod credit_limit;
 mod credit_page;

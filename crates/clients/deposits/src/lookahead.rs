@@ -314,14 +314,13 @@ impl State {
         }
     }
 
-    /// Ends `--all-addresses` after the cursor. From there on, a deposit's row depends on the used indexes.
-    pub fn end_wildcard(&mut self) {
+    /// Ends `--all-addresses` before `end`. From there on, a deposit's row depends on the used indexes.
+    pub fn end_wildcard(&mut self, end: Position) {
         if self.has_wildcard() {
-            let next_position = self.get_next_position();
-            self.wildcard_ranges.remove(next_position..Position::MAX);
+            self.wildcard_ranges.remove(end..Position::MAX);
             if !self.descriptors.is_empty() {
                 self.add_unscanned(Position::MIN..Position::MAX);
-                self.descriptor_backlog.insert(Position::MIN..next_position);
+                self.descriptor_backlog.insert(Position::MIN..end);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    path::PathBuf,
     sync::{Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -41,6 +42,8 @@ pub(crate) struct Values {
     /// Present while a claim of a conflict suspends the stream.
     pub dispute: Option<String>,
     pub webhook: Option<WebhookStatus>,
+    /// The journals that may have commands which a restore has lost.
+    pub uncompared_journals: Vec<PathBuf>,
     /// For each interface, when it has last worked, and how long it may take to do so again.
     interface_times: BTreeMap<&'static str, (Instant, Duration)>,
 }
@@ -99,6 +102,16 @@ impl Metrics {
         })
     }
 
+    pub fn describe_uncompared_journals(&self) -> Option<String> {
+        self.lock_values().uncompared_journals.first().map(|path| {
+            format!(
+                "the database was restored, moved or promoted, and may lack commands of the journal {}; start its instance, \
+                 or repeat the lost commands and run `pawl deposits forget-journals`",
+                path.display()
+            )
+        })
+    }
+
     pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {
         self.lock_values().last_checkpoint = Some((Instant::now(), checkpoint.time_ms));
     }
@@ -144,7 +157,9 @@ impl Metrics {
         {
             return Err(reason);
         }
-        self.find_stalled_interface().map_or(Ok(()), Err)?;
+        self.describe_uncompared_journals()
+            .or_else(|| self.find_stalled_interface())
+            .map_or(Ok(()), Err)?;
         if self.is_awaiting_block() {
             return Ok(());
         }
@@ -207,6 +222,11 @@ impl Metrics {
                 state.map(|it| it.internal_transfers.row_count),
             ),
             ("held_transfers", "Rows of pawl_held_transfers", state.map(|it| it.held_count)),
+            (
+                "missing_journals",
+                "Journals that may have commands which the database has lost",
+                Some(values.uncompared_journals.len() as u64),
+            ),
             ("missing_rows", "Rows that were found missing", state.map(State::count_missing_rows)),
             (
                 "rescan_checkpoints",

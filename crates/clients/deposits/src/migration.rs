@@ -6,6 +6,7 @@
 //! | 1 | 0.1.0 | A `StreamCursor` alone, and no address list |
 //! | 2, 3 | 0.2.0, 0.3.0 | A log of watched addresses, and requested rescans |
 //! | 4 | Between 0.3.0 and 0.4.0 | Automatic rescans |
+//! | 5 | 0.4.0 | The fields of `State` that have no default |
 
 use anyhow::{Context, Result, bail};
 use pawl_certificate::Hash;
@@ -115,6 +116,9 @@ pub(crate) fn migrate_state(
     chain_id: Hash,
 ) -> Result<State> {
     tracing::info!(version, "migrating the database");
+    if version == 5 {
+        return serde_json::from_str(text).context("pawl_cursor.cursor is corrupt");
+    }
     let parse_text =
         || serde_json::Result::Ok((serde_json::from_str(text)?, serde_json::from_str(text)?));
     let (cursor, old): (StreamCursor, OldState) =

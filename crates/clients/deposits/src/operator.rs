@@ -1,5 +1,5 @@
 //! The operator's changes to a database. Each is one of the service's transactions, needs no node, and
-//! is safe to repeat.
+//! is safe to repeat. One that a restore must not lose is a `Command`, and goes through `Operator::run_command`.
 
 use std::{collections::HashMap, num::NonZero};
 
@@ -9,6 +9,7 @@ use pawl_certificate::Address;
 use crate::{
     CheckpointName, DatabaseConfig, ListedAddress, Role, TransferKey, TransferRow,
     WalletDescriptor,
+    commands::{Command, RecordedStart, append_command, confirm_commands, select_listed_journal},
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     descriptor_registration::BUILT_IN_CHAIN_ERROR,
     failure::{Refusal, TemporaryFailure},
@@ -36,7 +37,7 @@ pub enum RegistrationStart {
 }
 
 impl RegistrationStart {
-    fn find_position(self, state: &State) -> Result<Position> {
+    pub(crate) fn find_position(self, state: &State) -> Result<Position> {
         Ok(match self {
             Self::Earliest => Position::MIN,
             Self::Unused => state.get_next_position(),
@@ -102,13 +103,100 @@ fn is_on_placeholder(name: CheckpointName, state: &State) -> bool {
     state.halted_chains.iter().any(|it| it.is_placeholder && Some(it.chain_id) == name.chain_id)
 }
 
-fn find_row(
+pub(crate) fn find_row(
     store: &mut Store,
     table: &str,
     (hash, index): TransferKey,
 ) -> Result<Option<TransferRow>> {
     let clauses = format!("{table} WHERE transaction_hash = '{hash}' AND output_index = {index}");
     Ok(store.load_transfers(&clauses)?.pop())
+}
+
+/// Registers the distinct `addresses` from `position`, and returns the lowest position of their entries.
+/// `reconcile_entry` decides about a present entry with another role or label.
+pub(crate) fn apply_registration(
+    store: &mut Store,
+    state: &mut State,
+    addresses: &[ListedAddress],
+    labels: &HashMap<Address, String>,
+    role: Role,
+    position: Position,
+    mut reconcile_entry: impl FnMut(&ListedAddress, &mut Entry) -> Result<()>,
+) -> Result<Position> {
+    let (mut lowest_position, mut derivations) = (Position::MAX, Vec::new());
+    state.has_own_addresses |= role == Role::Own;
+    update_entries(store, state, addresses, |listed, entry| {
+        let mut entry = entry.unwrap_or(Entry::new(role, position));
+        reconcile_entry(listed, &mut entry)?;
+        let label = entry.label.clone().or(labels.get(&listed.0).cloned());
+        derivations.extend(entry.derivation);
+        let first_position = entry.first_position.min(position);
+        lowest_position = lowest_position.min(first_position);
+        Ok(Entry { first_position, label, ..entry }.pin_own_role(role))
+    })?;
+    state.mark_registered(derivations, position);
+    Ok(lowest_position)
+}
+
+pub(crate) fn apply_role(
+    store: &mut Store,
+    state: &mut State,
+    address: &ListedAddress,
+    role: Role,
+) -> Result<()> {
+    update_entries(store, state, std::slice::from_ref(address), |_, entry| {
+        Ok(entry.unwrap_or(Entry::new(role, Position::MIN)).assign_role(role))
+    })
+}
+
+/// `check_credit` gets the id of an internal transfer that is about to become a credit.
+pub(crate) fn apply_decision(
+    store: &mut Store,
+    state: &mut State,
+    key: TransferKey,
+    should_credit: bool,
+    check_credit: impl FnOnce(&mut Store, &State, i64) -> Result<()>,
+) -> Result<TransferRow> {
+    if let Some(row) = find_row(store, CREDITS_TABLE, key)? {
+        ensure!(
+            should_credit,
+            Refusal::Conflict(format!(
+                "the transfer is the credit {}, and a credit is permanent",
+                row.id
+            ))
+        );
+        return Ok(row);
+    }
+    let row = find_row(store, INTERNAL_TRANSFERS_TABLE, key)?
+        .ok_or(Refusal::NotFound("the transfer has no row".into()))?;
+    let query = format!("SELECT is_reviewed FROM pawl_internal_transfers WHERE id = {}", row.id);
+    ensure!(
+        !should_credit || store.scan_number(&query)? != Some(LOST_REVIEW_VALUE),
+        Refusal::Conflict(
+            "a recovery has lost the transfer, so the chain does not have its money".into()
+        )
+    );
+    let role = load_entries(store, state, [row.recipient])?.get(&row.recipient).map(|it| it.role);
+    let statement = format!(
+        "UPDATE pawl_internal_transfers SET is_reviewed = 1 WHERE id = {} AND is_reviewed = 0
+                 RETURNING transaction_hash",
+        row.id
+    );
+    if role == Some(Role::Deposit) {
+        let held_count = store.query_rows(&statement, &[])?.len();
+        state.held_count = state.held_count.saturating_sub(held_count as u64);
+    } else if should_credit {
+        bail!(Refusal::Conflict(format!(
+            "the recipient {} is no deposit address; see `pawl deposits set-role`",
+            row.recipient
+        )));
+    }
+    if !should_credit {
+        return Ok(row);
+    }
+    check_credit(store, state, row.id)?;
+    store.move_to_credits(row.id, state)?;
+    find_row(store, CREDITS_TABLE, key)?.context("the new credit has no row")
 }
 
 impl Operator {
@@ -120,6 +208,34 @@ impl Operator {
             "the database has no table pawl_cursor; give the --database and --schema of the service, which creates it at its first start"
         );
         Ok(Self { store })
+    }
+
+    /// Commits what `apply` does together with the commands that it returns, and adds their ids to `ids`.
+    fn commit_commands<T>(
+        &mut self,
+        ids: &mut Vec<i64>,
+        apply: impl FnOnce(&mut Store, &mut State) -> Result<(T, Vec<Command>)>,
+    ) -> Result<(T, State)> {
+        if self.store.journal.is_none() && ids.is_empty() {
+            select_listed_journal(&mut self.store)?;
+        }
+        self.store.update_state(|store, state| {
+            let (value, commands) = apply(store, state)?;
+            for command in commands {
+                ids.push(append_command(store, state, &command)?);
+            }
+            Ok(value)
+        })
+    }
+
+    /// As [`Self::commit_commands`], and returns once a journal has them.
+    fn run_command<T>(
+        &mut self,
+        apply: impl FnOnce(&mut Store, &mut State) -> Result<(T, Vec<Command>)>,
+    ) -> Result<(T, State)> {
+        let mut ids = Vec::new();
+        let result = self.commit_commands(&mut ids, apply)?;
+        confirm_commands(&mut self.store, &ids).map(|()| result)
     }
 
     /// Gives `role` to the unknown ones of `addresses`, and makes all count from `start` at the latest.
@@ -160,27 +276,27 @@ impl Operator {
             known.try_for_each(|(listed, entry)| check_entry(listed, entry, role, &labels))?;
         }
         stage_list(&mut self.store, select_staged_part(&addresses), role)?;
-        let offsets = (0..).step_by(REGISTRATION_CHUNK_SIZE);
+        let (offsets, mut ids) = ((0..).step_by(REGISTRATION_CHUNK_SIZE), Vec::new());
         for (offset, chunk) in offsets.zip(addresses.chunks(REGISTRATION_CHUNK_SIZE)) {
             if offset > 0 {
                 pause_registration();
             }
-            ((), state) = self.store.update_state(|store, state| {
-                let (position, mut derivations) = (start.find_position(state)?, Vec::new());
-                state.has_own_addresses |= role == Role::Own;
-                update_entries(store, state, chunk, |listed, entry| {
-                    let entry = entry.unwrap_or(Entry::new(role, position));
-                    check_entry(listed, &entry, role, &labels)?;
-                    let label = labels.get(&listed.0).cloned().or(entry.label.clone());
-                    derivations.extend(entry.derivation);
-                    let first_position = entry.first_position.min(position);
-                    lowest_position = lowest_position.min(first_position);
-                    Ok(Entry { first_position, label, ..entry }.pin_own_role(role))
-                })?;
-                state.mark_registered(derivations, position);
-                unstage_addresses(store, &addresses[..offset + chunk.len()], offset, false)
+            ((), state) = self.commit_commands(&mut ids, |store, state| {
+                let position = start.find_position(state)?;
+                let check =
+                    |listed: &_, entry: &mut Entry| check_entry(listed, entry, role, &labels);
+                lowest_position = lowest_position
+                    .min(apply_registration(store, state, chunk, &labels, role, position, check)?);
+                unstage_addresses(store, &addresses[..offset + chunk.len()], offset, false)?;
+                let labels = chunk
+                    .iter()
+                    .filter_map(|(it, _)| Some((*it, labels.get(it)?.clone())))
+                    .collect();
+                let start = RecordedStart::new(start, state);
+                Ok(((), vec![Command::Register { role, start, addresses: chunk.into(), labels }]))
             })?;
         }
+        confirm_commands(&mut self.store, &ids)?;
         Ok(state.name_position(lowest_position.max(state.first_position)))
     }
 
@@ -190,7 +306,7 @@ impl Operator {
         descriptors: &[WalletDescriptor],
         start: RegistrationStart,
     ) -> Result<CheckpointName> {
-        let (position, state) = self.store.update_state(|_, state| {
+        let (position, state) = self.run_command(|_, state| {
             let name = state
                 .network_name
                 .as_deref()
@@ -203,7 +319,13 @@ impl Operator {
             );
             let position = start.find_position(state)?;
             descriptors.iter().try_for_each(|it| state.add_descriptor(it, network, position))?;
-            Ok(position)
+            let start = RecordedStart::new(start, state);
+            let create_command = |it: &WalletDescriptor| Command::RegisterDescriptor {
+                descriptor: Box::new(it.clone()),
+                network_name: network.to_string(),
+                start,
+            };
+            Ok((position, descriptors.iter().map(create_command).collect()))
         })?;
         Ok(state.name_position(position.max(state.first_position)))
     }
@@ -211,9 +333,16 @@ impl Operator {
     /// Has the service give the addresses of each of the stored `descriptors` its role.
     pub fn set_descriptor_roles(&mut self, descriptors: &[WalletDescriptor]) -> Result<()> {
         let set_roles = |_: &mut Store, state: &mut State| {
-            descriptors.iter().try_for_each(|it| state.set_descriptor_role(it.id, it.role))
+            descriptors.iter().try_for_each(|it| state.set_descriptor_role(it.id, it.role))?;
+            Ok((
+                (),
+                descriptors
+                    .iter()
+                    .map(|it| Command::SetDescriptorRole { id: it.id, role: it.role })
+                    .collect(),
+            ))
         };
-        self.store.update_state(set_roles).map(drop)
+        self.run_command(set_roles).map(drop)
     }
 
     /// Lowers the lookahead of each of the stored `descriptors` to `max_lookahead`.
@@ -223,9 +352,15 @@ impl Operator {
         max_lookahead: NonZero<u32>,
     ) -> Result<()> {
         let limit = |_: &mut Store, state: &mut State| {
-            descriptors.iter().try_for_each(|it| state.limit_lookahead(it, max_lookahead.get()))
+            let max_lookahead = max_lookahead.get();
+            descriptors.iter().try_for_each(|it| state.limit_lookahead(it, max_lookahead))?;
+            let create_command = |it: &WalletDescriptor| Command::LimitLookahead {
+                descriptor: Box::new(it.clone()),
+                max_lookahead,
+            };
+            Ok(((), descriptors.iter().map(create_command).collect()))
         };
-        self.store.update_state(limit).map(drop)
+        self.run_command(limit).map(drop)
     }
 
     /// Gives `role` to `address`. Returns its held transfers if that is `deposit`, and otherwise its credits.
@@ -234,13 +369,11 @@ impl Operator {
             Role::Deposit => format!("{INTERNAL_TRANSFERS_TABLE} WHERE is_reviewed = 0 AND"),
             Role::Own | Role::Foreign => format!("{CREDITS_TABLE} WHERE"),
         };
-        let (clauses, addresses) =
-            (format!("{clauses} recipient = '{}' ORDER BY id", address.0), [address]);
-        self.store.update_state(|store, state| {
-            check_addresses(&addresses, state)?;
-            update_entries(store, state, &addresses, |_, entry| {
-                Ok(entry.unwrap_or(Entry::new(role, Position::MIN)).assign_role(role))
-            })
+        let clauses = format!("{clauses} recipient = '{}' ORDER BY id", address.0);
+        self.run_command(|store, state| {
+            check_addresses(std::slice::from_ref(&address), state)?;
+            apply_role(store, state, &address, role)?;
+            Ok(((), vec![Command::SetRole { address, role }]))
         })?;
         self.store.run_transaction(false, |store| store.load_transfers(&clauses))
     }
@@ -248,10 +381,13 @@ impl Operator {
     /// Ends `--all-addresses` after the cursor.
     pub fn end_wildcard(&mut self) -> Result<()> {
         let end_range = |_: &mut Store, state: &mut State| {
-            state.end_wildcard();
-            Ok(())
+            let end = state.get_next_position();
+            state.end_wildcard(end);
+            let command =
+                Command::EndWildcard { chain_id: state.cursor.chain_id, height: end.height };
+            Ok(((), vec![command]))
         };
-        self.store.update_state(end_range).map(drop)
+        self.run_command(end_range).map(drop)
     }
 
     /// Decides the internal transfer `key`, and returns its row: that of `pawl_credits` if `should_credit`.
@@ -260,52 +396,15 @@ impl Operator {
         key: TransferKey,
         should_credit: bool,
     ) -> Result<TransferRow> {
-        let resolve = |store: &mut Store, state: &mut State| {
-            if let Some(row) = find_row(store, CREDITS_TABLE, key)? {
-                ensure!(
-                    should_credit,
-                    Refusal::Conflict(format!(
-                        "the transfer is the credit {}, and a credit is permanent",
-                        row.id
-                    ))
-                );
-                return Ok(row);
-            }
-            let row = find_row(store, INTERNAL_TRANSFERS_TABLE, key)?
-                .ok_or(Refusal::NotFound("the transfer has no row".into()))?;
-            let query =
-                format!("SELECT is_reviewed FROM pawl_internal_transfers WHERE id = {}", row.id);
-            ensure!(
-                !should_credit || store.scan_number(&query)? != Some(LOST_REVIEW_VALUE),
-                Refusal::Conflict(
-                    "a recovery has lost the transfer, so the chain does not have its money".into()
-                )
-            );
-            let role =
-                load_entries(store, state, [row.recipient])?.get(&row.recipient).map(|it| it.role);
-            let statement = format!(
-                "UPDATE pawl_internal_transfers SET is_reviewed = 1 WHERE id = {} AND is_reviewed = 0
-                 RETURNING transaction_hash",
-                row.id
-            );
-            if role == Some(Role::Deposit) {
-                let held_count = store.query_rows(&statement, &[])?.len();
-                state.held_count = state.held_count.saturating_sub(held_count as u64);
-            } else if should_credit {
-                bail!(Refusal::Conflict(format!(
-                    "the recipient {} is no deposit address; see `pawl deposits set-role`",
-                    row.recipient
-                )));
-            }
-            if !should_credit {
-                return Ok(row);
-            }
+        let check_credit = |store: &mut Store, state: &State, id| {
             store.require_no_conflict()?;
-            state.credit_limit.require_confirmed_transfer(store, row.id)?;
-            store.move_to_credits(row.id, state)?;
-            find_row(store, CREDITS_TABLE, key)?.context("the new credit has no row")
+            state.credit_limit.require_confirmed_transfer(store, id)
         };
-        Ok(self.store.update_state(resolve)?.0)
+        let (row, _) = self.run_command(|store, state| {
+            let row = apply_decision(store, state, key, should_credit, check_credit)?;
+            Ok((row, vec![Command::Resolve { key, should_credit }]))
+        })?;
+        Ok(row)
     }
 
     /// Makes `end` the first checkpoint that the database covers. Returns how many unscanned ones it gives up.

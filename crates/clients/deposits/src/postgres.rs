@@ -19,6 +19,7 @@ use crate::{
     failure::get_sql_state,
     postgres_connection::connect_session,
     postgres_session::{ServerIdentity, Session},
+    postgres_url::{ConnectionSettings, parse_url},
 };
 
 /// The timeouts release the lock of an instance that is suspended or disconnected within a
@@ -69,6 +70,7 @@ const SELECT_RELATION: &str = "
 
 pub(crate) struct PostgresDatabase {
     session: Session,
+    location: String,
     /// The schema of the tables. Unless the operator names it, it is `None` until they are located.
     schema: Option<String>,
 }
@@ -79,7 +81,15 @@ impl PostgresDatabase {
         schema: Option<&str>,
         server: Option<&ServerIdentity>,
     ) -> Result<Self> {
-        Ok(Self { session: connect_session(url, server)?, schema: schema.map(Into::into) })
+        let ConnectionSettings { common, servers, .. } = parse_url(url, None)?;
+        let hosts = Vec::from_iter(servers.iter().map(|it| (&it.host, it.port)));
+        let location =
+            format!("{hosts:?} {:?} {schema:?}", common.get_dbname().or(common.get_user()));
+        Ok(Self {
+            location,
+            session: connect_session(url, server)?,
+            schema: schema.map(Into::into),
+        })
     }
 
     fn set_search_path(&mut self) -> Result<()> {
@@ -149,6 +159,17 @@ impl Database for PostgresDatabase {
 
     fn get_server(&self) -> Option<ServerIdentity> {
         Some(self.session.identity.clone())
+    }
+
+    fn describe_location(&self) -> String {
+        self.location.clone()
+    }
+
+    fn query_incarnation(&mut self) -> Result<String> {
+        let table_id =
+            self.query_rows("SELECT 'pawl_cursor'::regclass::oid::text", &[])?.concat().concat();
+        let ServerIdentity { system_identifier, timeline, .. } = &self.session.identity;
+        Ok(format!("{system_identifier}/{timeline}/{table_id}"))
     }
 
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 
 use crate::{
     address_filter::create_digest,
+    commands::ReplayScope,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     position::Position,
     schema::format_held_query,
@@ -65,6 +66,8 @@ fn correct_state(state: &mut State, expected: RowCounts, actual: RowCounts) {
     let [credit_count, internal_count, change_count] = missing_counts;
     state.record_missing_transfers(credit_count + internal_count);
     state.add_unscanned(Position::MIN..Position::MAX);
+    let scope = if change_count > 0 { ReplayScope::All } else { ReplayScope::Decisions };
+    state.command_log.requested_replay = state.command_log.requested_replay.max(Some(scope));
     tracing::error!(
         missing_credit_count = credit_count,
         missing_internal_transfer_count = internal_count,
@@ -80,8 +83,8 @@ fn correct_state(state: &mut State, expected: RowCounts, actual: RowCounts) {
     if change_count > 0 {
         tracing::error!(
             missing_row_count = change_count,
-            "pawl_address_changes has lost rows; register every address that no file lists again, repeat each set-role, \
-             and start once with --rescan"
+            "pawl_address_changes has lost rows; repeat each register and set-role that pawl_commands lacks, as those of \
+             release 0.4.0, and start once with --rescan"
         );
     }
 }

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 
 use crate::{
+    commands::{COMMAND_COLUMNS, COMMANDS_TABLE},
     database::{
         CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
     },
@@ -48,6 +49,7 @@ pub(crate) const TABLES: &[(&str, &str)] = &[
     ("pawl_address_changes", ADDRESS_CHANGE_COLUMNS),
     ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
     (STAGING_TABLE, STAGING_COLUMNS),
+    (COMMANDS_TABLE, COMMAND_COLUMNS),
     ("pawl_conflicts", CONFLICT_COLUMNS),
     ("pawl_webhooks", WEBHOOK_COLUMNS),
     (pending::CACHE_TABLE, pending::CACHE_COLUMNS),

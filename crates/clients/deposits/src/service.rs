@@ -26,6 +26,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct ServiceConfig {
     pub rpc_urls: Vec<SecretUrl>,
     pub database: DatabaseConfig,
+    /// Keeps the operator's commands across a restore. By default it is `pawl-journals`, beside a SQLite file or in
+    /// the working directory.
+    pub journal_directory: Option<PathBuf>,
     /// A file whose unknown addresses get the role `deposit`.
     pub address_file: Option<PathBuf>,
     /// A file whose addresses get the role `own`, unless `set-role` has chosen another.
@@ -83,6 +86,7 @@ impl ServiceConfig {
         Self {
             rpc_urls,
             database,
+            journal_directory: None,
             address_file: None,
             own_address_file: None,
             descriptors: Vec::new(),

@@ -3,9 +3,9 @@
 use std::{
     fs,
     os::unix::fs::MetadataExt,
-    path::{self, PathBuf},
+    path::{self, Path, PathBuf},
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -85,6 +85,13 @@ impl SqliteDatabase {
     }
 }
 
+/// Returns a value that differs for a copy of the file, which may get the inode of the deleted original.
+pub(crate) fn identify_file(path: &Path) -> Result<String> {
+    let metadata = fs::metadata(path)?;
+    let creation_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{}/{}", metadata.ino(), creation_time.unwrap_or_default().as_nanos()))
+}
+
 fn append_rows(
     statement: &mut Statement,
     parameters: &[&str],
@@ -99,6 +106,18 @@ fn append_rows(
 }
 
 impl Database for SqliteDatabase {
+    fn describe_location(&self) -> String {
+        self.path.display().to_string()
+    }
+
+    fn get_directory(&self) -> Option<&Path> {
+        self.path.parent()
+    }
+
+    fn query_incarnation(&mut self) -> Result<String> {
+        identify_file(&self.path)
+    }
+
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
         // Cached pages would hide that a backup was copied over the file.
         self.connection.execute_batch("PRAGMA shrink_memory")?;

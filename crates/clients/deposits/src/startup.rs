@@ -7,6 +7,7 @@ use pawl_client::{RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, Role, ServiceConfig,
+    commands::{Journal, import_listed_journals, restore_commands},
     migration::{find_rescan_start, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
@@ -161,11 +162,12 @@ impl Startup<'_> {
         store.create_tables(config.initial_cursor.chain_id)?;
         let (mut state, is_new) = self.load_state(store)?;
         check_last_rows(store, &mut state)?;
-        if config.has_wildcard && !state.has_wildcard() {
-            let start = if is_new { Position::MIN } else { state.get_next_position() };
-            state.wildcard_ranges.insert(start..Position::MAX);
-        }
+        let wildcard_start = if is_new { Position::MIN } else { state.get_next_position() };
         let has_new_chains = self.follow_chain(store, &mut state)?;
+        self.replay_journal(store, &mut state)?;
+        if config.has_wildcard && !state.has_wildcard() {
+            state.wildcard_ranges.insert(wildcard_start..Position::MAX);
+        }
         check_previous_histories(config, self.histories, &state)?;
         if let Some(request) = config.rescan {
             let start = match request {
@@ -192,6 +194,22 @@ impl Startup<'_> {
         check_settings(config, store, &state)?;
         store.save_state(&state)?;
         Ok((state, has_new_chains))
+    }
+
+    fn replay_journal(&self, store: &mut Store, state: &mut State) -> Result<()> {
+        if state.command_log.database_id == 0 {
+            state.command_log.database_id = rand::random_range(1..1 << 53);
+        }
+        let directory = self
+            .config
+            .journal_directory
+            .clone()
+            .map_or_else(|| store.find_journal_directory(), Ok)?;
+        let origin = (store.call_database(|it| it.describe_location()), state.cursor.chain_id);
+        let mut journal = Journal::select(&directory, state.command_log.database_id, origin)?;
+        import_listed_journals(&mut journal, state);
+        store.set_journal(Some(journal));
+        restore_commands(store, state)
     }
 
     /// Moves `state` to the chain of the record. Returns whether a recovery history has added chains to it, or

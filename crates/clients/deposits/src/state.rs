@@ -12,6 +12,7 @@ use crate::{
     address_file::FileRecord,
     address_filter::create_digest,
     block_range::BlockRange,
+    commands::CommandLog,
     credit_limit::CreditLimit,
     failure::TemporaryFailure,
     lookahead::DescriptorRecord,
@@ -19,7 +20,7 @@ use crate::{
 };
 
 /// `migration` describes the earlier versions.
-pub(crate) const SCHEMA_VERSION: u32 = 5;
+pub(crate) const SCHEMA_VERSION: u32 = 6;
 
 /// For how long missing rows of transfers are reported after their detection.
 const MISSING_ROWS_REPORT_PERIOD_S: u64 = 24 * 3600;
@@ -88,6 +89,8 @@ pub(crate) struct State {
     pub credit_limit: CreditLimit,
     #[serde(default)]
     pub block_range: BlockRange,
+    #[serde(default)]
+    pub command_log: CommandLog,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,7 +125,7 @@ pub(crate) struct TableSummary {
     pub last_id: i64,
 }
 
-fn get_unix_time_s() -> u64 {
+pub(crate) fn get_unix_time_s() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
@@ -164,6 +167,7 @@ impl State {
             block_interval_ms: 0,
             credit_limit: CreditLimit::Undecided,
             block_range: BlockRange::default(),
+            command_log: CommandLog::default(),
         }
     }
 

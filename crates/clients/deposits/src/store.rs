@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, HashSet},
     mem,
+    path::{self, Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -12,11 +13,13 @@ use pawl_certificate::{Address, BlockId, Certificate, Hash};
 
 use crate::{
     address_filter::AddressFilter,
+    commands::{Header, Journal, apply_deferred_commands, is_log_complete, restore_commands},
     database::{
         CREDITS_TABLE, Database, DatabaseConfig, DuplicateKey, INSERTED_COLUMNS,
         INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES, TransferKey, Value, get_transfer_key,
         open_database,
     },
+    failure::TemporaryFailure,
     postgres_session::ServerIdentity,
     registry::Entry,
     row_audit::check_last_rows,
@@ -27,6 +30,10 @@ use crate::{
 
 /// Rows per operation, which bounds its duration and the size of its messages.
 pub(crate) const CHUNK_ROW_COUNT: usize = 10_000;
+
+/// It shares no prefix with the database's files, which a restore deletes.
+const JOURNAL_DIRECTORY_NAME: &str = "pawl-journals";
+const MAX_REPLAY_COUNT: usize = 5;
 
 pub(crate) const LOST_CURSOR_ERROR: &str = "pawl_cursor has lost its row; restore a complete backup \
     (for SQLite, delete the -wal and -shm files first), or start with --rescan and the original --start-height";
@@ -53,19 +60,25 @@ impl TransferRow {
 pub(crate) struct Connector {
     config: DatabaseConfig,
     server: Option<ServerIdentity>,
+    journal_path: Option<PathBuf>,
 }
 
 impl Connector {
     /// Its scans have the timeout of other operations.
     pub fn open_store(&self) -> Result<Store> {
         let database = open_database(&self.config, false, self.server.as_ref())?;
-        Ok(Store::new(database, self.clone(), Watchdog::default(), OPERATION_TIMEOUT))
+        let journal = self.journal_path.as_deref().map(Journal::open).transpose()?;
+        Ok(Store {
+            journal,
+            ..Store::new(database, self.clone(), Watchdog::default(), OPERATION_TIMEOUT)
+        })
     }
 }
 
 pub(crate) struct Store {
     pub connector: Connector,
     pub scan_timeout: Duration,
+    pub journal: Option<Journal>,
     database: Box<dyn Database>,
     watchdog: Watchdog,
     /// Without them only the cursor prevents a second row, so nothing may be read twice.
@@ -83,6 +96,7 @@ impl Store {
         Self {
             connector,
             scan_timeout,
+            journal: None,
             database,
             watchdog,
             has_indexes: true,
@@ -95,8 +109,25 @@ impl Store {
         // Each step of connecting has a timeout of its own.
         let open = || open_database(config, should_create, None);
         let database = watchdog.run_operation("the database to open", Duration::MAX, open)?;
-        let connector = Connector { config: config.clone(), server: database.get_server() };
+        let connector =
+            Connector { config: config.clone(), server: database.get_server(), journal_path: None };
         Ok(Self::new(database, connector, watchdog, Duration::MAX))
+    }
+
+    /// Later connections use `journal` too.
+    pub fn set_journal(&mut self, journal: Option<Journal>) {
+        self.connector.journal_path = journal.as_ref().map(|it| it.path.clone());
+        self.journal = journal;
+    }
+
+    pub fn read_journal_header(&self) -> Result<Option<Header>> {
+        self.journal.as_ref().map(Journal::read_header).transpose()
+    }
+
+    /// Returns the default directory of the journals.
+    pub fn find_journal_directory(&self) -> Result<PathBuf> {
+        let directory = self.database.get_directory().unwrap_or(Path::new("."));
+        Ok(path::absolute(directory.join(JOURNAL_DIRECTORY_NAME))?)
     }
 
     pub fn reopen_connection(&mut self) -> Result<()> {
@@ -169,6 +200,36 @@ impl Store {
         result
     }
 
+    /// Runs `read` on a snapshot that lacks no command of the journal.
+    pub fn read_state<T>(
+        &mut self,
+        mut read: impl FnMut(&mut Self, State) -> Result<T>,
+    ) -> Result<T> {
+        self.read_state_and_header(|store, state, _| read(store, state))
+    }
+
+    pub fn read_state_and_header<T>(
+        &mut self,
+        mut read: impl FnMut(&mut Self, State, Option<Header>) -> Result<T>,
+    ) -> Result<T> {
+        for _ in 0..MAX_REPLAY_COUNT {
+            let header = self.read_journal_header()?;
+            let result = self.run_transaction(false, |store| {
+                let state = store.load_state()?;
+                is_log_complete(store, &state, header.as_ref())?
+                    .then(|| read(store, state, header))
+                    .transpose()
+            })?;
+            match result {
+                Some(value) => return Ok(value),
+                None => drop(self.update_state(|_, _| Ok(()))?),
+            }
+        }
+        bail!(TemporaryFailure(
+            "the database lacks commands of the journal although they were replayed".into()
+        ))
+    }
+
     /// Runs `update` on the stored state in an exclusive transaction. Returns the committed state too.
     pub fn update_state<T>(
         &mut self,
@@ -178,7 +239,9 @@ impl Store {
             let stored = store.load_state()?;
             let mut state = stored.clone();
             check_last_rows(store, &mut state)?;
+            restore_commands(store, &mut state)?;
             let value = update(store, &mut state)?;
+            apply_deferred_commands(store, &mut state)?;
             if state != stored {
                 store.save_state(&state)?;
             }

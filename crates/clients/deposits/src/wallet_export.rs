@@ -21,7 +21,7 @@ pub const DEFAULT_LOOKAHEAD: u32 = 10_000;
 pub const DEFAULT_OWN_LOOKAHEAD: u32 = 1000;
 
 /// One path of a wallet.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct WalletDescriptor {
     pub(crate) descriptor: RangedDescriptor,
     pub(crate) id: i64,

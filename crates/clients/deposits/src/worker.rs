@@ -17,6 +17,7 @@ use crate::{
     address_file::AddressFile,
     address_filter::advance_filter,
     backfill::{Backfill, Delivery},
+    commands::update_journal,
     credit_limit::{ConfirmedPrefix, CreditLimit, admit_checkpoints},
     descriptor_registration::DescriptorRegistration,
     enforcing_node_check::EnforcingNodeCheck,
@@ -72,6 +73,8 @@ struct Worker {
     stock_node: StockNodeMonitor,
     /// Whether the credit limit has held a checkpoint in the last pass.
     is_limit_reached: bool,
+    /// When `reload_state` has last run.
+    reload_time: Instant,
 }
 
 /// Runs until `until_height` and the end of the backfill, or until the sender of `shutdown` drops.
@@ -171,6 +174,7 @@ impl Worker {
         Ok(Self {
             stock_node: StockNodeMonitor::start(config.stock_node.clone(), &runtime),
             is_limit_reached: false,
+            reload_time: Instant::now(),
             config,
             runtime,
             watchdog,
@@ -227,7 +231,7 @@ impl Worker {
             self.update_limit(delivery.as_ref(), observation);
             // Other instances and commands change the state too, and between blocks only this read reveals a
             // lost connection.
-            if groups.is_empty()
+            if (groups.is_empty() || self.reload_time.elapsed() >= POLL_INTERVAL)
                 && let Err(error) = self.reload_state()
             {
                 ensure!(is_temporary_failure(&error), error);
@@ -290,9 +294,11 @@ impl Worker {
     }
 
     fn reload_state(&mut self) -> Result<()> {
-        let state = self.store.run_transaction(false, |store| {
-            store.load_state().and_then(|state| advance_filter(store, &state).map(|()| state))
-        })?;
+        self.reload_time = Instant::now();
+        let uncompared_journals = update_journal(&mut self.store)?;
+        self.metrics.lock_values().uncompared_journals = uncompared_journals;
+        let state =
+            self.store.read_state(|store, state| advance_filter(store, &state).map(|()| state))?;
         self.publish_state(state)
     }
 
@@ -522,7 +528,12 @@ impl Worker {
         let webhook = self.metrics.lock_values().webhook.filter(|it| it.failure_count > 0);
         let webhook =
             webhook.map(|_| "the webhook's receiver has not acknowledged every credit".into());
-        errors.map(|error| format!("{error:#}")).chain(ranges).chain(webhook).collect()
+        errors
+            .map(|error| format!("{error:#}"))
+            .chain(self.metrics.describe_uncompared_journals())
+            .chain(ranges)
+            .chain(webhook)
+            .collect()
     }
 
     /// Returns why the pending checkpoints wait for a descriptor, if they do.

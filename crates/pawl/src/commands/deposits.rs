@@ -69,6 +69,10 @@ pub struct Arguments {
     defer_indexes: bool,
     #[command(flatten)]
     database: DatabaseArguments,
+    /// Keeps confirmed commands across a restore or a failover. By default pawl-journals, beside a SQLite
+    /// file or in the working directory
+    #[arg(long, value_name = "DIRECTORY")]
+    journal_directory: Option<PathBuf>,
     /// Read every checkpoint of the database again, and write the rows that it lacks
     #[arg(long)]
     rescan: bool,
@@ -137,6 +141,7 @@ fn credit_deposits(arguments: Arguments) -> anyhow::Result<()> {
         arguments.recovery_history.as_deref().map(read_first_chain_id).transpose()?.flatten();
     let config = ServiceConfig {
         pin_hash: arguments.pin,
+        journal_directory: arguments.journal_directory,
         min_confirmation_delay: arguments.min_confirmation_delay,
         max_unconfirmed_amount: arguments.max_unconfirmed_amount,
         min_confirmation_count: arguments.min_confirmation_count,

@@ -124,6 +124,11 @@ pub enum Command {
         #[command(flatten)]
         database: DatabaseArguments,
     },
+    /// After a restore or a failover, give up the journals of instances that will not start again, and print them
+    ForgetJournals {
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
     /// Compare the keys that your accounting has booked and not reversed with pawl_credits, and print each difference
     #[command(
         after_help = "Exit status: 0 no difference, 3 differences, 75 try again, 1 or 2 an error."
@@ -229,6 +234,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Skip { below, database } => {
             let count = database.open_operator()?.skip_checkpoints(below)?;
             writeln!(io::stdout(), "skipped {count} unscanned checkpoints")?;
+        }
+        Command::ForgetJournals { database } => {
+            print_json_lines(&database.open_operator()?.forget_journals()?)?;
         }
         Command::Compare { file, last_id, database } => {
             let keys = read_transfer_keys(&file)

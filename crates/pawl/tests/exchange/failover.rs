@@ -206,7 +206,7 @@ impl Exchange {
     /// Returns once the instance has migrated the database, and serves its API.
     fn start_service(&self) -> Process {
         let arguments = format!(
-            "deposits --committee committee.json --api-token-file token.txt --api-address {} --rpc-url {} --database {}",
+            "deposits --committee committee.json --stall-timeout 1s --api-token-file token.txt --api-address {} --rpc-url {} --database {}",
             self.api_address,
             self.node.url,
             self.cluster.create_url(&[PRIMARY, STANDBY])
@@ -269,4 +269,37 @@ fn former_primary_that_accepts_writes_gets_no_registration() {
     exchange.register_address(2);
     assert_eq!(exchange.list_addresses(STANDBY), [1, 2].map(|it| Address([it; 32]).to_string()));
     assert_eq!(exchange.list_addresses(PRIMARY), [""; 0]);
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_BIN"]
+fn registration_that_the_standby_lacks_is_replayed_or_reported() {
+    let exchange = Exchange::new("127.0.53.2");
+    let (cluster, directory) = (&exchange.cluster, exchange.directory.path());
+    let service = exchange.start_service();
+    exchange.register_address(1);
+    let wait_for_log = |text| {
+        let has_text =
+            || fs::read_to_string(directory.join("deposits.log")).unwrap().contains(text);
+        exchange.runtime.block_on(wait_until(text, async || has_text().then_some(())));
+    };
+    wait_for_log("crediting deposits");
+    cluster.wait_for_replication();
+    cluster.crash_server(STANDBY);
+    exchange.register_address(2);
+    drop(service);
+    cluster.crash_server(PRIMARY);
+    cluster.start_server(STANDBY);
+    exchange.promote_standby();
+
+    // An instance on another host has no journal.
+    fs::rename(directory.join("pawl-journals"), directory.join("lost")).unwrap();
+    let service = exchange.start_service();
+    wait_for_log("may lack commands of the journal");
+    drop(service);
+    assert_eq!(exchange.list_addresses(STANDBY).len(), 1);
+    fs::remove_dir_all(directory.join("pawl-journals")).unwrap();
+    fs::rename(directory.join("lost"), directory.join("pawl-journals")).unwrap();
+    let _service = exchange.start_service();
+    assert_eq!(exchange.list_addresses(STANDBY), [1, 2].map(|it| Address([it; 32]).to_string()));
 }

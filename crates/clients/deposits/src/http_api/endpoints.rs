@@ -13,7 +13,6 @@ use crate::{
     failure::Refusal,
     parse_address, parse_transfer_key,
     registry::{REGISTRATION_CHUNK_SIZE, load_entries},
-    store::Store,
 };
 
 pub(super) static ROUTES: [Route; 8] = [
@@ -60,7 +59,7 @@ fn parse_key_field(name: &'static str, text: &str) -> Result<TransferKey, Refusa
     parse_transfer_key(text).context(name).map_err(Refusal::from_invalid)
 }
 
-/// Registers addresses in one transaction, and answers after its commit. Issue them only then. It is safe to
+/// Registers addresses in one transaction, and answers once a restore cannot lose that. Issue them only then. It is safe to
 /// repeat. An address that has another role or another label is a conflict, and nothing is registered.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -89,7 +88,7 @@ struct NewAddress {
 
 #[derive(Serialize, JsonSchema)]
 struct Registration {
-    /// The checkpoint from which the addresses count. After a restore, repeat the request with it as `from`.
+    /// The checkpoint from which the addresses count.
     from: String,
 }
 
@@ -160,10 +159,10 @@ impl Endpoint for GetAddress {
 
     fn handle_request(self, context: Context) -> Result<RegisteredAddress> {
         let (recipient, _) = parse_address_field("address", &self.address)?;
-        let (mut entries, state) = context.operator.store.run_transaction(false, |store| {
-            let state = store.load_state()?;
-            Ok((load_entries(store, &state, [recipient])?, state))
-        })?;
+        let (mut entries, state) = context
+            .operator
+            .store
+            .read_state(|store, state| Ok((load_entries(store, &state, [recipient])?, state)))?;
         let entry = entries.remove(&recipient);
         let entry = entry.ok_or(Refusal::NotFound("the address is not registered".into()))?;
         Ok(RegisteredAddress {
@@ -209,7 +208,7 @@ impl Endpoint for ListDescriptors {
     type Response = DescriptorList;
 
     fn handle_request(self, context: Context) -> Result<DescriptorList> {
-        let state = context.operator.store.run_transaction(false, Store::load_state)?;
+        let state = context.operator.store.read_state(|_, state| Ok(state))?;
         let descriptors = state.descriptors.into_iter().map(|record| Descriptor {
             id: record.id,
             descriptor: record.text,

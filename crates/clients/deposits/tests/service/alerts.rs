@@ -62,6 +62,7 @@ const SERVICE_CASES: &[Case] = &[
     ("", 900, &["pawl_deposits_limit_reached 1x30", "pawl_deposits_stock_node_problem 0x30", "pawl_deposits_checkpoint_age_seconds 0+30x30"]),
     ("PawlCreditingHeld", 90, &["pawl_deposits_limit_reached 1x3", "pawl_deposits_stock_node_problem 0x3", "pawl_deposits_checkpoint_age_seconds 14400+30x3"]),
     ("PawlDepositsBehind", 600, &["pawl_deposits_lag_checkpoints 31x20"]),
+    ("PawlDepositsMissingJournal", 60, &["pawl_deposits_missing_journals 1x2"]),
     ("PawlDepositsMissingRows", 30, &["pawl_deposits_missing_rows 0 1"]),
     ("", 60, &["pawl_deposits_missing_rows 0 1 0"]),
     ("PawlDepositsHeld", 30, &["pawl_deposits_held_transfers 0 1"]),

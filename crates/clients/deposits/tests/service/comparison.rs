@@ -41,7 +41,7 @@ fn credit_that_a_restored_role_has_caused_is_invalid_until_it_is_reversed(databa
     create_backup(&database, 0);
     set_role(&database, 0, Role::Own);
     assert_eq!(setup.run_until(&database, 1).unwrap(), []);
-    restore_backup(&database, 0);
+    restore_backup_without_journal(&database, 0);
     setup.run_until(&database, 1).unwrap();
     set_role(&database, 0, Role::Own);
     let differences =
@@ -50,7 +50,7 @@ fn credit_that_a_restored_role_has_caused_is_invalid_until_it_is_reversed(databa
     assert_eq!(open_operator(&database).compare_keys(&[], None).unwrap(), []);
 
     // With the wallet in the file of own addresses, the restore causes no credit.
-    restore_backup(&database, 0);
+    restore_backup_without_journal(&database, 0);
     setup.list_own_addresses(&[0]);
     assert_eq!(setup.run_until(&database, 1).unwrap(), []);
 }

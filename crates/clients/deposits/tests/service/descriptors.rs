@@ -69,7 +69,7 @@ pub fn create_deposits(checkpoints: &[&[u32]]) -> Setup {
 }
 
 /// Returns the receiving and the change descriptor.
-fn create_wallet(lookahead: u32) -> Vec<WalletDescriptor> {
+pub fn create_wallet(lookahead: u32) -> Vec<WalletDescriptor> {
     let mut wallet =
         read_descriptors(&format!("main=wpkh({}/<0;1>/*)", create_key(1)), Role::Deposit).unwrap();
     (wallet[0].lookahead, wallet[1].lookahead) = (lookahead, lookahead.min(3));

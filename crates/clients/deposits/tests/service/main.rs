@@ -19,6 +19,7 @@ mod reconciliation;
 mod recovery;
 mod registration;
 mod registration_model;
+mod restore;
 mod roles;
 mod wallet_exports;
 
@@ -71,6 +72,7 @@ impl Setup {
             address_file: Some(self.address_file.path().into()),
             own_address_file: Some(self.own_address_file.path().into()),
             until_height: Some(until_height),
+            journal_directory: Some(database.get_directory().join("pawl-journals")),
             max_unconfirmed_amount: Some(MaxUnconfirmedAmount::Unlimited),
             ..ServiceConfig::new(urls, create_database_config(database), &self.chain.committees[0])
         }
@@ -159,7 +161,8 @@ fn edit_state(database: &TestDatabase, edit: impl FnOnce(&mut serde_json::Value)
     database.execute_sql(&format!("UPDATE pawl_cursor SET cursor = '{state}'"));
 }
 
-const TABLES: [&str; 5] = [
+const TABLES: [&str; 6] = [
+    "pawl_commands",
     "pawl_cursor",
     "pawl_credits",
     "pawl_internal_transfers",
@@ -180,6 +183,17 @@ fn restore_backup(database: &TestDatabase, index: u64) {
         format!("DELETE FROM {it}; INSERT INTO {it} {clause} SELECT * FROM backup_{index}_{it};")
     });
     database.execute_sql(&format!("BEGIN; {} COMMIT", statements.concat()));
+}
+
+/// Also loses the later commands, as a restore after the loss of every instance's disk does.
+fn restore_backup_without_journal(database: &TestDatabase, index: u64) {
+    restore_backup(database, index);
+    let entries = fs::read_dir(database.get_directory().join("pawl-journals")).unwrap();
+    for path in
+        entries.map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "commands")
+    {
+        rusqlite::Connection::open(path).unwrap().execute_batch("DELETE FROM commands").unwrap();
+    }
 }
 
 /// Deletes the credit of `create_receipt(id)`.

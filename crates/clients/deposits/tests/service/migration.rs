@@ -1,6 +1,6 @@
 //! Databases that earlier releases wrote, from the first 5 checkpoints of the sample chain: version 1
 //! by release 0.1.0, version 2 by release 0.2.0, version 3, without recipient 2, by release 0.3.0, and
-//! version 4 by commit b94fd333.
+//! version 4 by commit b94fd333, and version 5 by release 0.4.0.
 
 use std::fs;
 
@@ -18,6 +18,7 @@ test_on_each_database!(
     foreign_keys_survive_the_migration,
     a_database_of_version_3_gets_the_deposits_of_a_skipped_address,
     a_database_of_version_4_keeps_its_rows_and_its_pending_rescan,
+    a_backup_of_version_5_migrates_and_gets_the_commands_since_the_upgrade,
     rows_that_were_lost_before_the_migration_are_written_again,
 );
 
@@ -233,4 +234,19 @@ fn dump_from_before_the_migration_can_replace_the_tables() {
             .concat()
             .contains("Function Scan")
     );
+}
+
+fn a_backup_of_version_5_migrates_and_gets_the_commands_since_the_upgrade(database: TestDatabase) {
+    let setup = create_setup();
+    restore_fixture(&database, "5");
+    setup.watch_recipients(&[0, 1, 3]);
+    assert_migration(&setup, &database);
+    set_role(&database, 2, Role::Own);
+    match database.is_postgres() {
+        true => database.execute_sql("DROP SCHEMA public CASCADE; CREATE SCHEMA public"),
+        false => fs::remove_file(&database.location).unwrap(),
+    }
+    restore_fixture(&database, "5");
+    setup.run_until(&database, 5).unwrap();
+    assert_eq!(database.query_rows("SELECT label FROM pawl_invalid_credits"), [["customer"]; 3]);
 }

@@ -2,8 +2,8 @@
 //!
 //! The exchange sweeps from unlisted change and from inputs without an address, pays its own customers,
 //! lists addresses late and by mistake, and assigns wrong roles. Two instances crash, nodes lag, lie and
-//! prune, the database is restored and loses rows, and the chain is recovered. The faults then end, and
-//! the exchange follows the manual.
+//! prune, the database is restored and loses rows, and the chain is recovered. No confirmed command may
+//! be lost meanwhile. The faults then end, and the exchange follows the manual.
 //!
 //! `PAWL_MODEL_SEEDS=FIRST..END` selects other seeds.
 
@@ -108,6 +108,16 @@ struct Books {
     last_id: i64,
 }
 
+/// What the operator has been told is stored.
+#[derive(Default)]
+struct Confirmations {
+    /// The registered addresses, each of which is its own label.
+    addresses: BTreeSet<Address>,
+    /// The last `set-role` of each address.
+    roles: BTreeMap<Address, Role>,
+    decided_keys: BTreeSet<TransferKey>,
+}
+
 struct Model {
     random: ChaCha8Rng,
     has_outputs: bool,
@@ -130,6 +140,7 @@ struct Model {
     returned_keys: BTreeSet<TransferKey>,
     has_pruned_nodes: bool,
     books: Books,
+    confirmations: Confirmations,
 }
 
 impl Model {
@@ -182,6 +193,7 @@ impl Model {
             returned_keys: BTreeSet::new(),
             has_pruned_nodes: false,
             books: Books::default(),
+            confirmations: Confirmations::default(),
         }
     }
 
@@ -232,6 +244,8 @@ impl Model {
         (chain_index, height): (usize, u64),
     ) -> ServiceConfig {
         let mut config = self.get_setup(chain_index).create_config(&self.database, height);
+        config.journal_directory =
+            Some(self.database.get_directory().join(instance_index.to_string()));
         config.rpc_urls.insert(0, SecretUrl::new(&self.faulty_nodes[chain_index].url));
         [config.address_file, config.own_address_file] =
             self.files[instance_index].each_ref().map(|file| Some(file.path().into()));
@@ -290,7 +304,10 @@ impl Model {
             "a key has two rows"
         );
         match result.map_err(|error| format!("{error:#}")) {
-            Ok(()) => self.check_coverage(),
+            Ok(()) => {
+                self.check_coverage();
+                self.check_confirmations();
+            }
             Err(error) if error.contains("are unscanned") && had_pruned_nodes => {}
             Err(error)
                 if has_faults && (error == "crash" || error.contains("has moved from chain")) => {}
@@ -311,6 +328,24 @@ impl Model {
                 "unreported gap: {receipt:?}"
             );
         }
+    }
+
+    fn check_confirmations(&self) {
+        let roles = self.database.query_rows("SELECT address, role FROM pawl_address_roles");
+        for (address, role) in &self.confirmations.roles {
+            assert!(
+                roles.contains(&vec![address.to_string(), role.to_string()]),
+                "lost role: {address} {role}"
+            );
+        }
+        let labels = self
+            .database
+            .query_rows("SELECT label FROM pawl_address_changes WHERE label = address");
+        for address in &self.confirmations.addresses {
+            assert!(labels.contains(&vec![address.to_string()]), "lost registration: {address}");
+        }
+        let held_keys = self.read_keys("pawl_held_transfers");
+        assert!(held_keys.is_disjoint(&self.confirmations.decided_keys), "lost decision");
     }
 
     fn set_first_retained_height(&mut self, height: u64) {
@@ -342,12 +377,15 @@ impl Model {
 
     /// Returns `None` if the address has another role, or the database does not know the chain of `start`.
     fn register_address(
-        &self,
+        &mut self,
         address: Address,
         role: Role,
         start: RegistrationStart,
     ) -> Option<CheckpointName> {
-        match open_operator(&self.database).register_addresses(vec![(address, None)], role, start) {
+        let (addresses, labels) = (vec![(address, None)], vec![(address, address.to_string())]);
+        match open_operator(&self.database)
+            .register_labeled_addresses(addresses, labels, role, start)
+        {
             Err(error)
                 if ["has the role", "knows no chain"]
                     .iter()
@@ -355,11 +393,15 @@ impl Model {
             {
                 None
             }
-            result => Some(result.unwrap()),
+            result => {
+                self.confirmations.addresses.insert(address);
+                Some(result.unwrap())
+            }
         }
     }
 
-    fn set_role(&self, address: Address, role: Role) {
+    fn set_role(&mut self, address: Address, role: Role) {
+        self.confirmations.roles.insert(address, role);
         open_operator(&self.database).set_role((address, None), role).unwrap();
     }
 
@@ -394,8 +436,9 @@ impl Model {
         }
     }
 
-    fn resolve_held_transfers(&self) {
+    fn resolve_held_transfers(&mut self) {
         for key in self.read_keys("pawl_held_transfers") {
+            self.confirmations.decided_keys.insert(key);
             open_operator(&self.database)
                 .resolve_transfer(key, self.creditable_keys.contains(&key))
                 .unwrap();
@@ -486,7 +529,9 @@ impl Model {
     }
 
     fn run_steps(&mut self) {
-        run_with(self.create_config(0, (0, 0)), |_| {}).unwrap();
+        for instance_index in [0, 1] {
+            run_with(self.create_config(instance_index, (0, 0)), |_| {}).unwrap();
+        }
         self.back_up_database();
         while self.step < 2 * CHAIN_LENGTH {
             self.issue_addresses();

@@ -88,7 +88,7 @@ fn restore_and_as_many_other_registrations_leave_no_stale_filter(database: TestD
     register_all([9, 3]);
     let replace_history = |commit_count| {
         if commit_count == 1 {
-            restore_backup(&database, 0);
+            restore_backup_without_journal(&database, 0);
             register_all([0, 3]);
         }
     };

@@ -1,0 +1,193 @@
+//! The state's list of journals. It tells a command on another host that an instance has copied it, and tells an
+//! instance which journals may have commands that a restore has lost.
+
+use std::{
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    CommandLog, Journal,
+    journal::Header,
+    log::{LogPosition, copy_commands, has_commands},
+};
+use crate::{
+    Operator,
+    failure::TemporaryFailure,
+    state::{State, get_unix_time_s},
+    store::Store,
+};
+
+const RENEWAL_INTERVAL_S: u64 = 300;
+/// The record of an instance that has stopped is removed after this time, unless it awaits a comparison.
+const RECORD_LIFETIME_S: u64 = 3 * RENEWAL_INTERVAL_S;
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
+const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct JournalRecord {
+    /// On the host of its instance.
+    path: PathBuf,
+    file_id: String,
+    /// The `Database::query_incarnation` with whose log the journal was last compared.
+    incarnation: String,
+    /// Whether another journal has shown a loss since, which not every incarnation does.
+    has_loss: bool,
+    /// The journal has every command up to it.
+    copied_position: LogPosition,
+    renewal_time_s: u64,
+}
+
+impl JournalRecord {
+    pub fn require_comparison(&mut self) {
+        self.has_loss = true;
+    }
+
+    fn is_compared(&self, incarnation: &str) -> bool {
+        self.incarnation == incarnation && !self.has_loss
+    }
+
+    /// Adds the commands of the recorded journal to `target`. Returns false unless it is on this host.
+    fn export_commands(&self, target: &mut Journal) -> bool {
+        let source = Journal::open(&self.path).ok().filter(|it| it.file_id == self.file_id);
+        source.is_some_and(|it| target.import_commands(&it).is_ok())
+    }
+}
+
+fn get_copied_position(header: &Header) -> Option<LogPosition> {
+    header.covering_position.map(|it| LogPosition { last_id: header.copied_id, ..it })
+}
+
+/// Copies the new commands to the journal of `store`. Returns the state, and the database's incarnation.
+fn copy_log(store: &mut Store) -> Result<(State, String)> {
+    store.read_state_and_header(|store, state, header| {
+        header.map_or(Ok(()), |header| copy_commands(store, &state, header))?;
+        Ok((state, store.call_database(|it| it.query_incarnation())?))
+    })
+}
+
+/// Compares the instance's journal with the log, and records that. Returns the journals that are on other hosts,
+/// and await a comparison.
+pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<PathBuf>> {
+    let (mut state, incarnation) = copy_log(store)?;
+    let journal = store.journal.as_mut().expect("an instance has a journal");
+    let (path, file_id) = (journal.path.clone(), journal.file_id.clone());
+    let list_uncompared = |state: &State| {
+        let records = state.command_log.journals.iter().cloned();
+        Vec::from_iter(records.filter(|it| !it.is_compared(&incarnation) && it.file_id != file_id))
+    };
+    let mut imported = list_uncompared(&state);
+    imported.retain(|it| it.export_commands(journal));
+    let (copied_position, time_s) =
+        (get_copied_position(&journal.read_header()?), get_unix_time_s());
+    let is_recorded = state.command_log.journals.iter().any(|it| {
+        (&it.path, &it.file_id, Some(it.copied_position)) == (&path, &file_id, copied_position)
+            && it.is_compared(&incarnation)
+            && it.renewal_time_s.abs_diff(time_s) < RENEWAL_INTERVAL_S
+    });
+    if !is_recorded || !imported.is_empty() {
+        ((), state) = store.update_state(|store, state| {
+            let header = store.read_journal_header()?;
+            let copied_position = header.as_ref().and_then(get_copied_position).unwrap_or_default();
+            let log = &mut state.command_log;
+            let is_expired = |it: &JournalRecord| {
+                it.is_compared(&incarnation)
+                    && it.renewal_time_s + RECORD_LIFETIME_S < time_s
+                    && copied_position == log.position
+            };
+            log.journals.retain(|it| it.file_id != file_id && !is_expired(it));
+            for record in log
+                .journals
+                .iter_mut()
+                .filter(|it| imported.iter().any(|other| other.file_id == it.file_id))
+            {
+                (record.incarnation, record.has_loss) = (incarnation.clone(), false);
+            }
+            let (file_id, incarnation) = (file_id.clone(), incarnation.clone());
+            log.journals.push(JournalRecord {
+                path,
+                file_id,
+                incarnation,
+                has_loss: false,
+                copied_position,
+                renewal_time_s: time_s,
+            });
+            Ok(())
+        })?;
+    }
+    Ok(list_uncompared(&state).into_iter().map(|it| it.path).collect())
+}
+
+/// Adds the commands of the other journals on this host to `journal`. Not every restore changes the incarnation.
+pub(crate) fn import_listed_journals(journal: &mut Journal, state: &State) {
+    for record in &state.command_log.journals {
+        if record.file_id != journal.file_id {
+            record.export_commands(journal);
+        }
+    }
+}
+
+/// Gives `store` an instance's journal that this process can write, if there is one. A copy of the database, such
+/// as one for tests, has another incarnation, and must not write to a journal outside its default directory.
+pub(crate) fn select_listed_journal(store: &mut Store) -> Result<()> {
+    let default_directory = store.find_journal_directory().ok();
+    let (state, incarnation) = copy_log(store)?;
+    let records = state.command_log.journals.into_iter().rev();
+    let records = records.filter(|it| {
+        it.incarnation == incarnation || it.path.parent() == default_directory.as_deref()
+    });
+    let journal = records.filter_map(|it| Journal::open(&it.path).ok()).find(Journal::is_writable);
+    store.set_journal(journal);
+    Ok(())
+}
+
+/// Returns once a journal has the committed commands `ids`, which are in ascending order.
+pub(crate) fn confirm_commands(store: &mut Store, ids: &[i64]) -> Result<()> {
+    let (Some(last_id), start_time) = (ids.last(), Instant::now()) else { return Ok(()) };
+    loop {
+        let is_copied = store.read_state_and_header(|store, state, header| {
+            ensure!(
+                has_commands(store, ids)?,
+                TemporaryFailure(
+                    "the database has lost the command, as after a failover; repeat it".into()
+                )
+            );
+            header.map_or(Ok(()), |header| copy_commands(store, &state, header))?;
+            let CommandLog { position, journals, .. } = state.command_log;
+            let has_copy = |it: LogPosition| it.epoch == position.epoch && it.last_id >= *last_id;
+            Ok(store
+                .journal
+                .as_ref()
+                .is_some_and(|journal| ids.iter().all(|id| journal.has_command(*id)))
+                || journals.iter().any(|it| has_copy(it.copied_position)))
+        })?;
+        if is_copied {
+            return Ok(());
+        }
+        ensure!(
+            start_time.elapsed() < CONFIRMATION_TIMEOUT,
+            TemporaryFailure(format!(
+                "the command is committed, but no instance has copied it to its journal within {CONFIRMATION_TIMEOUT:?}, \
+                 so a restore could lose it; start the service, and repeat the command"
+            ))
+        );
+        thread::sleep(CONFIRMATION_POLL_INTERVAL);
+    }
+}
+
+impl Operator {
+    /// Gives up the journals that await a comparison, and returns their paths.
+    pub fn forget_journals(&mut self) -> Result<Vec<PathBuf>> {
+        let forget = |store: &mut Store, state: &mut State| {
+            let incarnation = store.call_database(|it| it.query_incarnation())?;
+            let records =
+                state.command_log.journals.extract_if(.., |it| !it.is_compared(&incarnation));
+            Ok(Vec::from_iter(records.map(|it| it.path)))
+        };
+        Ok(self.store.update_state(forget)?.0)
+    }
+}

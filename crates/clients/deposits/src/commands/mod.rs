@@ -1,0 +1,24 @@
+//! Keeps the operator's commands across a restore of the database, or a failover that loses commits.
+//!
+//! 1. The transaction of a command also appends it to the *log*, the table `pawl_commands`.
+//! 2. Each instance copies the log to its *journal*, a file outside the database. A command is confirmed only
+//!    once a journal has it.
+//! 3. No transaction of an instance changes the state, or reads it for the exchange, while the log lacks a
+//!    command of the instance's journal. The commands are replayed first, in their original order.
+//! 4. The state lists the journals. After a restore or a promotion, no instance is ready until each of them has
+//!    been compared with the log.
+
+mod journal;
+mod journal_records;
+mod log;
+mod replay;
+
+pub(crate) use journal::{Header, Journal};
+pub(crate) use journal_records::{
+    confirm_commands, import_listed_journals, select_listed_journal, update_journal,
+};
+pub(crate) use log::{
+    COMMAND_COLUMNS, COMMANDS_TABLE, CommandLog, ReplayScope, append_command, is_log_complete,
+    restore_commands,
+};
+pub(crate) use replay::{Command, RecordedStart, apply_deferred_commands};

@@ -1,0 +1,240 @@
+//! Confirmed commands, and databases that go back in time.
+
+use std::{path::Path, time::Duration};
+
+use pawl_deposits::is_temporary_failure;
+
+use crate::{
+    descriptors::{create_config, create_deposits, create_wallet},
+    http_api::{Service, create_registration, select_address, send_text},
+    pending::wait_until,
+    roles::create_transfers,
+    *,
+};
+
+test_on_each_database!(
+    registrations_roles_labels_and_decisions_survive_a_restore,
+    running_instance_serves_nothing_from_a_state_that_lacks_a_command,
+    later_command_applies_after_the_replay_of_a_lost_one,
+    commands_for_descriptors_survive_a_restore,
+    end_of_all_addresses_survives_a_restore,
+    command_on_another_host_is_confirmed_only_by_an_instance,
+);
+
+fn read_roles(database: &TestDatabase) -> Vec<String> {
+    let query =
+        "SELECT substr(address, 3, 2) || ' ' || role FROM pawl_address_roles ORDER BY address";
+    database.query_rows(query).concat()
+}
+
+fn register_label(database: &TestDatabase, byte: u8, label: &str) {
+    let address = Address([byte; 32]);
+    let (addresses, labels) = (vec![(address, None)], vec![(address, label.into())]);
+    open_operator(database)
+        .register_labeled_addresses(addresses, labels, Role::Deposit, RegistrationStart::Unused)
+        .unwrap();
+}
+
+/// Makes the recorded paths of the journals those of another host.
+fn hide_journals(database: &TestDatabase) {
+    database.execute_sql(
+        "UPDATE pawl_cursor SET cursor = replace(cursor, '\"path\":\"/', '\"path\":\"/absent/')",
+    );
+}
+
+/// Replaces the file by a copy, as a restore does.
+fn replace_file(source: impl AsRef<Path>, target: impl AsRef<Path>) {
+    let temporary_path = target.as_ref().with_extension("copy");
+    fs::copy(source, &temporary_path).unwrap();
+    fs::rename(temporary_path, target).unwrap();
+}
+
+fn registrations_roles_labels_and_decisions_survive_a_restore(database: TestDatabase) {
+    let (setup, [_, deposit, sweep, withdrawal, mistake]) =
+        create_transfers([(9, 5), (9, 5), (9, 1), (2, 0), (2, 0)]);
+    setup.run_until(&database, 1).unwrap();
+    create_backup(&database, 0);
+    register_label(&database, 5, "customer");
+    set_role(&database, 1, Role::Own);
+    setup.run_until(&database, 5).unwrap();
+    for (receipt, should_credit) in [(&withdrawal, true), (&mistake, false)] {
+        open_operator(&database)
+            .resolve_transfer(get_transfer_key(receipt), should_credit)
+            .unwrap();
+    }
+    let check_rows = || {
+        setup.run_until(&database, 5).unwrap();
+        assert_eq!(database.read_credits(), [deposit.clone(), withdrawal.clone()]);
+        assert_eq!(
+            database.read_transfers("pawl_internal_transfers"),
+            [sweep.clone(), mistake.clone()]
+        );
+        assert_eq!(database.read_transfers("pawl_held_transfers"), []);
+        assert_eq!(
+            database.query_rows("SELECT coalesce(label, '') FROM pawl_credits ORDER BY id"),
+            [["customer"], [""]]
+        );
+    };
+    // A dump from before the log leaves that table as it is.
+    database.execute_sql("CREATE TABLE newer_commands AS SELECT * FROM pawl_commands");
+    restore_backup(&database, 0);
+    database.execute_sql("INSERT INTO pawl_commands SELECT * FROM newer_commands");
+    check_rows();
+    restore_backup(&database, 0);
+    check_rows();
+    database.execute_sql("DELETE FROM pawl_credits; DELETE FROM pawl_internal_transfers");
+    check_rows();
+}
+
+fn running_instance_serves_nothing_from_a_state_that_lacks_a_command(database: TestDatabase) {
+    let (setup, _) = create_transfers([(9, 0), (9, 0)]);
+    setup.node.set_final_height(1);
+    let service = Service::start(setup.create_config(&database, 2));
+    service.wait_for_credits(1);
+    create_backup(&database, 0);
+    set_role(&database, 0, Role::Own);
+    assert_eq!(service.post_json("/v1/addresses", create_registration(5, "first")).0, 200);
+    restore_backup(&database, 0);
+    assert_eq!(service.get_json("/v1/credits")["credits"], serde_json::json!([]));
+    restore_backup(&database, 0);
+    assert_eq!(service.post_json("/v1/addresses", create_registration(5, "second")).0, 409);
+    setup.node.set_final_height(2);
+    assert_eq!(service.wait_for_exit().unwrap().len(), 1);
+}
+
+fn later_command_applies_after_the_replay_of_a_lost_one(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(1));
+    let run_instance = |name| {
+        let journal_directory = Some(database.get_directory().join(name));
+        run_with(ServiceConfig { journal_directory, ..setup.create_config(&database, 0) }, |_| {})
+            .unwrap()
+    };
+    run_instance("second");
+    create_backup(&database, 0);
+    run_instance("first");
+    set_role(&database, 0, Role::Foreign);
+    set_role(&database, 1, Role::Foreign);
+    register_label(&database, 5, "first");
+    restore_backup(&database, 0);
+    set_role(&database, 0, Role::Own);
+    register_label(&database, 5, "second");
+    run_instance("first");
+    assert_eq!(read_roles(&database)[..2], ["00 own", "01 foreign"]);
+    // Two customers have one address, which raises an alert.
+    assert_eq!(read_state(&database)["missing_change_count"], 1);
+}
+
+fn commands_for_descriptors_survive_a_restore(database: TestDatabase) {
+    let setup = create_deposits(&[&[], &[1]]);
+    let run_until = |height| {
+        let config = ServiceConfig {
+            descriptors: Vec::new(),
+            ..create_config(&setup, &database, height, 5)
+        };
+        run_with(
+            ServiceConfig {
+                own_address_file: Some(setup.own_address_file.path().into()),
+                ..config
+            },
+            |_| {},
+        )
+        .unwrap();
+        let descriptor = read_state(&database)["descriptors"][0].clone();
+        (
+            serde_json::json!([descriptor["role"], descriptor["lookahead"]]),
+            database.read_credits().len(),
+        )
+    };
+    run_until(1);
+    create_backup(&database, 0);
+    let mut wallet = create_wallet(5);
+    open_operator(&database).register_descriptors(&wallet, RegistrationStart::Unused).unwrap();
+    for role in [Role::Own, Role::Foreign, Role::Deposit] {
+        run_until(1);
+        wallet[0].role = role;
+        open_operator(&database).set_descriptor_roles(&wallet).unwrap();
+    }
+    open_operator(&database).limit_lookaheads(&wallet, 4.try_into().unwrap()).unwrap();
+    restore_backup(&database, 0);
+    assert_eq!(run_until(2), (serde_json::json!(["deposit", 4]), 1));
+}
+
+fn end_of_all_addresses_survives_a_restore(database: TestDatabase) {
+    let (setup, [first, second, _]) = create_transfers([(9, 5), (9, 5), (9, 5)]);
+    let run_wildcard =
+        |height| run_with(enable_wildcard(setup.create_config(&database, height)), |_| {}).unwrap();
+    run_wildcard(1);
+    create_backup(&database, 0);
+    run_wildcard(2);
+    open_operator(&database).end_wildcard().unwrap();
+    restore_backup(&database, 0);
+    setup.run_until(&database, 3).unwrap();
+    assert_eq!(database.read_credits(), [first, second]);
+}
+
+fn command_on_another_host_is_confirmed_only_by_an_instance(database: TestDatabase) {
+    let (setup, receipts) = create_transfers([(9, 5)]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    hide_journals(&database);
+    let error = register(&database, 6, Role::Deposit, RegistrationStart::Unused).unwrap_err();
+    assert!(
+        is_temporary_failure(&error) && error.to_string().contains("no instance has copied it"),
+        "{error}"
+    );
+    thread::scope(|scope| {
+        let command =
+            scope.spawn(|| register(&database, 5, Role::Deposit, RegistrationStart::Unused));
+        wait_until(|| read_roles(&database).contains(&"05 deposit".into()));
+        setup.run_until(&database, 0).unwrap();
+        command.join().unwrap().unwrap();
+    });
+    restore_backup(&database, 0);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), receipts);
+}
+
+#[test]
+fn new_database_gets_the_commands_of_its_predecessor_at_the_same_location_and_chain() {
+    let ((setup, receipts), database) = (create_transfers([(9, 5)]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    register_label(&database, 5, "customer");
+    let mut neighbor = setup.create_config(&database, 1);
+    neighbor.database.location = SecretUrl::new(&format!("{}.new", database.location));
+    assert_eq!(run_with(neighbor, |_| {}).unwrap(), []);
+    fs::remove_file(&database.location).unwrap();
+    assert_eq!(setup.run_until(&database, 1).unwrap(), receipts);
+
+    fs::remove_file(&database.location).unwrap();
+    Setup::new(TestChain::new("other", SKEWED_STAKES, 3)).run_until(&database, 0).unwrap();
+    assert_eq!(read_roles(&database).len(), 4);
+}
+
+#[test]
+fn restore_of_the_journal_too_fails_readiness_until_the_operator_gives_it_up() {
+    let ((setup, _), database) =
+        (create_transfers([(9, 0), (9, 0)]), TestDatabase::create_sqlite());
+    setup.node.set_final_height(1);
+    setup.run_until(&database, 0).unwrap();
+    let journal_path = fs::read_dir(database.get_directory().join("pawl-journals"))
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap()
+        .path();
+    [Path::new(&database.location), &journal_path].into_iter().for_each(|it| replace_file(it, it));
+    assert_error(setup.run_until(&database, 0), "may lack commands of the journal");
+
+    let address = select_address();
+    let service = Service::start(ServiceConfig {
+        metrics_address: Some(address.clone()),
+        stall_timeout: Duration::from_secs(600),
+        ..setup.create_config(&database, 2)
+    });
+    service.wait_for_credits(1);
+    let get_readiness = || send_text(&address, "GET /ready HTTP/1.0\r\n\r\n");
+    assert!(get_readiness().1.contains("forget-journals"));
+    assert_eq!(open_operator(&database).forget_journals().unwrap(), [journal_path]);
+    wait_until(|| get_readiness().0 == 200);
+    setup.node.set_final_height(2);
+    service.wait_for_exit().unwrap();
+}

@@ -1,0 +1,45 @@
+# A journal outside the database keeps the operator's commands
+
+## The problem
+
+A registration, a role, a label and a decision existed only in the database. A restored database equals one that never had them, so the service could not tell, and `/ready` stayed 200 while deposits got no row.
+Everything else in the database can be read from the chain again. The invariants are at the top of `commands/mod.rs`.
+
+## Options
+
+None of the rejected ones was built.
+
+| Option | Verdict |
+|---|---|
+| Wait for a standby before confirming | It does nothing for a restore or for SQLite, and stops registrations whenever the standby is down. |
+| Only notice, by a counter outside the database | The repair would be the operator's memory. |
+| Each process appends its own commands to a local file | The service never sees the file of a `register` on another host, and a second instance has none of the first one's. |
+| Copy the rows of `pawl_address_changes` | They include 100 million derived addresses that need no copy, and lack decisions and descriptors. Their ids collide between diverged copies. |
+| **Log each command in the database, and let every instance copy the log** | Chosen. The database is the only channel that all processes share. |
+
+A command on the host of an instance writes that instance's journal itself, so it works while the service is stopped. On another host it waits until the state shows that an instance has copied it.
+
+## Diverged histories
+
+After a failover, new commands can be confirmed before the instance with the lost ones returns. So a journal is a set, a command's id is its time, and a replay applies every command from the first lost one in that order, in one transaction.
+A replay refuses nothing. A decision whose row is not written yet waits in the state, and applies in the transaction that writes the row. If two labels were confirmed for one address, the stored one stays and an alert fires.
+`skip` is not logged: without it an alert returns, and a replay after `--rescan-from` would give up checkpoints silently.
+
+The usual check costs one read of the journal's header and one lookup. The header names a row of the log, and within an epoch the log only grows at its end, so a database that has that row has all the others.
+
+## A journal that is not there
+
+An instance on a new host, or in a new container, has no journal. The state therefore lists the journals with the database's *incarnation*: PostgreSQL's system identifier and timeline and the table's object id, or the SQLite file's inode and creation time.
+After a change, `/ready` fails until each listed journal has been compared, or is given up. A lease would spare that wait, but an instance that has lost its connection cannot know whether another went on confirming.
+Crediting continues meanwhile, because a failover that takes one instance with it would otherwise stop all deposits until a person acts. If only that instance had a `set-role own`, a credit is wrong until it returns.
+
+A backup of the whole state directory restores the journal too. So a journal is identified by its inode and creation time, and a copy does not count as the listed one. A snapshot of the whole machine preserves those, and stays a limit.
+
+## A new database
+
+A database that is missing by accident looks like one that was deleted on purpose, and so does a backup from before the upgrade. It gets the journal of the same location and chain. One at another location, or on another chain, starts empty.
+
+## What went wrong on the way
+
+The model found both faults of the first version. It removed a journal from the list once another instance had imported it, so a later backup did not name it, and 2 of 12 seeds lost a registration.
+And a replay cleared the listed incarnations, so a command no longer found a journal on its own host.
