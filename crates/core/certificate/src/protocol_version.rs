@@ -64,8 +64,6 @@ define_predicates! {
     5 => {
         /// An excess suspension from an earlier version or cap is cut too (rule C16).
         has_inherited_suspension_cut,
-        /// Every release that runs this version keeps the leaves of the evidence period (rule N11).
-        has_kept_leaves,
         /// A receipt of a Bitcoin-family chain names its block (rule B9).
         has_receipt_blocks,
         /// A checkpoint can withdraw an open requirement (rule I9).

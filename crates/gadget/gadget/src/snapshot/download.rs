@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use pawl_certificate::{Checkpoint, Hash, ProtocolVersion};
+use pawl_certificate::{Checkpoint, Hash};
 use pawl_finality::leaves::compute_first_evidence_height;
 use pawl_store::{Batch, Store, StoreResult, Table};
 
@@ -53,29 +53,17 @@ impl Download {
         Ok(self.missing_hashes.len())
     }
 
-    /// `is_proof_overdue` says that the peers have had the time to serve a leaf.
-    pub fn get_stage(
-        &self,
-        checkpoints: &CheckpointChain,
-        is_proof_overdue: bool,
-    ) -> DownloadStage {
+    pub fn get_stage(&self, checkpoints: &CheckpointChain) -> DownloadStage {
         if !self.missing_hashes.is_empty() {
             return DownloadStage::Chunks { missing_count: self.missing_hashes.len() };
         }
-        let &Checkpoint { height, version, .. } = checkpoints.get_executed();
+        let height = checkpoints.get_executed().height;
         if height <= self.proven_height {
             return DownloadStage::Complete { can_keep_history: true };
         }
         let parameters = self.manifest.election.committee.parameters.unwrap_or_default();
         if height < compute_first_evidence_height(self.manifest.get_height(), &parameters) {
             return DownloadStage::Complete { can_keep_history: false };
-        }
-        // Earlier releases may have deleted every copy of the leaf. Without a later trusted checkpoint,
-        // the manifest was verified from this history's record, so only a faulty third can have forked it.
-        if is_proof_overdue && !ProtocolVersion(version).has_kept_leaves() {
-            let can_keep_history =
-                checkpoints.certificates.is_trusted() && !checkpoints.is_below_trusted_checkpoint();
-            return DownloadStage::Complete { can_keep_history };
         }
         DownloadStage::Proof
     }

@@ -38,8 +38,6 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_MANIFEST_COUNT: u32 = 4;
 /// A response is large, and is far more often late than lost.
 const RETRANSMIT_DELAY: Duration = Duration::from_secs(5);
-/// The time in which another peer can still serve a leaf that one lacks (rule N8).
-const PROOF_TIMEOUT: Duration = Duration::from_secs(30);
 /// The number of peers that are asked at once, besides the overdue ones (rule S7). A request counts for `SLOT_TIMEOUT`.
 const MAX_PARALLEL_REQUESTS: usize = 8;
 const SLOT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -96,9 +94,6 @@ pub(crate) struct SnapshotSync<M> {
     started_at: Option<Duration>,
     /// `None` before the first request.
     progress_at: Option<Duration>,
-    /// When a peer first answered that it lacks the requested leaf.
-    leaf_unavailable_at: Option<Duration>,
-    is_proof_overdue: bool,
 }
 
 impl<M: BorshSerialize + Clone> SnapshotSync<M> {
@@ -122,8 +117,6 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             requires_matching_source: false,
             started_at: None,
             progress_at: None,
-            leaf_unavailable_at: None,
-            is_proof_overdue: false,
         })
     }
 
@@ -157,13 +150,13 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     /// `None` without a manifest.
     pub fn get_stage(&self, checkpoints: &CheckpointChain) -> Option<DownloadStage> {
-        self.download.as_ref().map(|it| it.get_stage(checkpoints, self.is_proof_overdue))
+        self.download.as_ref().map(|it| it.get_stage(checkpoints))
     }
 
     pub fn describe_progress(&self, checkpoints: &CheckpointChain) -> String {
         let Some(download) = &self.download else { return "looking for a snapshot".into() };
         let (height, chunk_count) = (self.manifest_height, download.manifest.chunk_hashes.len());
-        match download.get_stage(checkpoints, self.is_proof_overdue) {
+        match download.get_stage(checkpoints) {
             DownloadStage::Chunks { missing_count } => format!(
                 "fetching the snapshot of checkpoint {height}: {missing_count} of {chunk_count} chunks remain"
             ),
@@ -208,8 +201,6 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
 
     /// Starts, repeats and abandons requests.
     pub fn advance(&mut self, context: &mut Context<M>, comparisons: &mut Comparisons) {
-        self.is_proof_overdue =
-            self.leaf_unavailable_at.is_some_and(|time| context.now >= time + PROOF_TIMEOUT);
         if !self.fetches.start_pass(context.now) {
             return;
         }
@@ -279,7 +270,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         }
         let size = self.manifest_height;
         let download = self.download.as_mut().filter(|_| peer_height > size)?;
-        match download.get_stage(checkpoints, self.is_proof_overdue) {
+        match download.get_stage(checkpoints) {
             DownloadStage::Chunks { .. } => Some(Purpose::Chunks(download.select_chunks())),
             DownloadStage::Proof => Some(Purpose::Leaf {
                 height: checkpoints.get_certified_height().min(size - 1),
@@ -338,10 +329,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         }
         let Some(purpose) = self.fetches.take_fetch(connection, id) else { return Ok(()) };
         match (purpose, response) {
-            (purpose, SnapshotResponse::Unavailable) => {
-                if matches!(purpose, Purpose::Leaf { .. }) {
-                    self.leaf_unavailable_at.get_or_insert(context.now);
-                }
+            (_, SnapshotResponse::Unavailable) => {
                 self.fetches.record_failure(context.now, connection)
             }
             (Purpose::Leaf { height, size }, SnapshotResponse::Leaf(proof)) => {
@@ -512,7 +500,7 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
         let missing_count = match self
             .download
             .insert(Download::new(&*self.store, manifest)?)
-            .get_stage(checkpoints, self.is_proof_overdue)
+            .get_stage(checkpoints)
         {
             DownloadStage::Chunks { missing_count } => missing_count,
             _ => 0,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pawl_certificate::{Hash, PROTOCOL_VERSION};
 use pawl_engine::*;
-use pawl_finality::{leaves::LeafRange, retention::load_archived_heights};
+use pawl_finality::leaves::LeafRange;
 use pawl_status::FinalityState;
 use pawl_store::{Batch, MemoryStore, Store, Table};
 
@@ -153,46 +153,30 @@ fn remove_pruned_leaves(store: &MemoryStore) {
     assert!(LeafRange::load(store).unwrap().first_height > FORK_HEIGHT + TERM_LENGTH);
 }
 
-/// No release that runs version 5 deletes those leaves, so there a peer without them is hiding them.
+/// Peers that have deleted the leaf look the same as peers that hide a conflict.
 #[test]
-fn node_of_an_earlier_version_continues_if_all_peers_have_deleted_its_leaf() {
+fn node_of_any_version_waits_until_a_peer_has_its_leaf() {
     for version in [3, 4, 5] {
         let fork = create_fork_of_version(version);
+        let witness_store = fork.peer_store.clone();
         remove_pruned_leaves(&fork.peer_store);
-        for requires_archive in [false, true] {
+        for (store, is_forked) in [(&fork.forked_store, true), (&fork.ancestor_store, false)] {
             let mut network = fork.start_peer();
-            let configure = |config: &mut EngineConfig| {
-                set_retention(config);
-                config.requires_archive = requires_archive;
-            };
-            network.open_node(fork.ancestor_store.clone(), configure).unwrap();
-            network.run_for(25.0);
-            assert!(network.get_status(1).checkpoint_height < 80 + TERM_LENGTH);
-            network.run_for(15.0);
+            network.open_node(store.clone(), set_retention).unwrap();
+            network.run_for(90.0);
             let status = network.get_status(1);
-            let has_continued = status.checkpoint_height == network.get_status(0).checkpoint_height;
-            assert_eq!(has_continued, version < 5, "version {version}: {status:?}");
-            let archived_heights = load_archived_heights(&*network.stores[1]).unwrap();
-            assert_eq!(!archived_heights.is_empty(), has_continued && requires_archive);
+            assert!(status.checkpoint_height < 80 + TERM_LENGTH, "version {version}: {status:?}");
+            assert!(status.reason.contains("none has proven"), "version {version}: {status:?}");
+
+            let configure =
+                |config: &mut EngineConfig| config.bootstrap_addresses = vec![get_address(1)];
+            network.open_node(witness_store.clone(), configure).unwrap();
+            network.run_for(20.0);
+            let status = network.get_status(1);
+            assert_eq!(status.finality == FinalityState::Conflict, is_forked, "{status:?}");
+            assert_eq!(status.checkpoint_height < 80 + TERM_LENGTH, is_forked, "{status:?}");
         }
     }
-}
-
-#[test]
-fn node_of_an_earlier_version_finds_a_conflict_if_a_later_peer_has_its_leaf() {
-    let fork = create_fork_of_version(4);
-    let witness_store = fork.peer_store.clone();
-    remove_pruned_leaves(&fork.peer_store);
-    let mut network = fork.start_peer();
-    network.open_node(fork.forked_store.clone(), set_retention).unwrap();
-    network.run_for(20.0);
-    assert_eq!(network.get_status(1).finality, FinalityState::Syncing);
-    let configure = |config: &mut EngineConfig| config.bootstrap_addresses = vec![get_address(1)];
-    network.open_node(witness_store, configure).unwrap();
-    network.run_for(20.0);
-    let status = network.get_status(1);
-    assert_eq!(status.finality, FinalityState::Conflict);
-    assert!(status.checkpoint_height < 80 + TERM_LENGTH, "{status:?}");
 }
 
 #[test]
