@@ -99,7 +99,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} keeps history beyond its retention, because no archive confirms it. Start an archive, or list one in network.bootstrap_addresses."
+          summary: "{{ $labels.instance }} keeps history beyond its retention, because too few archives confirm it. Start an archive, or correct network.bootstrap_addresses."
 
       - alert: PawlForkRefused
         expr: increase(pawl_forks_refused_total[10m]) > 0

@@ -1,6 +1,8 @@
 //! Dispatches the gadget's commands and events to the parts of the chain, in slices of bounded work.
 
-use std::{collections::BTreeMap, convert::Infallible, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, convert::Infallible, mem, ops::RangeInclusive, sync::Arc, time::Duration,
+};
 
 use pawl_certificate::{BlockId, Checkpoint, Hash, PublicKey, SignatureScheme};
 use pawl_chain::{
@@ -14,11 +16,11 @@ use pawl_chain::{
 use pawl_finality::{election::Handoff, pivot_time::PivotChain};
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, Event, FinalizationEffects, GadgetGenesis, Manifest,
-    StakeStatus, SyncTicket, Verdict,
+    RequestId, StakeStatus, SyncTicket, Verdict,
 };
 use pawl_peers::{ConnectionId, Quota, UnknownBlock};
 use pawl_status::RefusedFork;
-use pawl_store::{Batch, Store, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreReader, StoreResult, Table};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -465,6 +467,14 @@ impl ChainBackend for DagBackend {
 
     fn discard_archived_history(batch: &mut Batch) {
         discard_archived_epochs(batch);
+    }
+
+    fn create_history_challenges(
+        store: &dyn StoreReader,
+        pivot_heights: RangeInclusive<u64>,
+        id: RequestId,
+    ) -> StoreResult<Vec<[DagMessage; 2]>> {
+        crate::history_challenge::create_history_challenges(store, pivot_heights, id)
     }
 
     fn restore_snapshot(store: &dyn Store, manifest: &Manifest) -> StoreResult<()> {

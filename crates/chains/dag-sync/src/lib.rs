@@ -10,6 +10,7 @@ mod config;
 mod execution_poll;
 mod fetch;
 mod flow_control;
+mod history_challenge;
 mod inbox;
 mod initial_sync;
 mod layout;

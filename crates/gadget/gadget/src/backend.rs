@@ -1,6 +1,6 @@
 //! What the engine needs of a proof-of-work chain.
 
-use std::{collections::BTreeMap, fmt::Debug, time::Duration};
+use std::{collections::BTreeMap, fmt::Debug, ops::RangeInclusive, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
@@ -9,9 +9,9 @@ use pawl_certificate::{
 pub use pawl_finality::stake::StakeStatus;
 use pawl_finality::{WorkChain, election::Handoff};
 use pawl_peers::{ConnectionId, UnknownBlock};
-use pawl_store::{Batch, Store, StoreResult, Table};
+use pawl_store::{Batch, Store, StoreReader, StoreResult, Table};
 
-use crate::{Context, Manifest, Verdict};
+use crate::{Context, Manifest, RequestId, Verdict};
 
 /// A synchronous view of a local mirror of the chain, and a state machine for all that takes time.
 ///
@@ -63,6 +63,16 @@ pub trait ChainBackend: WorkChain {
     /// above. Rules N1 and N5.
     fn allows_snapshot(&self, _pivot_height: u64) -> bool {
         false
+    }
+
+    /// Returns requests with `id` that only a holder of the first final blocks of `pivot_heights` can
+    /// answer, each with the one valid response. Without any, no archive confirms anything. Rule N10.
+    fn create_history_challenges(
+        _store: &dyn StoreReader,
+        _pivot_heights: RangeInclusive<u64>,
+        _id: RequestId,
+    ) -> StoreResult<Vec<[Self::Message; 2]>> {
+        Ok(Vec::new())
     }
 
     /// Allows the deletion of the final blocks below `pivot_height`, in later steps. Rule N1.

@@ -86,7 +86,7 @@ impl<B: ChainBackend> Gadget<B> {
         checkpoints.initialize_checkpoint_time()?;
         let height_context = checkpoints.election.get_context();
         backend.set_parameters(height_context.get_version(), &height_context.parameters)?;
-        let history = History::open(&config, genesis, &checkpoints, B::HAS_SNAPSHOTS)?;
+        let history = History::open::<B>(&config, genesis, &checkpoints)?;
         let view = &LinkView(&checkpoints, &backend);
         let mut links =
             LinkManager::open(now, config.links, store.clone(), scheme.clone(), view, &mut rng)?;
@@ -508,9 +508,12 @@ impl<B: ChainBackend> Gadget<B> {
                 let reported = &self.finalizer.get_reported().0;
                 history.handle_history_message(context, connection, message, reported)?;
             }
-            Message::Chain(_) if context.is_restoring => {}
             Message::Chain(message) => {
-                backend.handle_input(context, ChainInput::Received { connection, message })?;
+                if !history.handle_chain_message(context, connection, &message)?
+                    && !context.is_restoring
+                {
+                    backend.handle_input(context, ChainInput::Received { connection, message })?;
+                }
             }
         }
         Ok(())

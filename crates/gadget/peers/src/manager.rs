@@ -105,6 +105,10 @@ impl LinkManager {
         self.reservations.invalidate_entries();
     }
 
+    pub fn get_bootstrap_addresses(&self) -> &[SocketAddr] {
+        self.discovery.get_bootstrap_addresses()
+    }
+
     /// Returns all peers for which the host must reserve resources, once after each change (rule S21).
     pub fn poll_reservations(&mut self) -> Option<&[Reservation]> {
         self.reservations.poll_entries()

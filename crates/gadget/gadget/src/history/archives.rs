@@ -1,15 +1,20 @@
 //! Asks the bootstrap peers which checkpoints they keep for good. Rule N10.
 //!
-//! No other peer is asked or believed, so none can cause a deletion or prevent one.
+//! No other peer is asked or believed, so none can cause a deletion or prevent one. A claim counts only
+//! after a [`Challenge`], and only together with a second archive's, if the operator has listed two.
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::RangeInclusive, time::Duration};
 
 use borsh::BorshSerialize;
 use pawl_peers::ConnectionId;
-use pawl_store::StoreResult;
+use pawl_store::{Batch, Store, StoreResult, Table};
 
-use super::{ArchivedRange, HistoryRequest, send_request};
-use crate::{Context, RETRANSMIT_DELAY};
+use super::{
+    ArchivedRange, HistoryRequest,
+    challenge::{Challenge, Challenger},
+    send_request,
+};
+use crate::{Context, REQUEST_TIMEOUT, RETRANSMIT_DELAY};
 
 /// An older answer permits no deletion, because the peer may have lost its disk since.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(600);
@@ -17,18 +22,29 @@ const ANSWER_LIFETIME: Duration = Duration::from_secs(600);
 const REDIAL_DELAY: Duration = Duration::from_secs(60);
 /// A search that takes less time is not reported.
 const REPORT_DELAY: Duration = Duration::from_secs(10);
+/// With this many copies, neither one faulty archive nor one lost disk loses a checkpoint.
+const REQUIRED_COPY_COUNT: usize = 2;
+
+const KNOWN_ARCHIVES_KEY: &[u8] = b"retention/v1/known_archives";
 
 /// All times are on the clock of leases, which also runs while the machine is suspended.
-#[derive(Default)]
-pub(crate) struct Archives {
+pub(crate) struct Archives<M> {
+    challenger: Challenger<M>,
     answers: BTreeMap<SocketAddr, Answer>,
     requests: BTreeMap<ConnectionId, Request>,
+    /// The answers that count once their challenge is complete.
+    claims: BTreeMap<ConnectionId, (Answer, Challenge<M>)>,
+    /// The first height of each peer that has passed a challenge. Neither a restart nor a later answer
+    /// removes one, because an archive that has lost its disk answers like a node with a retention.
+    known_archives: BTreeMap<SocketAddr, u64>,
+    bootstrap_addresses: Vec<SocketAddr>,
     /// Since when a deletion has waited for a confirmation.
     searching_since: Option<Duration>,
 }
 
 struct Request {
     height: u64,
+    blocked_height: u64,
     first_sent_at: Duration,
     last_sent_at: Duration,
 }
@@ -38,15 +54,58 @@ struct Answer {
     heights: Option<RangeInclusive<u64>>,
     is_complete: bool,
     requested_at: Duration,
+    expires_at: Duration,
 }
 
-impl Archives {
-    /// Returns the first height from `start_height` on that no peer has confirmed with all before it.
+impl Answer {
+    /// Returns the last height that it confirms, together with all from `start_height` on.
+    fn find_last_height(&self, now: Duration, start_height: u64) -> Option<u64> {
+        let heights = self.heights.as_ref().filter(|_| now < self.expires_at)?;
+        heights.contains(&start_height).then_some(*heights.end())
+    }
+}
+
+impl<M: BorshSerialize + Clone> Archives<M> {
+    pub(super) fn open(store: &dyn Store, challenger: Challenger<M>) -> StoreResult<Self> {
+        Ok(Self {
+            challenger,
+            answers: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            claims: BTreeMap::new(),
+            known_archives: store.load(Table::Metadata, KNOWN_ARCHIVES_KEY)?.unwrap_or_default(),
+            bootstrap_addresses: Vec::new(),
+            searching_since: None,
+        })
+    }
+
+    /// Yields the bootstrap peers that have been archives since `height` or earlier.
+    fn iter_known_archives(&self, height: u64) -> impl Iterator<Item = SocketAddr> {
+        let archives = self.known_archives.iter().filter(move |(address, first_height)| {
+            **first_height <= height && self.bootstrap_addresses.contains(address)
+        });
+        archives.map(|(address, _)| *address)
+    }
+
+    fn is_confirmed_by(&self, now: Duration, address: SocketAddr, height: u64) -> bool {
+        self.answers.get(&address).and_then(|it| it.find_last_height(now, height)).is_some()
+    }
+
+    /// Returns the first height from `start_height` on that too few peers have confirmed with all before it.
     pub fn find_confirmed_end(&self, now: Duration, start_height: u64) -> u64 {
-        let answers = self.answers.values().filter(|it| now < it.requested_at + ANSWER_LIFETIME);
-        let ranges = answers.filter_map(|it| it.heights.as_ref());
-        let ends = ranges.filter(|it| it.contains(&start_height)).map(|it| it.end() + 1);
-        ends.max().unwrap_or(start_height)
+        let answers = self.answers.values();
+        let mut last_heights =
+            Vec::from_iter(answers.filter_map(|it| it.find_last_height(now, start_height)));
+        last_heights.sort_unstable();
+        let copy_count =
+            self.iter_known_archives(start_height).count().clamp(1, REQUIRED_COPY_COUNT);
+        last_heights.iter().nth_back(copy_count - 1).map_or(start_height, |height| height + 1)
+    }
+
+    /// Returns a known archive that has not confirmed `height`, if another peer has.
+    pub fn find_missing_archive(&self, now: Duration, height: u64) -> Option<SocketAddr> {
+        let is_confirmed = |address: &SocketAddr| self.is_confirmed_by(now, *address, height);
+        let missing_archive = self.iter_known_archives(height).find(|it| !is_confirmed(it));
+        missing_archive.filter(|_| self.answers.keys().any(is_confirmed))
     }
 
     /// Returns whether the bootstrap peer at `address` should be dialed.
@@ -61,16 +120,23 @@ impl Archives {
 
     pub fn remove_peer(&mut self, connection: ConnectionId) {
         self.requests.remove(&connection);
+        self.claims.remove(&connection);
     }
 
-    /// While a deletion waits for `blocked_height`, asks each linked bootstrap peer.
-    pub fn handle_tick<M: BorshSerialize + Clone>(
+    /// While a deletion waits for `blocked_height`, asks each linked bootstrap peer that has not confirmed it.
+    pub fn handle_tick(
         &mut self,
         context: &mut Context<M>,
         blocked_height: Option<u64>,
+        bootstrap_addresses: &[SocketAddr],
     ) {
         let now = context.lease_time;
-        self.answers.retain(|_, answer| now < answer.requested_at + ANSWER_LIFETIME);
+        bootstrap_addresses.clone_into(&mut self.bootstrap_addresses);
+        self.answers.retain(|_, answer| now < answer.expires_at);
+        self.claims.retain(|_, (answer, _)| now < answer.requested_at + REQUEST_TIMEOUT);
+        for (connection, (_, challenge)) in &mut self.claims {
+            challenge.send_due_requests(context, *connection);
+        }
         let Some(blocked_height) = blocked_height else {
             self.searching_since = None;
             return;
@@ -79,48 +145,108 @@ impl Archives {
         // A peer that lacks the blocked checkpoint is of no use, whatever else it has.
         for answer in self.answers.values_mut() {
             answer.is_complete &=
-                answer.heights.as_ref().is_some_and(|it| *it.start() <= blocked_height);
+                answer.heights.as_ref().is_none_or(|it| *it.start() <= blocked_height);
         }
         let height = context.checkpoints.get_certified_height();
-        let links = context.peers.iter().filter(|(_, peer)| peer.is_bootstrap);
+        let links = context.peers.iter().filter(|(connection, peer)| {
+            peer.is_bootstrap
+                && !self.claims.contains_key(connection)
+                && !self.is_confirmed_by(now, peer.address, blocked_height)
+        });
         for connection in Vec::from_iter(links.map(|(connection, _)| connection)) {
             let previous = self.requests.get(&connection);
             if previous.is_none_or(|it| now >= it.last_sent_at + RETRANSMIT_DELAY) {
                 let (height, first_sent_at) =
                     previous.map_or((height, now), |it| (it.height, it.first_sent_at));
-                self.requests
-                    .insert(connection, Request { height, first_sent_at, last_sent_at: now });
+                let request = Request { height, blocked_height, first_sent_at, last_sent_at: now };
+                self.requests.insert(connection, request);
                 send_request(context, connection, HistoryRequest::ArchivedRange { height });
             }
         }
     }
 
-    pub fn receive_answer<M: BorshSerialize + Clone>(
+    pub fn receive_answer(
         &mut self,
-        context: &Context<M>,
+        context: &mut Context<M>,
         connection: ConnectionId,
         range: Option<ArchivedRange>,
     ) -> StoreResult<()> {
-        let Some((request, peer)) =
-            self.requests.remove(&connection).zip(context.peers.get(connection))
+        let Some((request, address)) = self
+            .requests
+            .remove(&connection)
+            .zip(context.peers.get(connection).map(|it| it.address))
         else {
             return Ok(());
         };
-        let mut heights = None;
+        let mut claimed_heights = None;
         // A peer on another history holds no copy of this one.
         if let Some(ArchivedRange { first_height, last_height, last_hash }) = range
             && last_height <= request.height
             && let Some(own) = context.checkpoints.certificates.get_certificate(last_height)?
             && own.checkpoint_hash == last_hash
         {
-            heights = Some(first_height..=last_height);
+            claimed_heights = Some(first_height..=last_height);
         }
         // A node without a key syncs its newest checkpoints a few seconds late.
         let term_length = context.checkpoints.election.get_context().parameters.term_length;
-        let is_complete =
-            heights.as_ref().is_some_and(|it| request.height - it.end() < term_length);
-        let answer = Answer { heights, is_complete, requested_at: request.first_sent_at };
-        self.answers.insert(peer.address, answer);
+        let is_complete = claimed_heights.as_ref().is_some_and(|it| {
+            *it.start() <= request.blocked_height && request.height - it.end() < term_length
+        });
+        let (requested_at, expires_at) =
+            (request.first_sent_at, request.first_sent_at + ANSWER_LIFETIME);
+        let mut answer = Answer { heights: None, is_complete, requested_at, expires_at };
+        // Without a challenge, a claim can only shorten what the peer has proven.
+        if let Some(previous) = self.answers.get(&address)
+            && let Some((proven, claimed)) = previous.heights.as_ref().zip(claimed_heights.as_ref())
+        {
+            let heights = *proven.start().max(claimed.start())..=*proven.end().min(claimed.end());
+            (answer.heights, answer.expires_at) = (Some(heights), previous.expires_at);
+        }
+        self.answers.insert(address, answer);
+        if let Some(heights) = claimed_heights.filter(|it| it.contains(&request.blocked_height))
+            && let Some(mut challenge) =
+                self.challenger.create_challenge(&context.checkpoints, &heights)?
+        {
+            challenge.send_due_requests(context, connection);
+            let answer = Answer { heights: Some(heights), is_complete, requested_at, expires_at };
+            self.claims.insert(connection, (answer, challenge));
+        }
         Ok(())
+    }
+
+    /// Returns whether `message` is a valid response to a challenge.
+    pub fn receive_chain_message(
+        &mut self,
+        context: &Context<M>,
+        connection: ConnectionId,
+        message: &M,
+    ) -> StoreResult<bool> {
+        let Some((_, challenge)) = self.claims.get_mut(&connection) else { return Ok(false) };
+        let is_response = challenge.accept_response(message);
+        if challenge.is_complete()
+            && let Some(((answer, _), peer)) =
+                self.claims.remove(&connection).zip(context.peers.get(connection))
+            && let Some(heights) = &answer.heights
+        {
+            self.save_archive(context, peer.address, *heights.start())?;
+            self.answers.insert(peer.address, answer);
+        }
+        Ok(is_response)
+    }
+
+    fn save_archive(
+        &mut self,
+        context: &Context<M>,
+        address: SocketAddr,
+        first_height: u64,
+    ) -> StoreResult<()> {
+        if self.known_archives.get(&address) == Some(&first_height) {
+            return Ok(());
+        }
+        self.known_archives.retain(|it, _| self.bootstrap_addresses.contains(it));
+        self.known_archives.insert(address, first_height);
+        let mut batch = Batch::default();
+        batch.put(Table::Metadata, KNOWN_ARCHIVES_KEY, &self.known_archives);
+        context.checkpoints.store.write(batch)
     }
 }

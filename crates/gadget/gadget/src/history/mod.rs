@@ -2,6 +2,7 @@
 //! pruned peers. With a retention it also starts from a snapshot, and deletes old checkpoints.
 
 mod archives;
+mod challenge;
 mod comparison;
 mod leaf_sync;
 mod message;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 pub(crate) use archives::Archives;
 use borsh::BorshSerialize;
+use challenge::Challenger;
 pub(crate) use comparison::{ComparisonState, Comparisons};
 use leaf_sync::{LEAF_COST, LeafSync};
 pub use message::{Ancestor, ArchivedRange, HistoryMessage, HistoryRequest, HistoryResponse};
@@ -37,7 +39,7 @@ const MIN_PRUNED_LINK_AGE: Duration = Duration::from_secs(5);
 pub(crate) struct History<M> {
     pruner: Option<Pruner>,
     restorer: Option<Box<Restorer<M>>>,
-    archives: Archives,
+    archives: Archives<M>,
     requires_archive: bool,
     comparisons: Comparisons,
     leaf_sync: LeafSync,
@@ -61,22 +63,23 @@ fn get_sync_mut<M>(restorer: &mut Option<Box<Restorer<M>>>) -> Option<&mut Snaps
 }
 
 impl<M: BorshSerialize + Clone> History<M> {
-    pub fn open(
+    pub fn open<B: ChainBackend<Message = M>>(
         config: &GadgetConfig,
         genesis: &GadgetGenesis,
         checkpoints: &CheckpointChain,
-        has_snapshots: bool,
     ) -> StoreResult<Self> {
         let open_restorer =
             |retention| Restorer::open(config, genesis, retention, checkpoints).map(Box::new);
-        let restorer = config.retention.filter(|_| has_snapshots).map(open_restorer).transpose()?;
+        let restorer =
+            config.retention.filter(|_| B::HAS_SNAPSHOTS).map(open_restorer).transpose()?;
         if restorer.is_none() {
             end_initial_sync(&*config.store)?;
         }
+        let challenger = Challenger::new(B::create_history_challenges, &config.random_seed);
         Ok(Self {
             pruner: config.retention.map(Pruner::new),
             restorer,
-            archives: Archives::default(),
+            archives: Archives::open(&*config.store, challenger)?,
             requires_archive: config.requires_archive,
             comparisons: Comparisons::new(config.scheme.clone()),
             leaf_sync: LeafSync::default(),
@@ -114,7 +117,7 @@ impl<M: BorshSerialize + Clone> History<M> {
         let (Some(pruner), Some(restorer)) = (&self.pruner, &self.restorer) else { return Ok(()) };
         self.blocked_height =
             pruner.blocked_height.or(restorer.find_unconfirmed_height(context, &self.archives)?);
-        self.archives.handle_tick(context, self.blocked_height);
+        self.archives.handle_tick(context, self.blocked_height, links.get_bootstrap_addresses());
         links.require_bootstrap_links(|it| self.archives.needs_link(context.lease_time, it));
         Ok(())
     }
@@ -160,6 +163,16 @@ impl<M: BorshSerialize + Clone> History<M> {
             }
             HistoryResponse::Leaves(page) => leaf_sync::receive_page(context, connection, page),
         }
+    }
+
+    /// Returns whether `message` answers this node's check of an archive, and so is not for the backend.
+    pub fn handle_chain_message(
+        &mut self,
+        context: &Context<M>,
+        connection: ConnectionId,
+        message: &M,
+    ) -> StoreResult<bool> {
+        self.archives.receive_chain_message(context, connection, message)
     }
 
     pub fn handle_snapshot_message(

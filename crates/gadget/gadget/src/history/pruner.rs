@@ -33,7 +33,7 @@ pub(crate) struct Pruner {
     pub blocked_height: Option<u64>,
 }
 
-fn load_checkpoint(chain: &CertificateChain, height: u64) -> StoreResult<Checkpoint> {
+pub(super) fn load_checkpoint(chain: &CertificateChain, height: u64) -> StoreResult<Checkpoint> {
     let report_missing =
         || StoreError::corrupt_row(Table::Certificates, &height.to_be_bytes(), "it is missing");
     Ok(chain.get_certificate(height)?.ok_or_else(report_missing)?.checkpoint)

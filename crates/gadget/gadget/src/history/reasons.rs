@@ -13,9 +13,15 @@ impl<M: BorshSerialize + Clone> History<M> {
     pub fn describe_blocked_pruning(&self, context: &Context<M>) -> Option<String> {
         let height =
             self.blocked_height.filter(|_| self.archives.is_search_failing(context.lease_time))?;
-        Some(format!(
-            "no archive has confirmed checkpoint {height}, so this node may hold its last copy; {ARCHIVE_REMEDY}"
-        ))
+        Some(match self.archives.find_missing_archive(context.lease_time, height) {
+            Some(address) => format!(
+                "the archive at {address} has not confirmed checkpoint {height}, and only one other has; \
+                 run it without history.retention, or remove it from network.bootstrap_addresses"
+            ),
+            None => format!(
+                "no archive has confirmed checkpoint {height}, so this node may hold its last copy; {ARCHIVE_REMEDY}"
+            ),
+        })
     }
 
     /// Returns why the node does not fetch or get the next checkpoint, if it knows a reason.

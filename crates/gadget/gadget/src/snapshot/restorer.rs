@@ -127,7 +127,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
     pub fn find_unconfirmed_height(
         &self,
         context: &Context<M>,
-        archives: &Archives,
+        archives: &Archives<M>,
     ) -> StoreResult<Option<u64>> {
         let checkpoints = &context.checkpoints;
         if self.sync.is_none() || self.is_initial_sync || !self.config.requires_archive {
@@ -147,7 +147,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         &self,
         context: &Context<M>,
         sync: &SnapshotSync<M>,
-        archives: &Archives,
+        archives: &Archives<M>,
         stall: Option<Stall>,
     ) -> StoreResult<Option<Installation>> {
         let Context { now, checkpoints, .. } = context;
@@ -213,7 +213,7 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
     pub fn install_snapshot<B: ChainBackend>(
         &mut self,
         context: &mut Context<M>,
-        archives: &Archives,
+        archives: &Archives<M>,
         stall: Option<Stall>,
     ) -> Result<Option<(CheckpointChain, Certificate)>, EngineError> {
         let Some(sync) = &mut self.sync else { return Ok(None) };

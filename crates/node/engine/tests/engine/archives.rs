@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pawl_chain::dag::DagReader;
 use pawl_engine::*;
 use pawl_store::MemoryStore;
 
@@ -122,36 +123,115 @@ fn bootstrap_peer_that_prunes_or_lacks_the_oldest_checkpoint_is_no_archive() {
     expect_blocked_pruning(&mut network, index, 1);
 }
 
+/// What a scripted bootstrap peer has of the history that it claims.
+#[derive(Clone, Copy, PartialEq)]
+enum Contents {
+    OtherHistory,
+    HashOnly,
+    HeadersOnly,
+    Complete,
+}
+
+/// Answers the requests of node 0 for 80 s.
+fn claim_archive(network: &mut Network, contents: Contents) {
+    for _ in 0..80 {
+        // Node 0 may delete a block after it has requested it.
+        let store = MemoryStore::clone(&network.stores[0]);
+        let reader = DagReader(&store);
+        network.run_for(1.0);
+        for message in std::mem::take(&mut network.scripted_inbox) {
+            let answer = match message {
+                Message::History(HistoryMessage::Request(HistoryRequest::ArchivedRange {
+                    height,
+                })) => {
+                    let own = network.engines[0].get_certificates().get_certificate(height);
+                    let mut last_hash = own.unwrap().unwrap().checkpoint_hash;
+                    last_hash.0[0] ^= u8::from(contents == Contents::OtherHistory);
+                    let range = ArchivedRange { first_height: 1, last_height: height, last_hash };
+                    let response = Box::new(HistoryResponse::ArchivedRange(Some(range)));
+                    Message::History(HistoryMessage::Response(response))
+                }
+                Message::Chain(DagMessage::Request { id: id @ u32::MAX, request }) => {
+                    let response = match request {
+                        Request::Epochs { locator, .. } if contents != Contents::HashOnly => {
+                            let epoch = reader.get_epoch(locator[0].height + 1).unwrap();
+                            Response::Headers(Vec::from_iter(epoch.into_iter().map(|it| {
+                                BlockOutline {
+                                    header: it.header,
+                                    transaction_count: it.transaction_count,
+                                }
+                            })))
+                        }
+                        Request::Bodies { .. } if contents == Contents::HeadersOnly => {
+                            Response::Bodies(vec![Vec::new()])
+                        }
+                        Request::Bodies { hashes } if contents != Contents::HashOnly => {
+                            let body = reader.find_body(&hashes[0]).unwrap().unwrap();
+                            Response::Bodies(vec![body.to_vec()])
+                        }
+                        _ => Response::Unavailable,
+                    };
+                    Message::Chain(DagMessage::Response { id, response })
+                }
+                _ => continue,
+            };
+            network.send_message(0, answer);
+        }
+    }
+}
+
 #[test]
-fn archive_of_another_history_confirms_nothing() {
+fn bootstrap_peer_confirms_only_the_same_history_and_only_if_it_serves_its_blocks() {
     // Such a node identifies its bootstrap peers by their IP address, which the scripted peer has.
     let mut network = create_network(1, |config| {
         set_default_retention(config);
         config.outbound_peer_count = 0;
     });
     network.attach_peer(0, network.create_hello());
-    let answer_requests = |network: &mut Network, is_foreign: bool| {
-        for _ in 0..20 {
-            network.run_for(1.0);
-            for message in std::mem::take(&mut network.scripted_inbox) {
-                let Message::History(HistoryMessage::Request(HistoryRequest::ArchivedRange {
-                    height,
-                })) = message
-                else {
-                    continue;
-                };
-                let own = network.engines[0].get_certificates().get_certificate(height).unwrap();
-                let mut last_hash = own.unwrap().checkpoint_hash;
-                last_hash.0[0] ^= u8::from(is_foreign);
-                let range = ArchivedRange { first_height: 1, last_height: height, last_hash };
-                let response = Box::new(HistoryResponse::ArchivedRange(Some(range)));
-                network.send_message(0, Message::History(HistoryMessage::Response(response)));
-            }
-        }
+    for contents in [Contents::OtherHistory, Contents::HashOnly, Contents::HeadersOnly] {
+        claim_archive(&mut network, contents);
+        expect_blocked_pruning(&mut network, 0, 1);
+    }
+    claim_archive(&mut network, Contents::Complete);
+    expect_pruning(&mut network, 0);
+}
+
+#[test]
+fn one_of_two_archives_permits_no_deletion_until_the_other_returns_or_is_removed() {
+    fn set_archives(config: &mut EngineConfig, indexes: &[usize]) {
+        set_default_retention(config);
+        config.bootstrap_addresses = indexes.iter().copied().map(get_address).collect();
+    }
+    let mut network = create_network(1, |config| set_archives(config, &[1, 2]));
+    (1..=2).for_each(|_| network.add_node(|_| {}));
+    run_terms(&mut network, 12);
+    expect_pruning(&mut network, 0);
+
+    network.partition_index = 2;
+    run_terms(&mut network, 12);
+    let second_height = network.get_status(2).checkpoint_height;
+    let expect_wait = |network: &mut Network, index| {
+        let status = network.get_status(index);
+        assert!(status.first_retained_height <= second_height + 1, "{status:?}");
+        let expected = format!("the archive at {} has not confirmed", get_address(2));
+        assert!(status.pruning_blocked_reason.is_some_and(|it| it.starts_with(&expected)));
     };
-    answer_requests(&mut network, true);
-    expect_blocked_pruning(&mut network, 0, 1);
-    answer_requests(&mut network, false);
+    expect_wait(&mut network, 0);
+
+    // A restart does not forget the second archive. Its address has no node in this network.
+    let mut copies = Network::new(0);
+    (copies.genesis, copies.now, copies.signer_count) = (network.genesis.clone(), network.now, 0);
+    let copy_store = |index: usize| MemoryStore::clone(&network.stores[index]);
+    copies.open_node(copy_store(0), |config| set_archives(config, &[1, 2])).unwrap();
+    copies.open_node(copy_store(1), |_| {}).unwrap();
+    copies.run_for(20.0);
+    expect_wait(&mut copies, 0);
+    copies.open_node(copy_store(0), |config| set_archives(config, &[1])).unwrap();
+    copies.run_for(20.0);
+    expect_pruning(&mut copies, 2);
+
+    network.partition_index = 0;
+    run_terms(&mut network, 12);
     expect_pruning(&mut network, 0);
 }
 
