@@ -182,6 +182,12 @@ groups:
         annotations:
           summary: "A customer may await a transfer in pawl_held_transfers of {{ $labels.instance }}. Run pawl deposits resolve."
 
+      - alert: PawlDepositsDisputed
+        expr: pawl_deposits_disputed_credits > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has credited your own coins. Review pawl_invalid_credits, and run pawl deposits resolve."
+
       - alert: PawlDepositsUnscanned
         expr: pawl_deposits_unavailable_checkpoints > 0
         for: 5m

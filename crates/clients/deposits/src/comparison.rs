@@ -8,9 +8,9 @@ use pawl_text_file::open_text_file;
 use serde::Serialize;
 
 use crate::{
-    Operator, Role, TransferKey,
+    Operator, TransferKey,
+    credit_reviews::find_invalid_credits,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
-    registry::load_entries,
     spreadsheet::resembles_address,
     state::count_checkpoints,
     store::{CHUNK_ROW_COUNT, parse_key},
@@ -23,7 +23,7 @@ pub enum DifferenceKind {
     Unbooked,
     /// The accounting has the key more than once.
     Repeated,
-    /// The accounting has a credit that a recovery has lost, or whose recipient is now `own` or `foreign`.
+    /// The accounting has a credit that a recovery has lost, that is disputed, or whose recipient is now `own` or `foreign`.
     Invalid,
     /// The accounting has a key that is in `pawl_internal_transfers`.
     Internal,
@@ -89,10 +89,9 @@ impl Operator {
             let (state, mut page_id) = (store.load_state()?, 0);
             while let rows @ [.., last] = &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..] {
                 page_id = last.id;
-                let entries = load_entries(store, &state, rows.iter().map(|row| row.recipient))?;
+                let invalid_ids = find_invalid_credits(store, &state, rows.iter().map(|row| row.get_identity()))?;
                 for row in rows {
-                    let is_valid = !state.lost_credit_ids.contains(&row.id)
-                        && entries.get(&row.recipient).is_none_or(|it| it.role == Role::Deposit);
+                    let is_valid = !invalid_ids.contains(&row.id);
                     let is_due = last_id.is_none_or(|id| row.id <= id);
                     match (unmatched.remove(&row.get_key()), is_valid) {
                         (true, false) => add_difference(DifferenceKind::Invalid, row.get_key()),

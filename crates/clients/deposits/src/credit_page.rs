@@ -6,7 +6,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 
 use crate::{
-    Role,
+    credit_reviews::find_invalid_credits,
     database::CREDITS_TABLE,
     own_address_check::OwnAddressCheck,
     registry::{load_entries, load_texts},
@@ -128,8 +128,7 @@ fn load_rows(
     Ok((transfers, last_id, rows.len() > limit))
 }
 
-/// Returns the credits after `after_id`, of `recipient` or of all. Omits those that must not be booked: the
-/// ones that a recovery has lost, and the ones whose recipient is no longer a deposit address.
+/// Returns the credits after `after_id`, of `recipient` or of all. Omits the invalid ones.
 pub(crate) fn load_credit_page(
     store: &mut Store,
     own_addresses: &OwnAddressCheck,
@@ -148,10 +147,10 @@ pub(crate) fn load_credit_page(
             let label = entries.get(&credit.recipient).and_then(|it| it.label.clone());
             credit.label = label.or(credit.label.take());
         }
-        credits.retain(|credit| {
-            !state.lost_credit_ids.contains(&credit.id)
-                && entries.get(&credit.recipient).is_none_or(|it| it.role == Role::Deposit)
-        });
+        let keys =
+            credits.iter().map(|it| (it.id, (it.transaction_hash, it.output_index), it.recipient));
+        let invalid_ids = find_invalid_credits(store, &state, keys)?;
+        credits.retain(|credit| !invalid_ids.contains(&credit.id));
         Ok(CreditPage { credits, last_id, has_more })
     })
 }

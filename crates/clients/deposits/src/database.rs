@@ -125,9 +125,7 @@ pub(crate) trait Database {
 
     /// Returns the query with which to define the view `name` of `query`. `columns` has the names and
     /// PostgreSQL types of its result.
-    fn prepare_view(&mut self, _name: &str, _columns: &str, query: &str) -> Result<String> {
-        Ok(query.into())
-    }
+    fn prepare_view(&mut self, name: &str, columns: &str, query: &str) -> Result<String>;
 
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool>;
 }

@@ -14,12 +14,13 @@ use pawl_client::SecretUrl;
 use tokio::runtime::Runtime;
 
 use crate::{
-    Operator, Role, TransferRow,
+    Operator, TransferRow,
+    credit_reviews::find_invalid_credits,
     database::CREDITS_TABLE,
     export_source::{CheckpointProofs, ProofSource},
     network_check::BUILT_IN_NETWORK_NAME,
     position::Position,
-    registry::{load_entries, load_texts},
+    registry::load_texts,
     state::State,
     store::{CHUNK_ROW_COUNT, Store},
 };
@@ -159,8 +160,9 @@ fn load_page(store: &mut Store, state: &State, positions: &[RowPosition]) -> Res
         rows.extend(store.load_transfers(&clauses)?.into_iter().map(|row| (row.id, row)));
     }
     ensure!(rows.len() == positions.len(), "pawl_credits has lost rows during the export");
-    let entries = load_entries(store, state, rows.values().map(|row| row.recipient))?;
-    rows.retain(|_, row| entries.get(&row.recipient).is_none_or(|it| it.role == Role::Deposit));
+    let invalid_ids =
+        find_invalid_credits(store, state, rows.values().map(TransferRow::get_identity))?;
+    rows.retain(|id, _| !invalid_ids.contains(id));
     let texts = load_texts(store, rows.values().map(|row| row.recipient))?;
     let groups = positions.chunk_by(|a, b| a.0 == b.0).map(|group| {
         group.iter().filter_map(|(_, index, id)| Some((*index, rows.remove(id)?))).collect()

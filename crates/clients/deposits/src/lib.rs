@@ -23,6 +23,7 @@ mod commands;
 mod comparison;
 mod credit_limit;
 mod credit_page;
+mod credit_reviews;
 mod database;
 mod descriptor;
 mod descriptor_registration;
@@ -65,6 +66,7 @@ mod state;
 mod statement;
 mod stock_node;
 mod store;
+mod wallet_check;
 mod wallet_export;
 mod wallet_history;
 mod watchdog;
@@ -91,9 +93,10 @@ pub use service::{RescanRequest, ServiceConfig, run_service};
 pub use spreadsheet::{
     ListedAddress, parse_address, read_address_list, read_balance_list, read_role_list,
 };
-pub use statement::{Category, Cause, Discrepancy, Statement, Total};
+pub use statement::{Category, Cause, Discrepancy, OwnPayment, Statement, Total};
 pub use stock_node::{StockNode, StockNodeCall};
 pub use store::TransferRow;
+pub use wallet_check::{Wallet, WalletAnswers, WalletQuery};
 pub use wallet_export::{WalletDescriptor, read_descriptors, resembles_descriptor};
 pub use wallet_history::{OutputId, RawOutputs, WalletHistory, WalletOutput, WalletTransaction};
 pub use webhook::{DEFAULT_WEBHOOK_TIMEOUT, WebhookConfig};

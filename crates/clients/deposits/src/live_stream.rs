@@ -57,6 +57,14 @@ pub(crate) async fn receive_checkpoints(
     Ok(checkpoints)
 }
 
+/// A Bitcoin-family chain is linear, so its checkpoints have `block_count` consecutive heights.
+pub(crate) fn get_first_block_height(
+    VerifiedCheckpoint { certificate, .. }: &VerifiedCheckpoint,
+) -> u64 {
+    (certificate.checkpoint.pivot_height + 1)
+        .saturating_sub(certificate.checkpoint.block_count.into())
+}
+
 /// `checkpoints` is consecutive and not empty.
 pub(crate) fn create_batch(checkpoints: Vec<VerifiedCheckpoint>) -> Batch {
     let StreamCursor { chain_id, checkpoint_height: first_height, .. } = checkpoints[0].cursor;
@@ -65,10 +73,8 @@ pub(crate) fn create_batch(checkpoints: Vec<VerifiedCheckpoint>) -> Batch {
             |(index, receipt)| Deposit::new(&certificate.checkpoint, index, receipt);
         (0..).zip(receipts).map(create_transfer).collect()
     };
-    // A Bitcoin-family chain is linear, so its checkpoints have `block_count` consecutive heights.
-    let first = &checkpoints[0].certificate.checkpoint;
     Batch {
-        first_block_height: (first.pivot_height + 1).saturating_sub(first.block_count.into()),
+        first_block_height: get_first_block_height(&checkpoints[0]),
         chain_id,
         first_height,
         pivots: checkpoints.iter().map(|it| it.certificate.checkpoint.get_pivot()).collect(),

@@ -39,8 +39,8 @@ pub(crate) struct Values {
     pub unavailable_count: u64,
     pub invalid_file_count: u64,
     pub limit: Option<LimitReport>,
-    /// Present while a claim of a conflict suspends the stream.
-    pub dispute: Option<String>,
+    /// Present while a claim of a conflict, or a wallet that fails, suspends crediting.
+    pub suspension_reason: Option<String>,
     pub webhook: Option<WebhookStatus>,
     /// The journals that may have commands which a restore has lost.
     pub uncompared_journals: Vec<PathBuf>,
@@ -151,7 +151,7 @@ impl Metrics {
 
     /// Returns why new deposits are not being credited promptly.
     pub fn check_readiness(&self) -> Result<(), String> {
-        self.lock_values().dispute.clone().map_or(Ok(()), Err)?;
+        self.lock_values().suspension_reason.clone().map_or(Ok(()), Err)?;
         if let Some(reason) =
             self.lock_values().limit.as_ref().and_then(|it| it.hold_reason.clone())
         {
@@ -226,6 +226,11 @@ impl Metrics {
                 "missing_journals",
                 "Journals that may have commands which the database has lost",
                 Some(values.uncompared_journals.len() as u64),
+            ),
+            (
+                "disputed_credits",
+                "Credits that the exchange has paid itself, and has yet to resolve",
+                state.map(|it| it.credit_reviews.pending_count),
             ),
             ("missing_rows", "Rows that were found missing", state.map(State::count_missing_rows)),
             (

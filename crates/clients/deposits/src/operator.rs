@@ -10,6 +10,7 @@ use crate::{
     CheckpointName, DatabaseConfig, ListedAddress, Role, TransferKey, TransferRow,
     WalletDescriptor,
     commands::{Command, RecordedStart, append_command, confirm_commands, select_listed_journal},
+    credit_reviews::review_credit,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     descriptor_registration::BUILT_IN_CHAIN_ERROR,
     failure::{Refusal, TemporaryFailure},
@@ -159,7 +160,7 @@ pub(crate) fn apply_decision(
 ) -> Result<TransferRow> {
     if let Some(row) = find_row(store, CREDITS_TABLE, key)? {
         ensure!(
-            should_credit,
+            review_credit(store, state, key, row.recipient, should_credit)?,
             Refusal::Conflict(format!(
                 "the transfer is the credit {}, and a credit is permanent",
                 row.id
@@ -192,10 +193,13 @@ pub(crate) fn apply_decision(
         )));
     }
     if !should_credit {
+        // The transfer may have had a disputed credit, whose row was lost.
+        review_credit(store, state, key, row.recipient, false)?;
         return Ok(row);
     }
     check_credit(store, state, row.id)?;
     store.move_to_credits(row.id, state)?;
+    review_credit(store, state, key, row.recipient, true)?;
     find_row(store, CREDITS_TABLE, key)?.context("the new credit has no row")
 }
 

@@ -16,6 +16,7 @@ use crate::{
     Category, Cause, Discrepancy, Operator, OutputId, RawOutputs, Role, Statement, TransferKey,
     WalletHistory, WalletOutput, WalletTransaction,
     block_range::BlockRange,
+    credit_reviews::find_invalid_credits,
     database::{CREDITS_TABLE, TRANSFER_TABLES},
     network_check::BUILT_IN_NETWORK_NAME,
     registry::{load_entries, load_texts},
@@ -32,6 +33,7 @@ pub struct ReconciledBlocks {
 }
 
 struct Row {
+    id: i64,
     key: TransferKey,
     recipient: Address,
     amount: i128,
@@ -56,13 +58,13 @@ fn visit_rows(store: &mut Store, state: &State, mut visit: impl FnMut(Row)) -> R
                 if !is_credit || !state.lost_credit_ids.contains(&last_id) {
                     let (key, recipient) = (parse_key(&row[1], &row[2])?, parse_address(&row[3])?);
                     let (amount, block_height) = (row[4].parse()?, row[5].parse().ok());
-                    rows.push(Row { key, recipient, amount, block_height, is_credit });
+                    rows.push(Row { id: last_id, key, recipient, amount, block_height, is_credit });
                 }
             }
             let credits = rows.iter().filter(|row| row.is_credit);
-            let entries = load_entries(store, state, credits.map(|row| row.recipient))?;
+            let invalid_ids = find_invalid_credits(store, state, credits.map(|row| (row.id, row.key, row.recipient)))?;
             for row in &mut rows {
-                row.is_credit &= entries.get(&row.recipient).is_none_or(|it| it.role == Role::Deposit);
+                row.is_credit &= !invalid_ids.contains(&row.id);
             }
             rows.into_iter().for_each(&mut visit);
         }
@@ -198,7 +200,7 @@ fn add_movement(
     if let Some(row) = credit {
         statement.add_amount(Category::Credits, row.amount);
         if is_sent {
-            statement.add_amount(Category::CreditsPaidByWallet, -amount);
+            statement.add_own_payment(row.key, output.address.clone(), amount);
         }
         if !is_received {
             add_discrepancy(statement, Cause::AbsentFromWallet, -row.amount);
@@ -330,7 +332,7 @@ impl Operator {
                 && is_in_period(&history.transactions[&key.0])
                 && outputs.get(&key) == Some(&(recipient, amount))
             {
-                statement.add_amount(Category::CreditsPaidByWallet, -amount);
+                statement.add_own_payment(key, texts.get(&recipient).cloned(), amount);
                 continue;
             }
             statement.add_discrepancy(Discrepancy {
@@ -372,6 +374,7 @@ impl Operator {
             });
         }
         statement.unexplained.sort_unstable();
+        statement.own_payments.sort_unstable();
         let sum =
             statement.opening_balance + statement.totals.values().map(|it| it.amount).sum::<i128>();
         ensure!(

@@ -4,11 +4,11 @@
 //! |---|---|
 //! | Unregistered, `foreign`, or registered from a later position | None |
 //! | `own` | Internal |
-//! | `deposit`, and a sender is `deposit` or `own` | Internal, and held for the operator's decision |
+//! | `deposit`, and a sender is `deposit` or `own`, or a wallet has paid it | Internal, and held for the operator's decision |
 //! | `deposit` | Credit |
 //!
 //! The exchange pays a deposit address only as a customer's withdrawal. The third case guards against a
-//! breach of that contract, as far as a receipt shows one. A staged address has the role that its entry
+//! breach of that contract, as far as a receipt or a wallet shows one. If such a transfer has a credit, that is disputed. A staged address has the role that its entry
 //! will give it, as a sender and wherever it would otherwise be credited.
 
 use anyhow::{Result, ensure};
@@ -18,11 +18,13 @@ use pawl_certificate::{Address, BlockId, Hash};
 
 use crate::{
     CheckpointName, Role,
+    credit_reviews::dispute_credits,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     registry::{Entry, load_entries, load_texts},
     staging::find_staged_addresses,
     state::State,
     store::Store,
+    wallet_check::WalletCheck,
 };
 
 pub(crate) const OWN_ADDRESSES_ADVICE: &str = "add --own-addresses FILE, which lists every hot, cold and \
@@ -88,6 +90,7 @@ pub(crate) fn scan_batch(
     store: &mut Store,
     state: &mut State,
     batch: Batch,
+    wallet_check: &WalletCheck,
 ) -> Result<Vec<Credit>> {
     let height = batch.first_height;
     let start = state.find_position(CheckpointName { chain_id: Some(batch.chain_id), height })?;
@@ -152,12 +155,19 @@ pub(crate) fn scan_batch(
     let (mut credits, mut internal_transfers) = (Vec::new(), Vec::new());
     for (transfer, role, is_wildcard) in transfers {
         let is_internal = role == Role::Own
+            || (!is_wildcard && wallet_check.is_own_payment(&transfer.receipt))
             || (!is_wildcard
                 && has_own_senders
                 && list_senders(&transfer.receipt).iter().any(is_own_sender));
         if is_internal { &mut internal_transfers } else { &mut credits }.push(transfer);
     }
 
+    let is_held = |it: &&Deposit| {
+        recipients.get(&it.receipt.recipient).is_some_and(|it| it.role == Role::Deposit)
+    };
+    if store.has_indexes {
+        dispute_credits(store, state, &Vec::from_iter(internal_transfers.iter().filter(is_held)))?;
+    }
     let is_newest = end == state.get_next_position();
     for Deposit { receipt, .. } in store.insert_transfers(
         INTERNAL_TRANSFERS_TABLE,

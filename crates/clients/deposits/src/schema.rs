@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 
 use crate::{
     commands::{COMMAND_COLUMNS, COMMANDS_TABLE},
+    credit_reviews::{DISPUTED_KEYS_CLAUSES, REVIEW_COLUMNS, REVIEWS_TABLE},
     database::{
         CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
     },
@@ -50,6 +51,7 @@ pub(crate) const TABLES: &[(&str, &str)] = &[
     ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
     (STAGING_TABLE, STAGING_COLUMNS),
     (COMMANDS_TABLE, COMMAND_COLUMNS),
+    (REVIEWS_TABLE, REVIEW_COLUMNS),
     ("pawl_conflicts", CONFLICT_COLUMNS),
     ("pawl_webhooks", WEBHOOK_COLUMNS),
     (pending::CACHE_TABLE, pending::CACHE_COLUMNS),
@@ -140,9 +142,13 @@ pub(crate) fn complete_schema(database: &mut dyn Database, has_indexes: bool) ->
     create_relation(database, "INDEX", "pawl_staged_addresses_bucket", &index)?;
     let index = format!("ON {} (unconfirmed_recipient)", pending::CACHE_TABLE);
     create_relation(database, "INDEX", "pawl_unfinalized_cache_recipient", &index)?;
+    let index = format!("ON {REVIEWS_TABLE} (decision)");
+    create_relation(database, "INDEX", "pawl_credit_reviews_decision", &index)?;
     let invalid_query = format!(
         "SELECT {INSERTED_COLUMNS} FROM pawl_credits
-         WHERE EXISTS (SELECT 1 FROM ({ROLES_QUERY}) AS entry WHERE address = recipient AND role <> 'deposit')"
+         WHERE EXISTS (SELECT 1 FROM ({ROLES_QUERY}) AS entry WHERE address = recipient AND role <> 'deposit')
+         UNION SELECT {INSERTED_COLUMNS} FROM pawl_credits
+         WHERE (transaction_hash, output_index) IN (SELECT transaction_hash, output_index {DISPUTED_KEYS_CLAUSES})"
     );
     for (name, columns, query) in [
         ("pawl_address_roles", "address text, role text", ROLES_QUERY.into()),

@@ -15,8 +15,8 @@ use tokio::{
 
 use crate::{
     ApiConfig, CheckpointName, Credit, DatabaseConfig, MaxUnconfirmedAmount, RecoveryConfig, Role,
-    StockNode, WalletDescriptor, WebhookConfig, metrics::Metrics, metrics_server::serve_metrics,
-    watchdog::Watchdog, worker::run_worker,
+    StockNode, Wallet, WalletDescriptor, WebhookConfig, metrics::Metrics,
+    metrics_server::serve_metrics, watchdog::Watchdog, worker::run_worker,
 };
 
 /// How long a transaction in progress may delay the exit after a signal.
@@ -58,6 +58,8 @@ pub struct ServiceConfig {
     /// Replaces the stored number of confirmations that `stock_node` must show.
     pub min_confirmation_count: Option<u32>,
     pub stock_node: Option<Arc<dyn StockNode>>,
+    /// A transfer to a deposit address that one of them has paid is held.
+    pub wallets: Vec<Arc<dyn Wallet>>,
     pub rescan: Option<RescanRequest>,
     /// The history of the halted chains that the one of `initial_cursor` continues.
     pub recovery: Option<RecoveryConfig>,
@@ -100,6 +102,7 @@ impl ServiceConfig {
             max_unconfirmed_amount: None,
             min_confirmation_count: None,
             stock_node: None,
+            wallets: Vec::new(),
             rescan: None,
             recovery: None,
             previous_chain: None,

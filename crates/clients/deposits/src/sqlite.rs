@@ -224,6 +224,14 @@ impl Database for SqliteDatabase {
         Ok(!self.query_rows("SELECT name FROM sqlite_schema WHERE name = $1", &[name])?.is_empty())
     }
 
+    fn prepare_view(&mut self, name: &str, _columns: &str, query: &str) -> Result<String> {
+        let rows = self.query_rows("SELECT sql FROM sqlite_schema WHERE name = $1", &[name])?;
+        if rows.first().is_some_and(|row| !row[0].ends_with(query)) {
+            self.execute_statement(&format!("DROP VIEW {name}"))?;
+        }
+        Ok(query.into())
+    }
+
     fn has_column(&mut self, table: &str, name: &str) -> Result<bool> {
         let query = "SELECT name FROM pragma_table_info($1) WHERE name = $2";
         Ok(!self.query_rows(query, &[table, name])?.is_empty())

@@ -187,6 +187,7 @@ impl Startup<'_> {
         if let Some(delay) = config.min_confirmation_delay {
             state.cursor = state.cursor.apply_min_confirmation_delay(delay);
         }
+        state.start_credit_reviews();
         state.credit_limit.apply_options(config)?;
         if let Some(name) = self.network_name.clone().filter(|_| !state.is_network_proven) {
             state.record_network(name);

@@ -14,6 +14,7 @@ use crate::{
     block_range::BlockRange,
     commands::CommandLog,
     credit_limit::CreditLimit,
+    credit_reviews::CreditReviews,
     failure::TemporaryFailure,
     lookahead::DescriptorRecord,
     position::{CheckpointName, Position},
@@ -91,6 +92,8 @@ pub(crate) struct State {
     pub block_range: BlockRange,
     #[serde(default)]
     pub command_log: CommandLog,
+    #[serde(default)]
+    pub credit_reviews: CreditReviews,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +171,7 @@ impl State {
             credit_limit: CreditLimit::Undecided,
             block_range: BlockRange::default(),
             command_log: CommandLog::default(),
+            credit_reviews: CreditReviews::default(),
         }
     }
 

@@ -6,6 +6,8 @@ use pawl_audit::format_coins;
 use pawl_certificate::Hash;
 use serde::{Serialize, Serializer};
 
+use crate::TransferKey;
+
 /// A cause of a change of the balance, in the order of the statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -89,6 +91,16 @@ pub struct Discrepancy {
     pub amount: i128,
 }
 
+/// A valid credit that the wallets have paid.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct OwnPayment {
+    pub transaction_hash: Hash,
+    pub output_index: u32,
+    pub address: Option<String>,
+    #[serde(serialize_with = "serialize_amount")]
+    pub amount: i128,
+}
+
 /// `opening_balance` and all `totals` add up to `closing_balance`. Amounts count the smallest unit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Statement {
@@ -101,6 +113,7 @@ pub struct Statement {
     #[serde(serialize_with = "serialize_amount")]
     pub closing_balance: i128,
     pub unexplained: Vec<Discrepancy>,
+    pub own_payments: Vec<OwnPayment>,
 }
 
 impl Statement {
@@ -117,12 +130,24 @@ impl Statement {
             totals: Category::LABELS.map(|(category, _)| (category, Total::default())).into(),
             closing_balance,
             unexplained: Vec::new(),
+            own_payments: Vec::new(),
         }
     }
 
     pub(crate) fn add_amount(&mut self, category: Category, amount: i128) {
         let total = self.totals.entry(category).or_default();
         *total = Total { count: total.count + 1, amount: total.amount + amount };
+    }
+
+    pub(crate) fn add_own_payment(
+        &mut self,
+        key: TransferKey,
+        address: Option<String>,
+        amount: i128,
+    ) {
+        self.add_amount(Category::CreditsPaidByWallet, -amount);
+        let (transaction_hash, output_index) = key;
+        self.own_payments.push(OwnPayment { transaction_hash, output_index, address, amount });
     }
 
     pub(crate) fn add_discrepancy(&mut self, discrepancy: Discrepancy) {
@@ -143,6 +168,18 @@ impl fmt::Display for Statement {
             write_row(label, &count.to_string(), amount)?;
         }
         write_row(&format!("Wallet after block {last_block_height}"), "", self.closing_balance)?;
+        for OwnPayment { transaction_hash, output_index, address, amount } in &self.own_payments {
+            let amount = format_coins(*amount);
+            write!(
+                formatter,
+                "paid by the wallet: {amount} {unit} in {transaction_hash}:{output_index}"
+            )?;
+            writeln!(
+                formatter,
+                "{}",
+                address.as_ref().map_or(String::new(), |it| format!(" to {it}"))
+            )?;
+        }
         for Discrepancy { cause, transaction_hash, output_index, address, amount } in
             &self.unexplained
         {

@@ -52,6 +52,11 @@ impl TransferRow {
     pub fn get_key(&self) -> TransferKey {
         (self.transaction_hash, self.output_index)
     }
+
+    /// Returns what decides whether it is a valid credit.
+    pub(crate) fn get_identity(&self) -> (i64, TransferKey, Address) {
+        (self.id, self.get_key(), self.recipient)
+    }
 }
 
 /// Opens the further connections of an instance. They use the server of its first one, so that no command is

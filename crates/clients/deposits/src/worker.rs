@@ -23,7 +23,7 @@ use crate::{
     enforcing_node_check::EnforcingNodeCheck,
     failure::is_temporary_failure,
     http_api::start_api,
-    live_stream::{LiveStream, receive_checkpoints},
+    live_stream::{LiveStream, get_first_block_height, receive_checkpoints},
     lookahead::admit_recipients,
     metrics::{LimitReport, Metrics},
     network_check::UnconfirmedNetwork,
@@ -39,6 +39,7 @@ use crate::{
     state::{State, count_checkpoints},
     stock_node::{Observation, StockNodeMonitor},
     store::{Store, create_conflict_error},
+    wallet_check::WalletCheck,
     watchdog::Watchdog,
     webhook::WebhookSender,
 };
@@ -71,6 +72,7 @@ struct Worker {
     /// Whether the credits of halted chains should precede the next ones of the current chain.
     should_await_history: bool,
     stock_node: StockNodeMonitor,
+    wallet_check: WalletCheck,
     /// Whether the credit limit has held a checkpoint in the last pass.
     is_limit_reached: bool,
     /// When `reload_state` has last run.
@@ -173,6 +175,7 @@ impl Worker {
         let enforcing_node_check = EnforcingNodeCheck::start(nodes.clients.clone(), &runtime);
         Ok(Self {
             stock_node: StockNodeMonitor::start(config.stock_node.clone(), &runtime),
+            wallet_check: WalletCheck::new(config.wallets.clone()),
             is_limit_reached: false,
             reload_time: Instant::now(),
             config,
@@ -229,6 +232,7 @@ impl Worker {
             delivery.take_if(|(batch, _commit_signal)| batch.transfers.is_empty());
             groups.extend(self.commit_live_checkpoints(observation.confirmed)?);
             self.update_limit(delivery.as_ref(), observation);
+            let has_answers = self.ask_wallets(delivery.is_none());
             // Other instances and commands change the state too, and between blocks only this read reveals a
             // lost connection.
             if (groups.is_empty() || self.reload_time.elapsed() >= POLL_INTERVAL)
@@ -258,6 +262,7 @@ impl Worker {
                 || self.store.address_filter.is_loading()
                 || self.state.borrow().has_incomplete_descriptor();
             let poll_interval = match is_busy {
+                _ if has_answers => Duration::ZERO,
                 true if self.descriptors.has_ready_work(&self.state.borrow()) => Duration::ZERO,
                 true => BUSY_POLL_INTERVAL,
                 false => POLL_INTERVAL,
@@ -354,6 +359,7 @@ impl Worker {
         get_batch: impl FnOnce(
             &mut Store,
             &mut LiveStream,
+            &mut WalletCheck,
             &ServiceConfig,
             &mut State,
         ) -> Result<Option<Batch>>,
@@ -373,8 +379,9 @@ impl Worker {
                 return Ok(None);
             }
             advance_filter(store, state)?;
-            let batch = get_batch(store, &mut self.live, &self.config, state)?;
-            batch.map(|batch| scan_batch(store, state, batch)).transpose()
+            let batch =
+                get_batch(store, &mut self.live, &mut self.wallet_check, &self.config, state)?;
+            batch.map(|batch| scan_batch(store, state, batch, &self.wallet_check)).transpose()
         })?;
         self.publish_state(state)?;
         Ok(credits)
@@ -387,15 +394,19 @@ impl Worker {
         confirmed: ConfirmedPrefix,
     ) -> Result<Option<Vec<Credit>>> {
         let (mut held_count, pruned) = (0, self.backfill.gaps.borrow().pruned.clone());
-        let credits = self.commit_batch(|store, _, _, state| {
+        let credits = self.commit_batch(|store, _, wallet_check, _, state| {
             let start = find_start(batch, state)?;
             // The backfill reads the batch again in its next pass, after the earlier checkpoints.
             if state.has_backlog_before(start, &pruned) {
                 batch.transfers.clear();
                 return Ok(None);
             }
-            let recipients = batch.transfers.iter().flatten().map(|it| it.receipt.recipient);
-            if !admit_recipients(store, state, recipients)? {
+            let receipts = batch.transfers.iter().flatten().map(|it| &it.receipt);
+            let (first_height, last_block) =
+                (batch.first_block_height, batch.pivots.last().copied());
+            if !admit_recipients(store, state, receipts.clone().map(|it| it.recipient))?
+                || !wallet_check.admit_receipts(store, state, receipts, first_height, last_block)?
+            {
                 return Ok(None);
             }
             let receipts =
@@ -423,13 +434,16 @@ impl Worker {
         }
         let (mut last_checkpoint, mut is_held) = (None, false);
         let pruned = self.backfill.gaps.borrow().pruned.clone();
-        let credits = self.commit_batch(|store, live, config, state| {
+        let credits = self.commit_batch(|store, live, wallet_check, config, state| {
             let height = live.get_passed_height() + 1;
             let checkpoints = live.pending[..count].iter();
             let start = Position::new(state.chain_index, height);
-            let recipients = checkpoints.clone().flat_map(|it| &it.receipts).map(|it| it.recipient);
+            let receipts = checkpoints.clone().flat_map(|it| &it.receipts);
+            let first_height = get_first_block_height(&live.pending[0]);
+            let last_block = Some(live.pending[count - 1].certificate.checkpoint.get_pivot());
             if state.has_backlog_before(start, &pruned)
-                || !admit_recipients(store, state, recipients)?
+                || !admit_recipients(store, state, receipts.clone().map(|it| it.recipient))?
+                || !wallet_check.admit_receipts(store, state, receipts, first_height, last_block)?
             {
                 return Ok(None);
             }
@@ -449,6 +463,15 @@ impl Worker {
             self.metrics.record_checkpoint(&checkpoint);
         }
         Ok(credits)
+    }
+
+    /// Returns whether the wallets have answered for a checkpoint that waits.
+    fn ask_wallets(&mut self, is_backfill_idle: bool) -> bool {
+        if is_backfill_idle && self.live.pending.is_empty() {
+            self.wallet_check.clear_answers();
+        }
+        let ask = || self.runtime.block_on(self.wallet_check.run_queries());
+        self.watchdog.run_operation("--wallet-url", Duration::MAX, ask)
     }
 
     /// Has the stock node asked about each checkpoint that counts against the limit or waits for it.
@@ -500,7 +523,7 @@ impl Worker {
         self.metrics.lock_values().unavailable_count = count_checkpoints(unavailable_ranges);
         let errors = self.files.iter().filter_map(AddressFile::get_error);
         self.metrics.lock_values().invalid_file_count = errors.count() as u64;
-        self.metrics.lock_values().dispute = self.live.stream.describe_dispute();
+        self.metrics.lock_values().suspension_reason = self.describe_suspension();
         if self.live.pending.is_empty() {
             let health =
                 self.enforcing_node_check.mark_disconnected_nodes(self.live.stream.get_health());
@@ -536,6 +559,10 @@ impl Worker {
             .collect()
     }
 
+    fn describe_suspension(&self) -> Option<String> {
+        self.live.stream.describe_dispute().or_else(|| self.wallet_check.problem.clone())
+    }
+
     /// Returns why the pending checkpoints wait for a descriptor, if they do.
     fn describe_descriptor_wait(&self) -> Option<String> {
         let (state, gaps) = (self.state.borrow(), self.backfill.gaps.borrow());
@@ -567,7 +594,7 @@ impl Worker {
         if self.is_limit_reached && self.state.borrow().credit_limit == CreditLimit::Undecided {
             problems.push("crediting has stalled: no node has proven the chain's network; add a node of release 0.4.0 or later, or --max-unconfirmed-amount".into());
         }
-        problems.extend(self.live.stream.describe_dispute());
+        problems.extend(self.describe_suspension());
         problems.extend(self.describe_descriptor_wait());
         problems.extend(self.metrics.find_abnormal_hold());
         problems.extend(self.metrics.find_stalled_interface());

@@ -16,7 +16,7 @@ use super::{
     deposits_interfaces::{DescriptorArguments, InterfaceArguments},
     deposits_operator::{Command, DatabaseArguments, run_command},
 };
-use crate::work_chain::stock_node::StockNodeOptions;
+use crate::work_chain::{stock_node::StockNodeOptions, wallet_payments::WalletOptions};
 
 /// `EX_TEMPFAIL` of sysexits.h.
 const TEMPORARY_FAILURE_STATUS: u8 = 75;
@@ -49,6 +49,8 @@ pub struct Arguments {
     min_confirmation_count: Option<u32>,
     #[command(flatten)]
     stock_node: StockNodeOptions,
+    #[command(flatten)]
+    wallets: WalletOptions,
     /// A node's RPC address. Repeat it, or separate addresses with commas, for failover
     #[arg(long = "rpc-url", value_name = "URL", required = true, value_delimiter = ',')]
     rpc_urls: Vec<SecretUrl>,
@@ -146,6 +148,7 @@ fn credit_deposits(arguments: Arguments) -> anyhow::Result<()> {
         max_unconfirmed_amount: arguments.max_unconfirmed_amount,
         min_confirmation_count: arguments.min_confirmation_count,
         stock_node: arguments.stock_node.create_node()?,
+        wallets: arguments.wallets.create_wallets()?,
         start_height: arguments.start_height,
         should_track_pending: arguments.pending_deposits,
         metrics_address: arguments.metrics_address,

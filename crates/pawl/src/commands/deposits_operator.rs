@@ -97,7 +97,7 @@ pub enum Command {
         #[command(flatten)]
         database: DatabaseArguments,
     },
-    /// Decide a row of pawl_held_transfers, and print the resulting row
+    /// Decide a row of pawl_held_transfers or a disputed credit, and print the resulting row
     Resolve {
         #[arg(value_name = "HASH:INDEX", value_parser = parse_transfer_key)]
         key: TransferKey,

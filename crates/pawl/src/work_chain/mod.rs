@@ -11,6 +11,7 @@ pub mod stock_node;
 pub mod unsigned_stake;
 mod wallet;
 pub mod wallet_history;
+pub mod wallet_payments;
 
 use std::path::{Path, PathBuf};
 

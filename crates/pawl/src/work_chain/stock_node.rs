@@ -9,8 +9,8 @@ use pawl_client::SecretUrl;
 use pawl_deposits::{StockNode, StockNodeCall};
 use serde::Deserialize;
 
-/// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block.
-const NOT_FOUND_CODE: i32 = -5;
+/// `RPC_INVALID_ADDRESS_OR_KEY`, with which a node reports an unknown block or transaction.
+pub(super) const NOT_FOUND_CODE: i32 = -5;
 
 #[derive(clap::Args)]
 pub struct StockNodeOptions {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bitcoin::SignedAmount;
 use pawl_bitcoin::{Network, map_script};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient};
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{Address, BlockId, Hash};
 use pawl_deposits::{
     OutputId, RawOutputs, ReconciledBlocks, TemporaryFailure, WalletHistory, WalletOutput,
     WalletTransaction,
@@ -19,7 +19,7 @@ use serde_json::value::RawValue;
 
 /// An entry has about 550 bytes, and a response may have 128 MiB. No transaction has this many.
 const PAGE_ENTRY_COUNT: usize = 100_000;
-const BATCH_CALL_COUNT: usize = 100;
+pub(super) const BATCH_CALL_COUNT: usize = 100;
 /// How often the newest transactions are read before the wallet counts as too busy.
 const MAX_ATTEMPTS: usize = 50;
 /// A final-only node gets a block slightly after the service.
@@ -142,7 +142,18 @@ async fn fetch_details(client: &RpcClient, hashes: &[Hash]) -> Result<Vec<Detail
     Ok(details)
 }
 
+/// Returns the entries after the block `hash`, in the order of a hash table, but those of each transaction together.
+async fn fetch_new_entries(client: &RpcClient, hash: Hash) -> Result<Vec<Entry>> {
+    let parameters = (NodeHash(hash), 1, true, false);
+    Ok(client.call::<NewEntries>("listsinceblock", parameters).await?.transactions)
+}
+
 impl WalletReader {
+    fn new(client: RpcClient, network: Network) -> Self {
+        let (transactions, unlisted_hashes) = Default::default();
+        Self { client, network, transactions, unlisted_hashes, unreachable_count: 0 }
+    }
+
     /// `entries` are all those of one transaction.
     fn convert_entries(&self, entries: &[Entry]) -> (Status, WalletTransaction) {
         let mut transaction = WalletTransaction {
@@ -296,10 +307,8 @@ impl WalletReader {
     async fn read_balance(&mut self, block: BlockId) -> Result<i128> {
         for _ in 0..MAX_ATTEMPTS {
             let summary = self.fetch_summary().await?;
-            let parameters = (NodeHash(block.hash), 1, true, false);
-            let entries: NewEntries = self.client.call("listsinceblock", parameters).await?;
-            let listed_hashes =
-                HashSet::<_>::from_iter(entries.transactions.iter().map(|it| it.txid.0));
+            let entries = fetch_new_entries(&self.client, block.hash).await?;
+            let listed_hashes = HashSet::<_>::from_iter(entries.iter().map(|it| it.txid.0));
             self.transactions.retain(|hash, (status, transaction)| {
                 let is_settled = transaction.block_height <= block.height;
                 // `listsinceblock` omits a transaction whose conflict precedes `block`.
@@ -308,8 +317,7 @@ impl WalletReader {
                 }
                 is_settled || !self.unlisted_hashes.remove(hash)
             });
-            // The node lists them in the order of a hash table, but the entries of each together.
-            self.add_entries(&entries.transactions);
+            self.add_entries(&entries);
             self.find_unlisted(summary.0).await?;
             let unconfirmed_amount = self.sum_unconfirmed().await?;
             if self.fetch_summary().await? == summary {
@@ -330,7 +338,11 @@ impl WalletReader {
 }
 
 /// Waits briefly until the node has `certified` on its active chain. Returns its block at `height`.
-async fn find_block(client: &RpcClient, certified: BlockId, height: u64) -> Result<BlockId> {
+pub(super) async fn find_block(
+    client: &RpcClient,
+    certified: BlockId,
+    height: u64,
+) -> Result<BlockId> {
     let deadline = tokio::time::Instant::now() + BLOCK_TIMEOUT;
     let actual = loop {
         match client.call::<NodeHash>("getblockhash", [certified.height]).await {
@@ -362,13 +374,7 @@ pub async fn read_history(
     let mut history = WalletHistory::default();
     for client in wallets {
         let block = find_block(&client, blocks.certified_block, *blocks.heights.end()).await?;
-        let mut reader = WalletReader {
-            client,
-            network,
-            transactions: HashMap::new(),
-            unlisted_hashes: HashSet::new(),
-            unreachable_count: 0,
-        };
+        let mut reader = WalletReader::new(client, network);
         reader.read_all_entries().await?;
         history.balance += reader.read_balance(block).await?;
         for (hash, (status, transaction)) in reader.transactions {
@@ -398,6 +404,38 @@ pub async fn read_history(
         }
     }
     Ok(history)
+}
+
+/// A mined payment out of MWEB.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PegOut {
+    pub block_height: u64,
+    pub recipient: Address,
+    pub amount: i128,
+}
+
+/// Returns those that the wallet has paid above the block at `base_height`, or all.
+pub(super) async fn read_peg_outs(
+    client: &RpcClient,
+    network: Network,
+    base_height: Option<u64>,
+) -> Result<Vec<PegOut>> {
+    let mut reader = WalletReader::new(client.clone(), network);
+    if let Some(height) = base_height {
+        let hash = client.call::<NodeHash>("getblockhash", [height]).await?.0;
+        reader.add_entries(&fetch_new_entries(client, hash).await?);
+    } else {
+        reader.read_all_entries().await?;
+    }
+    let mut peg_outs = Vec::new();
+    for (status, WalletTransaction { block_height, sent, .. }) in reader.transactions.into_values()
+    {
+        let outputs = sent.iter().filter(|it| status == Status::Mined && it.id == OutputId::PegOut);
+        peg_outs.extend(outputs.filter_map(|it| {
+            Some(PegOut { block_height, recipient: it.recipient?, amount: it.amount })
+        }));
+    }
+    Ok(peg_outs)
 }
 
 /// Returns the outputs of those of `hashes` that one of `wallets` has.

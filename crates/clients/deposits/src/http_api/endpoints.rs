@@ -223,7 +223,7 @@ impl Endpoint for ListDescriptors {
 }
 
 /// Lists the credits in commit order. It omits those that must not be booked: the ones that a recovery has
-/// lost, and the ones whose recipient is no longer a deposit address.
+/// lost, the disputed ones, and the ones whose recipient is no longer a deposit address.
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct ListCredits {

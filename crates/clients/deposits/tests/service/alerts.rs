@@ -65,6 +65,7 @@ const SERVICE_CASES: &[Case] = &[
     ("PawlDepositsMissingJournal", 60, &["pawl_deposits_missing_journals 1x2"]),
     ("PawlDepositsMissingRows", 30, &["pawl_deposits_missing_rows 0 1"]),
     ("", 60, &["pawl_deposits_missing_rows 0 1 0"]),
+    ("PawlDepositsDisputed", 30, &["pawl_deposits_disputed_credits 0 1"]),
     ("PawlDepositsHeld", 30, &["pawl_deposits_held_transfers 0 1"]),
     ("PawlDepositsUnscanned", 300, &["pawl_deposits_unavailable_checkpoints 5x10"]),
     ("PawlDepositsBackfillStalled", 1800, &["pawl_deposits_rescan_checkpoints 5x60", "pawl_deposits_unavailable_checkpoints 0x60"]),

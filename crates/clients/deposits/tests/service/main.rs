@@ -12,6 +12,7 @@ mod min_delay;
 mod model;
 mod monitoring;
 mod node_claims;
+mod own_coins;
 mod pending;
 mod postgres_sessions;
 mod push;
@@ -161,9 +162,10 @@ fn edit_state(database: &TestDatabase, edit: impl FnOnce(&mut serde_json::Value)
     database.execute_sql(&format!("UPDATE pawl_cursor SET cursor = '{state}'"));
 }
 
-const TABLES: [&str; 6] = [
+const TABLES: [&str; 7] = [
     "pawl_commands",
     "pawl_cursor",
+    "pawl_credit_reviews",
     "pawl_credits",
     "pawl_internal_transfers",
     "pawl_address_changes",

@@ -437,7 +437,9 @@ impl Model {
     }
 
     fn resolve_held_transfers(&mut self) {
-        for key in self.read_keys("pawl_held_transfers") {
+        let disputed = "(SELECT * FROM pawl_credits JOIN pawl_credit_reviews USING (transaction_hash, output_index)
+            WHERE decision = 'pending') AS disputed";
+        for key in &self.read_keys("pawl_held_transfers") | &self.read_keys(disputed) {
             self.confirmations.decided_keys.insert(key);
             open_operator(&self.database)
                 .resolve_transfer(key, self.creditable_keys.contains(&key))

@@ -100,7 +100,10 @@ fn claim_of_pruning_lifts_no_hold_while_another_node_is_silent() {
     assert_eq!(database.read_credits(), []);
     second_config.rpc_urls = vec![SecretUrl::new(&honest_node.url)];
     run_with(second_config, |_| {}).unwrap();
-    service.join().unwrap().unwrap();
+    // The first instance may finish while the second still has a backfill.
+    if let result @ Err(_) = service.join().unwrap() {
+        assert_error(result, "are unscanned");
+    }
     assert_eq!(read_state(&database)["held_count"], 1);
 }
 

@@ -153,6 +153,13 @@ fn statement_explains_every_period_and_names_each_fault(database: TestDatabase) 
             )
             .unwrap();
         assert_eq!(statement.unexplained, []);
+        let paid_total = statement.totals[&CreditsPaidByWallet];
+        assert_eq!(statement.own_payments.len() as u64, paid_total.count);
+        for payment in &statement.own_payments {
+            let transaction = &traffic.transactions[&payment.transaction_hash];
+            assert_eq!((payment.output_index, payment.amount), (1, transaction.sent[0].amount));
+            assert!(statement.to_string().contains(&format!("{}:1", payment.transaction_hash)));
+        }
         assert_eq!(statement.opening_balance, traffic.sum_entries(|height, _| height < first));
         for (category, total) in &statement.totals {
             let expected = traffic

@@ -300,3 +300,70 @@ fn sweep_of_unlisted_change_is_no_credit() {
     let row = database.query_row(query, [], |row| <(String, i64)>::try_from(row));
     assert_eq!(row.unwrap(), ("500000000".into(), 1));
 }
+
+/// The exchange pays a deposit address 2 coins from unlisted change, and 1 coin out of MWEB.
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn own_payment_from_unlisted_change_or_mweb_is_held_or_disputed_with_the_wallet() {
+    if !is_litecoin() {
+        return;
+    }
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (_ports, _launcher, manifest) = start_network(directory.path(), 0);
+    let (url, work_chain) = (&manifest.nodes[1].rpc_url, manifest.work_chain.as_ref().unwrap());
+    let [customer, exchange] = [0, 1].map(|index| &work_chain.enforcing_nodes[index].0);
+    call_node(exchange, "createwallet", json!(["exchange"]));
+    let create_address = |node, kind| call_node(node, "getnewaddress", json!(["", kind]));
+    let mine_blocks = |count: u32| {
+        call_node(
+            customer,
+            "generatetoaddress",
+            json!([count, create_address(customer, "bech32")]),
+        );
+        let height = call_node(customer, "getblockcount", json!([])).as_u64().unwrap();
+        let mut checkpoint_height = 0;
+        wait_until("the blocks are final", || {
+            let status = call_pawl(url, GetStatus {}).ok();
+            checkpoint_height = status.as_ref().map_or(0, |it| it.checkpoint_height);
+            status.is_some_and(|it| it.finalized_height == height)
+        });
+        checkpoint_height
+    };
+    let pay_address = |node, address: &Value, amount: Value| {
+        let hash = call_node(node, "sendtoaddress", json!([address, amount, "", "", true]));
+        wait_until("the transaction is relayed", || {
+            call_node(customer, "getrawmempool", json!([])) == json!([hash])
+        });
+        mine_blocks(1)
+    };
+    // The exchange's wallet does not have the second address.
+    let addresses = [exchange, &work_chain.final_only_node].map(|it| create_address(it, "bech32"));
+    let lines = addresses.each_ref().map(|it| it.as_str().unwrap()).join("\n");
+    fs::write(directory.path().join("addresses.txt"), lines + "\n").unwrap();
+    fs::write(directory.path().join("own.txt"), "").unwrap();
+    pay_address(customer, &addresses[0], json!(10));
+    pay_address(exchange, &create_address(customer, "bech32"), json!(1));
+    pay_address(exchange, &addresses[1], json!(2));
+    let balance = call_node(exchange, "getbalance", json!([]));
+    pay_address(exchange, &create_address(exchange, "mweb"), balance);
+    let height = pay_address(exchange, &addresses[1], json!(1));
+
+    let count_rows = |name: &str, height: u64, options: &str| {
+        let arguments = format!(
+            "deposits --committee network/committee.json --rpc-url {url} --addresses addresses.txt \
+             --own-addresses own.txt --database {name} --until-height {height} {options}"
+        );
+        run_command(&mut create_command(directory.path(), arguments.trim_end()), 0);
+        let database = rusqlite::Connection::open(directory.path().join(name)).unwrap();
+        ["pawl_credits", "pawl_held_transfers", "pawl_invalid_credits"].map(|table| {
+            let query = format!("SELECT count(*) FROM {table}");
+            database.query_row(&query, [], |row| row.get::<_, u32>(0)).unwrap()
+        })
+    };
+    let option = format!("--wallet-url {}", exchange.get_rpc_url());
+    assert_eq!(count_rows("first.sqlite", height, &option), [1, 2, 0]);
+    assert_eq!(count_rows("second.sqlite", height, ""), [3, 0, 0]);
+    // The service reads the wallet's whole history for blocks of this age.
+    let height = mine_blocks(110);
+    assert_eq!(count_rows("second.sqlite", height, &format!("--rescan {option}")), [3, 0, 2]);
+}
