@@ -13,5 +13,8 @@ pub use key::{BlsSecretKey, KeyError, SecretKey, create_registration};
 pub use record::{GUARD_VERSION, GuardRecord, GuardStatus, Position, PreparedValue, TermSignature};
 pub use remote::{GuardClient, GuardEvent, GuardServer, TakeoverPriority};
 pub use request::{GuardState, SignRequest, SignResponse};
-pub use transfer::{TransferError, export_guard, import_guard, parse_export, renew_guard};
+pub use transfer::{
+    GuardExport, TransferError, export_guard, export_signed_guard, import_guard, parse_export,
+    renew_guard,
+};
 pub use vote::{Evidence, Phase, Quorum, Statement, VerifiedQuorum, Vote};

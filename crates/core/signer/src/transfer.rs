@@ -1,10 +1,10 @@
-//! Export and import of a guard, for moving a signer to another machine. Rule G9.
+//! Export and import of a guard, for moving a signer to another machine or chain. Rules G9 and V5.
 
-use pawl_certificate::{Hash, PublicKey};
+use pawl_certificate::{Bls, Hash, PublicKey, Signature, SignatureScheme, hash_value};
 use pawl_store::StoreError;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{GUARD_VERSION, GuardRecord, GuardStatus, GuardStore};
+use crate::{GUARD_VERSION, GuardRecord, GuardStatus, GuardStore, SecretKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransferError {
@@ -16,6 +16,8 @@ pub enum TransferError {
     Stale,
     #[error("invalid guard export: {0}")]
     Malformed(String),
+    #[error("the signature of the guard export is invalid: the file was changed after its export")]
+    InvalidSignature,
     #[error("the guard export has version {0}, but this release supports version {GUARD_VERSION}")]
     UnsupportedVersion(u16),
     #[error("the guard export has public_key {actual}, expected {expected}")]
@@ -34,35 +36,92 @@ pub enum TransferError {
     Unlisted,
 }
 
+/// A decoded export.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GuardExport {
+    pub record: GuardRecord,
+    /// Whether the record has a valid signature of its key. Otherwise anyone may have written it.
+    pub is_signed: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SignedExport {
+    record: GuardRecord,
+    signature: Signature,
+}
+
+fn compute_signing_hash(record: &GuardRecord) -> Hash {
+    hash_value("pawl/signed-guard-export", record)
+}
+
 /// Returns the guard as JSON, after marking the stored copy as exported so that it never signs
 /// again. Repeating the call returns the same text. [`import_guard`] reverses it.
 pub fn export_guard(
     store: &mut dyn GuardStore,
     public_key: &PublicKey,
 ) -> Result<String, TransferError> {
-    let bytes = store.load_record()?.ok_or(TransferError::Missing)?;
-    let record = GuardRecord::from_bytes(&bytes, public_key)?;
+    Ok(format_json(&mark_exported(store, public_key)?))
+}
+
+/// Like [`export_guard`], with a signature of `key`, so that a recovery can rely on the record.
+pub fn export_signed_guard(
+    store: &mut dyn GuardStore,
+    key: &dyn SecretKey,
+) -> Result<String, TransferError> {
+    let record = mark_exported(store, &key.get_public_key())?;
+    let signature = key.sign_message(&compute_signing_hash(&record).0);
+    Ok(format_json(&SignedExport { record, signature }))
+}
+
+fn format_json(export: &impl Serialize) -> String {
+    serde_json::to_string_pretty(export).expect("a guard record has no map")
+}
+
+fn load_record(
+    store: &mut dyn GuardStore,
+    public_key: &PublicKey,
+) -> Result<Option<GuardRecord>, TransferError> {
+    Ok(store.load_record()?.map(|bytes| GuardRecord::from_bytes(&bytes, public_key)).transpose()?)
+}
+
+fn mark_exported(
+    store: &mut dyn GuardStore,
+    public_key: &PublicKey,
+) -> Result<GuardRecord, TransferError> {
+    let record = load_record(store, public_key)?.ok_or(TransferError::Missing)?;
     if record.status == GuardStatus::Stale {
         return Err(TransferError::Stale);
     }
     let exported = GuardRecord { status: GuardStatus::Exported, ..record };
     store.save_record(&exported.to_bytes())?;
-    Ok(serde_json::to_string_pretty(&exported).expect("a guard record has no map"))
+    Ok(exported)
 }
 
-/// Decodes the output of [`export_guard`].
-pub fn parse_export(json: &str) -> Result<GuardRecord, TransferError> {
+/// Decodes the output of [`export_guard`] or [`export_signed_guard`], and verifies its signature.
+pub fn parse_export(json: &str) -> Result<GuardExport, TransferError> {
     #[derive(Deserialize)]
-    struct Versioned {
-        version: u16,
+    struct Header {
+        version: Option<u16>,
+        record: Option<Box<Header>>,
     }
     let json = json.trim_start_matches('\u{feff}');
     let describe = |error: serde_json::Error| TransferError::Malformed(error.to_string());
-    let Versioned { version } = serde_json::from_str(json).map_err(describe)?;
-    if version != GUARD_VERSION {
+    let header: Header = serde_json::from_str(json).map_err(describe)?;
+    let version = header.record.as_ref().map_or(header.version, |record| record.version);
+    if let Some(version) = version.filter(|version| *version != GUARD_VERSION) {
         return Err(TransferError::UnsupportedVersion(version));
     }
-    serde_json::from_str(json).map_err(describe)
+    if header.record.is_none() {
+        let record = serde_json::from_str(json).map_err(describe)?;
+        return Ok(GuardExport { record, is_signed: false });
+    }
+    let SignedExport { record, signature } = serde_json::from_str(json).map_err(describe)?;
+    let message = compute_signing_hash(&record);
+    match Bls::default().verify_aggregate(&[&record.public_key], &message.0, &signature) {
+        true => Ok(GuardExport { record, is_signed: true }),
+        false => Err(TransferError::InvalidSignature),
+    }
 }
 
 /// Replaces an exported guard by an empty one for the recovered chain `chain_id`, whose genesis lists
@@ -73,11 +132,7 @@ pub fn renew_guard(
     chain_id: Hash,
     guard_hashes: &[Hash],
 ) -> Result<(), TransferError> {
-    let record = store
-        .load_record()?
-        .map(|bytes| GuardRecord::from_bytes(&bytes, public_key))
-        .transpose()?;
-    match record {
+    match load_record(store, public_key)? {
         Some(record) if record.chain_id == Some(chain_id) => {
             Err(TransferError::AlreadyRenewed(chain_id))
         }
@@ -98,7 +153,7 @@ pub fn import_guard(
     public_key: &PublicKey,
     json: &str,
 ) -> Result<(), TransferError> {
-    let imported = parse_export(json)?;
+    let imported = parse_export(json)?.record;
     if imported.public_key != *public_key {
         let (actual, expected) = (Box::new(imported.public_key), Box::new(*public_key));
         return Err(TransferError::WrongKey { actual, expected });
@@ -106,8 +161,8 @@ pub fn import_guard(
     if imported.status == GuardStatus::Stale {
         return Err(TransferError::Stale);
     }
-    if let Some(bytes) = store.load_record()? {
-        require_successor(&GuardRecord::from_bytes(&bytes, public_key)?, &imported)?;
+    if let Some(existing) = load_record(store, public_key)? {
+        require_successor(&existing, &imported)?;
     }
     Ok(store.save_record(&GuardRecord { status: GuardStatus::Usable, ..imported }.to_bytes())?)
 }

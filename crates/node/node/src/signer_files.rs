@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Hash, PublicKey};
 use pawl_disk::{SqliteGuardStore, create_private_directory, sync_directory};
-use pawl_signer::{BlsSecretKey, GuardRecord, GuardStore, SecretKey, Signer};
+use pawl_signer::{BlsSecretKey, GuardExport, GuardRecord, GuardStore, SecretKey, Signer};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -123,16 +123,21 @@ pub fn read_guard(public_key: &PublicKey, guard_directory: &Path) -> Result<Opti
 }
 
 /// Bars `guard_directory` from signing, and only then writes its guard to `output_file`.
+/// The export is signed if `secret_key`, which belongs to `public_key`, is given.
 pub fn export_guard(
     public_key: &PublicKey,
+    secret_key: Option<&BlsSecretKey>,
     guard_directory: &Path,
     output_file: &Path,
 ) -> Result<()> {
     check_absent(output_file)?;
     let metadata = guard_directory.metadata();
     metadata.with_context(|| format!("guard_directory {}", guard_directory.display()))?;
-    let json =
-        pawl_signer::export_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key)?;
+    let store = &mut SqliteGuardStore::open(guard_directory)?;
+    let json = match secret_key {
+        Some(key) => pawl_signer::export_signed_guard(store, key)?,
+        None => pawl_signer::export_guard(store, public_key)?,
+    };
     write_private_file(output_file, json.as_bytes())
         .context("the guard no longer signs here; repeat the export with another output file")
 }
@@ -149,7 +154,7 @@ pub fn import_guard(
 }
 
 /// Reads a file of [`export_guard`].
-pub fn read_guard_export(path: &Path) -> Result<GuardRecord> {
+pub fn read_guard_export(path: &Path) -> Result<GuardExport> {
     let read_record = || anyhow::Ok(pawl_signer::parse_export(&read_text_file(path)?)?);
     read_record().with_context(|| format!("cannot read {}", path.display()))
 }

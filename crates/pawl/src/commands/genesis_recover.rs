@@ -178,6 +178,11 @@ fn print_report(result: &RecoveryResult) {
             "REFUTED: checkpoint {checkpoint}, which the export of {public_key} records without valid evidence."
         );
     }
+    for public_key in &result.unsigned_keys {
+        eprintln!(
+            "UNSIGNED: the export of {public_key} proves nothing about this chain. That takes a guard that has voted, and `pawl key export-guard --sign`."
+        );
+    }
     match &result.coverage {
         Some(coverage) => eprintln!("{coverage}"),
         None => eprintln!(

@@ -86,6 +86,11 @@ enum Command {
     ExportGuard {
         /// The file to create
         output_file: PathBuf,
+        /// Sign the export, for a recovery. --password-file implies it. Do not sign the export of a move
+        #[arg(long)]
+        sign: bool,
+        #[command(flatten)]
+        password: Password,
         #[command(flatten)]
         guard: Guard,
     },
@@ -164,10 +169,18 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             write_private_file(&output, format!("{file:#}\n").as_bytes())?;
             eprintln!("Created {}. It holds no secret.", output.display());
         }
-        Command::ExportGuard { output_file, guard: Guard { guard_directory } } => {
-            export_guard(&read_public_key()?, &guard_directory, &output_file)?;
+        Command::ExportGuard { output_file, sign, password, guard: Guard { guard_directory } } => {
+            let password_file = password.password_file.as_deref();
+            let secret_key = (sign || password_file.is_some())
+                .then(|| unlock_keystore(&keystore_file, password_file).map(|(_, key)| key))
+                .transpose()?;
+            export_guard(&read_public_key()?, secret_key.as_ref(), &guard_directory, &output_file)?;
+            let usage = match secret_key {
+                Some(_) => "publish it for the recovery",
+                None => "import it once, or repeat with --sign for a recovery",
+            };
             eprintln!(
-                "Created {}; import it once. {} will not sign again.",
+                "Created {}; {usage}. {} will not sign again.",
                 output_file.display(),
                 guard_directory.display()
             );

@@ -40,7 +40,7 @@ pub async fn build_recovery(
     let (mut guard_hashes, mut signed_height) = (BTreeSet::new(), pivot.height);
     let (last_height, last_pivot_height) = (checkpoint.height, pivot.height);
     for path in guard_files {
-        let (record, name) = (read_guard_export(path)?, path.display());
+        let (record, name) = (read_guard_export(path)?.record, path.display());
         ensure!(
             record.status == GuardStatus::Exported,
             "{name} has the status {:?}, expected Exported",

@@ -375,7 +375,7 @@ fn database_that_changed_after_its_migration_is_kept() {
 
 /// Returns the command that recovers the chain with the export.
 fn export_guard(fixture: &Fixture) -> String {
-    fixture.run_pawl("key export-guard export.json");
+    fixture.run_pawl("key export-guard export.json --password-file password.txt");
     let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
     format!("genesis recover --guard export.json --time {time}")
 }
@@ -409,7 +409,7 @@ fn recovery_of_a_version_1_chain_keeps_the_checkpoint_that_only_a_guard_records(
     let command = export_guard(&fixture);
     let chain_id = fixture.run_pawl(&command);
     let export: Value = serde_json::from_str(&fixture.read_file("export.json")).unwrap();
-    let signed_height = export["signed"]["checkpoint"]["height"].as_u64().unwrap();
+    let signed_height = export["record"]["signed"]["checkpoint"]["height"].as_u64().unwrap();
     for height in (signed_height - 2..=signed_height).rev() {
         let (store, mut batch) =
             (DiskStore::open(&fixture.get_path("data")).unwrap(), Batch::default());
@@ -583,6 +583,26 @@ fn recovery_commits_to_an_incomplete_history_only_on_request() {
     let texts = ["first/history.jsonl", "second/history.jsonl"].map(|it| fixture.read_file(it));
     fixture.write_file("second/history.jsonl", &texts.concat());
     assert_eq!(count_recovered_links("complete", &command), 3);
+}
+
+#[test]
+fn only_a_signed_and_unchanged_guard_export_proves_a_recovery() {
+    let fixture = extract_archive(THIRD_ARCHIVE_PATH);
+    let command = export_guard(&fixture);
+    let report = read_standard_error(&fixture, &format!("{command} --output-directory signed"));
+    assert!(report.contains("PROVEN") && !report.contains("UNSIGNED"), "{report}");
+
+    let mut export: Value = serde_json::from_str(&fixture.read_file("export.json")).unwrap();
+    export["record"]["prepared"] = Value::Null;
+    export["record"]["height"] = 1.into();
+    fixture.write_file("export.json", &export.to_string());
+    fixture.expect_failure(&command, "the signature of the guard export is invalid");
+
+    // Earlier releases wrote the bare record.
+    fixture.write_file("export.json", &export["record"].to_string());
+    let report = read_standard_error(&fixture, &command);
+    assert!(report.contains("UNSIGNED") && report.contains("RESTS ON TRUST"), "{report}");
+    assert!(!report.contains("PROVEN"), "{report}");
 }
 
 #[test]

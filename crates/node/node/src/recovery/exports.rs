@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use pawl_certificate::{Bls, Certificate, Checkpoint, Committee, Hash, PublicKey, Seats};
 use pawl_finality::{election::HeightContext, trusted_history::CheckpointId};
-use pawl_signer::{Evidence, GuardRecord, GuardStatus, Phase};
+use pawl_signer::{Evidence, GuardExport, GuardRecord, GuardStatus, Phase};
 
 pub struct GuardExports {
     records: BTreeMap<PublicKey, GuardRecord>,
@@ -16,6 +16,8 @@ pub struct GuardExports {
     unmatched: Vec<ExportClaim>,
     /// The keys that have signed a certificate above the last signature that their export records.
     outdated_keys: BTreeSet<PublicKey>,
+    /// The keys whose export has no signature of theirs for this chain.
+    unsigned_keys: BTreeSet<PublicKey>,
 }
 
 /// A checkpoint that the export of `public_key` records.
@@ -23,8 +25,8 @@ pub struct GuardExports {
 pub struct ExportClaim {
     pub checkpoint: CheckpointId,
     pub public_key: PublicKey,
-    /// Whether a committee of the history has certified or committed it. An export is not signed,
-    /// so without that it is one signer's word.
+    /// Whether a committee of the history has certified or committed it. Without that it is at most one
+    /// signer's word.
     pub is_verified: bool,
 }
 
@@ -34,9 +36,10 @@ fn get_max_signed_height(record: &GuardRecord) -> u64 {
 }
 
 impl GuardExports {
-    pub fn new(chain_id: Hash, exports: Vec<GuardRecord>) -> Result<Self> {
+    pub fn new(chain_id: Hash, exports: Vec<GuardExport>) -> Result<Self> {
         let (mut records, mut unmatched) = (BTreeMap::new(), Vec::new());
-        for record in exports {
+        let mut unsigned_keys = BTreeSet::new();
+        for GuardExport { record, is_signed } in exports {
             let (key, actual) = (record.public_key, record.chain_id.unwrap_or(chain_id));
             ensure!(
                 actual == chain_id,
@@ -47,6 +50,10 @@ impl GuardExports {
                 "the guard of {key} has status {:?}, expected Exported",
                 record.status
             );
+            // A signed record without a chain id may stem from the recovery of an earlier chain.
+            if !is_signed || record.chain_id.is_none() {
+                unsigned_keys.insert(key);
+            }
             let parent = record.parent_certificate.iter().map(|it| &it.checkpoint);
             let checkpoints = parent.chain(record.signed.iter().map(|it| &it.checkpoint));
             let term_checkpoint = record
@@ -65,11 +72,15 @@ impl GuardExports {
         }
         unmatched.sort_by_key(|it| (it.checkpoint.height, it.checkpoint.hash, it.public_key));
         unmatched.dedup();
-        Ok(Self { records, unmatched, outdated_keys: BTreeSet::new() })
+        Ok(Self { records, unmatched, outdated_keys: BTreeSet::new(), unsigned_keys })
     }
 
     pub fn contains_key(&self, key: &PublicKey) -> bool {
         self.records.contains_key(key)
+    }
+
+    pub fn list_unsigned_keys(&self) -> Vec<PublicKey> {
+        self.unsigned_keys.iter().copied().collect()
     }
 
     pub fn compute_hashes(&self) -> Vec<Hash> {
@@ -140,11 +151,12 @@ impl GuardExports {
         self.iter_verified(scheme, &context.committee, is_candidate).next().cloned()
     }
 
-    /// Counts the seats of `committee` whose exports exclude any signature above `height`.
+    /// Counts the seats of `committee` whose signed exports exclude any signature above `height`.
     pub fn measure_coverage(&self, committee: &Committee, height: u64) -> Coverage {
         let is_covered = |key: &PublicKey| {
             self.records.get(key).is_some_and(|it| get_max_signed_height(it) <= height)
                 && !self.outdated_keys.contains(key)
+                && !self.unsigned_keys.contains(key)
                 && self.unmatched.iter().all(|claim| claim.public_key != *key)
         };
         let members = committee.get_record().members.iter();
@@ -182,7 +194,7 @@ impl fmt::Display for Coverage {
         let max_faulty_seats = total_seats - quorum;
         writeln!(
             formatter,
-            "The exports of {covered_seats} of {total_seats} seats record no signature above the recovery point."
+            "The exports of {covered_seats} of {total_seats} seats are signed, and record no signature above the recovery point."
         )?;
         match covered_seats.saturating_sub(max_faulty_seats) {
             0 => write!(
@@ -196,7 +208,7 @@ impl fmt::Display for Coverage {
             ),
             _ => write!(
                 formatter,
-                "PROVEN: no later checkpoint is certified, even if {max_faulty_seats} seats are malicious, provided that each export came from its signer."
+                "PROVEN: no later checkpoint is certified, even if {max_faulty_seats} seats are malicious."
             ),
         }
     }
@@ -220,12 +232,12 @@ mod tests {
         let (committee, mut certificate) = (&chain.committees[0], Some(create_certificate(&chain)));
         let records = committee.get_record().members[..export_count].iter().map(|member| {
             let record = json!({
-                "version": 1, "public_key": member.public_key, "chain_id": null,
+                "version": 1, "public_key": member.public_key, "chain_id": committee.get_record().chain_id,
                 "status": GuardStatus::Exported, "sign_only_height": 0, "height": 0,
                 "parent_certificate": certificate.take(), "prepared": null, "lock": null,
                 "signed": null, "term_signature": null,
             });
-            serde_json::from_value(record).unwrap()
+            GuardExport { record: serde_json::from_value(record).unwrap(), is_signed: true }
         });
         let mut exports =
             GuardExports::new(committee.get_record().chain_id, records.collect()).unwrap();

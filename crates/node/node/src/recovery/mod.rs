@@ -20,7 +20,7 @@ use pawl_client::RecoveryHistory;
 use pawl_disk::{DiskStore, contains_store, migrate_data_directory};
 use pawl_finality::certificate_chain::Conflict;
 pub use pawl_finality::trusted_history::CheckpointId;
-use pawl_signer::GuardRecord;
+use pawl_signer::GuardExport;
 use replay::Replay;
 pub use successor::{
     FIRST_GENESIS_FILE_NAME, HISTORY_FILE_NAME, get_history_path, read_first_chain_id,
@@ -40,7 +40,7 @@ pub struct RecoveryRequest<'a> {
     pub data_directory: &'a Path,
     /// An empty directory for the replayed state.
     pub scratch_directory: &'a Path,
-    pub guard_exports: Vec<GuardRecord>,
+    pub guard_exports: Vec<GuardExport>,
     /// With their owners, for the keys that were staked after the genesis.
     pub registrations: Vec<(Address, StakeRegistration)>,
     /// The recovery point. By default it is the last checkpoint of the history and the exports.
@@ -60,6 +60,8 @@ pub struct RecoveryResult {
     pub abandoned_checkpoints: Vec<CheckpointId>,
     /// Those that an export records without valid evidence, and that the other exports exclude.
     pub refuted_claims: Vec<ExportClaim>,
+    /// The keys whose export has no signature for the halted chain, and so adds nothing to `coverage`.
+    pub unsigned_keys: Vec<PublicKey>,
     /// `None` if a conflict or an abandoned checkpoint shows that another history exists.
     pub coverage: Option<Coverage>,
 }
@@ -209,6 +211,7 @@ pub fn recover_chain(
         coverage: (!has_conflict && abandoned_checkpoints.is_empty()).then_some(coverage),
         abandoned_checkpoints,
         refuted_claims,
+        unsigned_keys: exports.list_unsigned_keys(),
     })
 }
 

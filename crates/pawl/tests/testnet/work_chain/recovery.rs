@@ -106,7 +106,7 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     );
     assert_refused(directory, node, &early, "may be behind");
     let export =
-        pawl_node::signer_files::read_guard_export(&directory.join("export.json")).unwrap();
+        pawl_node::signer_files::read_guard_export(&directory.join("export.json")).unwrap().record;
     let [certified, signed] =
         [export.parent_certificate.unwrap().checkpoint, export.signed.unwrap().checkpoint]
             .map(|it| it.pivot_hash);
