@@ -70,6 +70,8 @@ pub(crate) struct Activation {
     is_time_reached: bool,
     is_activated: bool,
     is_recovery: bool,
+    /// [`crate::BitcoinRecovery::signed_block`], until it is the base or an ancestor of the base.
+    missing_block: Option<BlockId>,
     /// The number of signals in the window that ends at this tip.
     signals: Option<(BlockId, u64)>,
 }
@@ -89,6 +91,7 @@ impl Activation {
             is_time_reached: false,
             is_activated: tree.get_checkpoint() != genesis.anchor,
             is_recovery: genesis.recovery.is_some(),
+            missing_block: genesis.get_signed_block(),
             signals: None,
         }
     }
@@ -110,12 +113,11 @@ impl Activation {
 
     /// Returns whether blocks may be eligible.
     pub fn allows_votes(&self) -> bool {
-        self.is_activated
-            || self.is_time_reached
-                && self.policy.is_some_and(|policy| {
-                    policy.is_approved
-                        && self.get_signal_percent() >= Some(policy.min_signal_percent)
-                })
+        let is_satisfied = |policy: ActivationPolicy| {
+            policy.is_approved && self.get_signal_percent() >= Some(policy.min_signal_percent)
+        };
+        self.missing_block.is_none()
+            && (self.is_activated || self.is_time_reached && self.policy.is_some_and(is_satisfied))
     }
 
     /// Returns the share of the window that signals, rounded down, until the activation. Blocks up to the
@@ -130,6 +132,7 @@ impl Activation {
         let allowed_votes = self.allows_votes();
         self.is_activated |= context.checkpoints.get_certified_height() > 0;
         self.is_time_reached = context.get_unix_time() >= self.scheduled_time;
+        self.missing_block.take_if(|block| block.height <= tree.get_base().height);
         let tip = tree.get_tip();
         if !self.is_activated && self.signals.is_none_or(|(counted_tip, _)| counted_tip != tip) {
             let heights = (tip.height + 1).saturating_sub(SIGNAL_WINDOW)..=tip.height;
@@ -143,6 +146,11 @@ impl Activation {
 
     /// Returns what finality waits for. `confirmation_wait` describes the confirmations that a block lacks.
     pub fn describe_wait(&self, confirmation_wait: Option<String>) -> Option<String> {
+        if let Some(BlockId { height, hash }) = self.missing_block {
+            return Some(format!(
+                "finality waits for block {hash} at height {height}, which the halted network may have certified"
+            ));
+        }
         let Some(percent) = self.get_signal_percent() else { return confirmation_wait };
         let (mut conditions, mut details) = (Vec::new(), Vec::new());
         if !self.is_time_reached {
@@ -182,8 +190,8 @@ mod tests {
         let create_activation =
             |it: &_| Activation::new(it, &BitcoinConfig::default(), false, &tree);
         assert!(!create_activation(&genesis).has_certified_history());
-        let (guard_hashes, immature_receipts) = Default::default();
-        genesis.recovery = Some(BitcoinRecovery { guard_hashes, immature_receipts });
+
+        genesis.recovery = Some(BitcoinRecovery::default());
         let activation = create_activation(&genesis);
         assert!(activation.has_certified_history() && !activation.is_activated());
     }
@@ -206,8 +214,8 @@ mod tests {
             let expected = if is_regtest { ActivationPolicy::UNCONDITIONAL } else { strict };
             assert_eq!(ActivationPolicy::select(&genesis, &defaults), expected, "{work_chain}");
             assert_eq!(ActivationPolicy::select(&genesis, &strict_config), strict);
-            let (guard_hashes, immature_receipts) = Default::default();
-            genesis.recovery = Some(BitcoinRecovery { guard_hashes, immature_receipts });
+
+            genesis.recovery = Some(BitcoinRecovery::default());
             let policy = ActivationPolicy::select(&genesis, &strict_config);
             assert_eq!(policy, ActivationPolicy::UNCONDITIONAL);
         }

@@ -10,7 +10,10 @@ use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 
 use crate::{
-    Context, RawHeader, certified_bodies::CertifiedBodies, links::MAX_HEADERS, mirror::Mirror,
+    Context, RawHeader,
+    certified_bodies::CertifiedBodies,
+    links::MAX_HEADERS,
+    mirror::{BlockTree, Mirror},
 };
 
 /// The number of unexecuted certificates whose pivot blocks are fetched.
@@ -32,8 +35,11 @@ pub(crate) enum Need {
 }
 
 pub(crate) struct CertifiedBlocks {
-    /// The checkpoint height and the pivot block of the oldest unexecuted certificates.
+    /// The checkpoint height and the pivot block of the oldest unexecuted certificates. While `signed_block`
+    /// is above the base, it comes first, with the executed height.
     pivots: VecDeque<(u64, BlockId)>,
+    /// [`crate::BitcoinRecovery::signed_block`], which counts as certified (rule B18).
+    signed_block: Option<BlockId>,
     /// Those of `pivots` that do not descend from the base.
     conflicting_hashes: BTreeSet<Hash>,
     /// The blocks from the child of the base to one of `pivots`.
@@ -46,9 +52,10 @@ pub(crate) struct CertifiedBlocks {
 }
 
 impl CertifiedBlocks {
-    pub fn new(now: Duration) -> Self {
+    pub fn new(now: Duration, signed_block: Option<BlockId>) -> Self {
         Self {
             pivots: VecDeque::new(),
+            signed_block,
             conflicting_hashes: BTreeSet::new(),
             path: VecDeque::new(),
             bodies: CertifiedBodies::default(),
@@ -63,6 +70,9 @@ impl CertifiedBlocks {
         let (checkpoints, tree) = (&context.checkpoints, &mut mirror.tree);
         let (executed, certificates) = (checkpoints.get_executed(), checkpoints.get_certificates());
         while self.pivots.pop_front_if(|(height, _)| *height <= executed.height).is_some() {}
+        if let Some(block) = self.signed_block.filter(|it| it.height > tree.get_base().height) {
+            self.pivots.push_front((executed.height, block));
+        }
         let next_height = self.pivots.back().map_or(executed.height, |(height, _)| *height) + 1;
         if checkpoints.is_halted() {
             self.pivots.clear();
@@ -79,14 +89,22 @@ impl CertifiedBlocks {
         if let Some(base) = stored_path.max(stored_pivot).max(required) {
             tree.set_base(base);
         }
+        self.apply_signed_block(tree);
         while self.path.pop_front_if(|block| block.height <= tree.get_base().height).is_some() {}
         self.update_catch_up(context);
         Ok(())
     }
 
+    fn apply_signed_block(&self, tree: &mut BlockTree) {
+        if let Some(block) = self.signed_block.and_then(|it| tree.find_block(&it.hash)) {
+            tree.set_base(block);
+        }
+    }
+
     /// Rule I9. Makes the checkpoint the base, and forgets what was derived from the withdrawn one.
     pub fn withdraw_requirement(&mut self, mirror: &mut Mirror) {
         mirror.tree.reset_base();
+        self.apply_signed_block(&mut mirror.tree);
         self.conflicting_hashes.clear();
         self.path.clear();
     }
@@ -131,7 +149,7 @@ impl CertifiedBlocks {
 
     /// Returns the greatest height that the known certificates cover, if any is unexecuted.
     pub fn get_max_height(&self) -> Option<u64> {
-        self.pivots.back().map(|(_, pivot)| pivot.height)
+        self.pivots.iter().map(|(_, pivot)| pivot.height).max()
     }
 
     pub fn is_conflicting(&self, hash: &Hash) -> bool {
@@ -157,8 +175,8 @@ impl CertifiedBlocks {
         let base_height = mirror.tree.get_base().height;
         let hashes = self.bodies.list_needed_hashes();
         if let Some(first_hash) = hashes.first() {
-            let height =
-                context.checkpoints.get_executed().height + u64::from(!self.path.is_empty());
+            let is_certified = self.path.back().is_some_and(|it| Some(*it) != self.signed_block);
+            let height = context.checkpoints.get_executed().height + u64::from(is_certified);
             // One response is held while the node validates the one before it.
             return self
                 .bodies

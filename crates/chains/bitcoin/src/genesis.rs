@@ -32,13 +32,26 @@ pub struct GenesisStake {
 }
 
 /// What a network takes over from a halted one, whose last certified block is its anchor (rule B18).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BitcoinRecovery {
     /// The exported guards that may be renewed, in ascending order.
     pub guard_hashes: Vec<Hash>,
     /// The receipts of the coinbase transactions that mature after the anchor, by block height.
     pub immature_receipts: BTreeMap<u64, Vec<Receipt>>,
+    /// The newest descendant of the anchor that the halted network may have certified. Every checkpoint
+    /// is on its chain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signed_block: Option<BlockId>,
+}
+
+impl BorshSerialize for BitcoinRecovery {
+    /// An absent `signed_block` adds no byte, so that a genesis without the field keeps its chain id.
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { guard_hashes, immature_receipts, signed_block } = self;
+        borsh::to_writer(&mut *writer, &(guard_hashes, immature_receipts))?;
+        signed_block.map_or(Ok(()), |block| borsh::to_writer(writer, &block))
+    }
 }
 
 /// Stored as JSON.
@@ -99,6 +112,10 @@ impl BitcoinGenesis {
         }
     }
 
+    pub fn get_signed_block(&self) -> Option<BlockId> {
+        self.recovery.as_ref()?.signed_block
+    }
+
     /// Returns the heights of the blocks up to the anchor whose coinbase matures after it.
     pub fn get_immature_heights(&self) -> RangeInclusive<u64> {
         (self.anchor.height + 1).saturating_sub(COINBASE_MATURITY).max(1)..=self.anchor.height
@@ -138,6 +155,13 @@ impl BitcoinGenesis {
             let reason = format!("height {height} is not in {:?}", self.get_immature_heights());
             return Err(create_error("recovery.immature_receipts", reason));
         }
+        if let Some(block) = self.get_signed_block().filter(|it| it.height <= self.anchor.height) {
+            let reason = format!("height {} is not above the anchor", block.height);
+            return Err(create_error("recovery.signed_block", reason));
+        }
+        // Ended locks went on counting in the halted network, and no later lock can precede the anchor.
+        let allows_ended_locks =
+            self.recovery.is_some() && ProtocolVersion(*version).has_stake_floor();
         let min_lock_time_ms = self.time_ms.saturating_add(parameters.stake.lock_time_ms);
         let (mut outpoints, mut total) = (BTreeSet::new(), 0_u64);
         for (index, stake) in self.stakes.iter().enumerate() {
@@ -154,7 +178,7 @@ impl BitcoinGenesis {
             if amount < minimum {
                 return refuse("amount", format!("{amount} is below minimum_stake {minimum}"));
             }
-            if !lock.is_locked_until(min_lock_time_ms) {
+            if !allows_ended_locks && !lock.is_locked_until(min_lock_time_ms) {
                 let (actual, expected) = (lock.lock_time, min_lock_time_ms.div_ceil(1000));
                 let reason = format!(
                     "{actual} is not a Unix time of at least {expected}, which is time_ms plus \
@@ -246,12 +270,29 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn chain_id_covers_the_signed_block_only_if_it_is_present() {
+        let mut genesis =
+            BitcoinGenesis { recovery: Some(BitcoinRecovery::default()), ..create_genesis() };
+        let preimage = genesis.encode_chain_id_preimage();
+        // The tag of `recovery`, and the lengths of its two collections.
+        assert!(preimage.ends_with(&[1, 0, 0, 0, 0, 0, 0, 0, 0]));
+        let block = BlockId { height: 1401, hash: Hash([7; 32]) };
+        genesis.recovery.as_mut().unwrap().signed_block = Some(block);
+        let expected = [preimage, pawl_certificate::encode(&block)].concat();
+        assert_eq!(genesis.encode_chain_id_preimage(), expected);
+    }
+
+    #[test]
     fn error_names_the_invalid_field() {
         type Edit = fn(&mut BitcoinGenesis);
-        let edits: [(&str, Edit); 8] = [
+        let edits: [(&str, Edit); 9] = [
+            ("recovery.signed_block", |it| {
+                let signed_block = Some(it.anchor);
+                it.recovery = Some(BitcoinRecovery { signed_block, ..Default::default() });
+            }),
             ("recovery.immature_receipts", |it| {
                 let immature_receipts = [(1300, Vec::new())].into();
-                it.recovery = Some(BitcoinRecovery { guard_hashes: Vec::new(), immature_receipts });
+                it.recovery = Some(BitcoinRecovery { immature_receipts, ..Default::default() });
             }),
             ("version", |it| it.version = 2),
             ("name", |it| it.name = " test".into()),

@@ -14,7 +14,7 @@ pub use record::{GUARD_VERSION, GuardRecord, GuardStatus, Position, PreparedValu
 pub use remote::{GuardClient, GuardEvent, GuardServer, TakeoverPriority};
 pub use request::{GuardState, SignRequest, SignResponse};
 pub use transfer::{
-    GuardExport, TransferError, export_guard, export_signed_guard, import_guard, parse_export,
-    renew_guard,
+    GuardExport, RenewalProof, TransferError, export_guard, export_signed_guard, import_guard,
+    mark_guard_lost, parse_export, renew_guard,
 };
 pub use vote::{Evidence, Phase, Quorum, Statement, VerifiedQuorum, Vote};

@@ -34,6 +34,36 @@ pub enum TransferError {
         "recovery.guard_hashes lists no export of this guard; start the signer with a new, empty guard_directory instead"
     )]
     Unlisted,
+    #[error("the export stands for a lost guard; start the signer with an empty guard_directory")]
+    Lost,
+    #[error("the guard is not exported; run `pawl key export-guard` first")]
+    NotExported,
+    #[error(
+        "the guard records no vote on chain {0}; give that chain's genesis, if it has no recovery, as --previous-genesis"
+    )]
+    UnknownTime(Hash),
+    #[error(
+        "the genesis has time_ms {genesis_time_ms}, which is not after the guard's {guard_time_ms}, so the key may \
+         have signed on that chain; build a genesis with a later --time"
+    )]
+    EarlierGenesis { genesis_time_ms: u64, guard_time_ms: u64 },
+}
+
+/// The `sign_only_height` of a record that stands for a lost guard: its key may have voted at any height.
+const LOST_HEIGHT: u64 = u64::MAX;
+
+/// What shows that a key has never signed on the chain of a genesis. Rule V5.
+#[derive(Clone, Copy, Debug)]
+pub enum RenewalProof<'a> {
+    /// The `guard_hashes` of a recovery. A chain whose id depends on a record is newer than that record.
+    ListedExports(&'a [Hash]),
+    /// The time of a genesis without a recovery. No renewal leads to a genesis with an earlier time than
+    /// its guard's, so the key has not signed on a later one.
+    GenesisTime {
+        time_ms: u64,
+        /// The chain id and the time of the guard's own genesis, for a guard without a vote.
+        previous_genesis: Option<(Hash, u64)>,
+    },
 }
 
 /// A decoded export.
@@ -72,6 +102,25 @@ pub fn export_signed_guard(
     let record = mark_exported(store, &key.get_public_key())?;
     let signature = key.sign_message(&compute_signing_hash(&record).0);
     Ok(format_json(&SignedExport { record, signature }))
+}
+
+/// Makes a missing or stale guard exportable for a recovery, as a record that no import accepts. `nonce`
+/// is random, so that no earlier genesis lists the record. Returns whether the guard is such a record.
+pub fn mark_guard_lost(
+    store: &mut dyn GuardStore,
+    public_key: &PublicKey,
+    nonce: u64,
+) -> Result<bool, TransferError> {
+    let record = match load_record(store, public_key)? {
+        Some(record) if record.status != GuardStatus::Stale => {
+            return Ok(record.sign_only_height == LOST_HEIGHT);
+        }
+        record => record.unwrap_or_else(|| GuardRecord::new(*public_key)),
+    };
+    let status = GuardStatus::Exported;
+    let record = GuardRecord { status, sign_only_height: LOST_HEIGHT, height: nonce, ..record };
+    store.save_record(&record.to_bytes())?;
+    Ok(true)
 }
 
 fn format_json(export: &impl Serialize) -> String {
@@ -124,27 +173,52 @@ pub fn parse_export(json: &str) -> Result<GuardExport, TransferError> {
     }
 }
 
-/// Replaces an exported guard by an empty one for the recovered chain `chain_id`, whose genesis lists
-/// `guard_hashes`. No genesis lists the result, so the call succeeds once. Rule V5.
+/// Replaces an exported guard by an empty one for the chain `chain_id`, if `proof` shows that the key has
+/// never signed there. That does not hold for any later state of the guard, so the call succeeds once. Rule V5.
 pub fn renew_guard(
     store: &mut dyn GuardStore,
     public_key: &PublicKey,
     chain_id: Hash,
-    guard_hashes: &[Hash],
+    proof: RenewalProof,
 ) -> Result<(), TransferError> {
-    match load_record(store, public_key)? {
-        Some(record) if record.chain_id == Some(chain_id) => {
-            Err(TransferError::AlreadyRenewed(chain_id))
-        }
-        Some(record)
-            if record.status == GuardStatus::Exported
-                && guard_hashes.contains(&record.compute_hash()) =>
-        {
-            let record = GuardRecord { chain_id: Some(chain_id), ..GuardRecord::new(*public_key) };
-            Ok(store.save_record(&record.to_bytes())?)
-        }
-        _ => Err(TransferError::Unlisted),
+    let record = load_record(store, public_key)?;
+    if record.as_ref().is_some_and(|record| record.chain_id == Some(chain_id)) {
+        return Err(TransferError::AlreadyRenewed(chain_id));
     }
+    let record = record.filter(|record| record.status == GuardStatus::Exported);
+    match proof {
+        RenewalProof::ListedExports(hashes) => {
+            record
+                .filter(|it| hashes.contains(&it.compute_hash()))
+                .ok_or(TransferError::Unlisted)?;
+        }
+        RenewalProof::GenesisTime { time_ms: genesis_time_ms, previous_genesis } => {
+            let record = record.ok_or(TransferError::NotExported)?;
+            let guard_time_ms = find_guard_time_ms(&record, previous_genesis)?;
+            if genesis_time_ms <= guard_time_ms {
+                return Err(TransferError::EarlierGenesis { genesis_time_ms, guard_time_ms });
+            }
+        }
+    }
+    let record = GuardRecord { chain_id: Some(chain_id), ..GuardRecord::new(*public_key) };
+    Ok(store.save_record(&record.to_bytes())?)
+}
+
+/// Returns a time that is at least that of every genesis on which the guard of `record` has signed.
+fn find_guard_time_ms(
+    record: &GuardRecord,
+    previous_genesis: Option<(Hash, u64)>,
+) -> Result<u64, TransferError> {
+    if record.sign_only_height == LOST_HEIGHT {
+        return Err(TransferError::Lost);
+    }
+    let Some(chain_id) = record.chain_id else { return Ok(0) };
+    let prepared = record.prepared.iter().map(|it| &it.checkpoint);
+    let voted = prepared.chain(record.lock.iter().chain(&record.signed).map(|it| &it.checkpoint));
+    // A guard that was rebuilt after a loss knows nothing of its key's other chains.
+    let previous = previous_genesis.filter(|it| it.0 == chain_id && record.sign_only_height == 0);
+    let times = voted.map(|checkpoint| checkpoint.time_ms).chain(previous.map(|it| it.1));
+    times.max().filter(|time_ms| *time_ms > 0).ok_or(TransferError::UnknownTime(chain_id))
 }
 
 /// Installs the output of [`export_guard`], unless `store` holds a guard that is further ahead.
@@ -160,6 +234,9 @@ pub fn import_guard(
     }
     if imported.status == GuardStatus::Stale {
         return Err(TransferError::Stale);
+    }
+    if imported.sign_only_height == LOST_HEIGHT {
+        return Err(TransferError::Lost);
     }
     if let Some(existing) = load_record(store, public_key)? {
         require_successor(&existing, &imported)?;

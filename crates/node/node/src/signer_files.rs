@@ -4,12 +4,15 @@ use std::{
     io::Write,
     path::{self, Path},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Hash, PublicKey};
 use pawl_disk::{SqliteGuardStore, create_private_directory, sync_directory};
-use pawl_signer::{BlsSecretKey, GuardExport, GuardRecord, GuardStore, SecretKey, Signer};
+use pawl_signer::{
+    BlsSecretKey, GuardExport, GuardRecord, GuardStore, RenewalProof, SecretKey, Signer,
+};
 use zeroize::Zeroizing;
 
 use crate::{
@@ -123,23 +126,26 @@ pub fn read_guard(public_key: &PublicKey, guard_directory: &Path) -> Result<Opti
 }
 
 /// Bars `guard_directory` from signing, and only then writes its guard to `output_file`.
-/// The export is signed if `secret_key`, which belongs to `public_key`, is given.
+/// The export is signed if `secret_key`, which belongs to `public_key`, is given. Returns whether the guard
+/// is lost, in which case the export serves only a recovery.
 pub fn export_guard(
     public_key: &PublicKey,
     secret_key: Option<&BlsSecretKey>,
     guard_directory: &Path,
     output_file: &Path,
-) -> Result<()> {
+) -> Result<bool> {
     check_absent(output_file)?;
     let metadata = guard_directory.metadata();
     metadata.with_context(|| format!("guard_directory {}", guard_directory.display()))?;
     let store = &mut SqliteGuardStore::open(guard_directory)?;
+    let is_lost = pawl_signer::mark_guard_lost(store, public_key, rand::random())?;
     let json = match secret_key {
         Some(key) => pawl_signer::export_signed_guard(store, key)?,
         None => pawl_signer::export_guard(store, public_key)?,
     };
     write_private_file(output_file, json.as_bytes())
-        .context("the guard no longer signs here; repeat the export with another output file")
+        .context("the guard no longer signs here; repeat the export with another output file")?;
+    Ok(is_lost)
 }
 
 /// Installs a file of [`export_guard`], unless `guard_directory` holds a newer guard.
@@ -159,27 +165,54 @@ pub fn read_guard_export(path: &Path) -> Result<GuardExport> {
     read_record().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Lets `guard_directory`, whose export the recovered `genesis` lists, sign on that chain. Returns its id.
+/// Returns what shows that an exported guard has never signed on the chain of `genesis`.
+fn select_renewal_proof<'a>(
+    genesis: &'a AnyGenesis,
+    previous_genesis: Option<&AnyGenesis>,
+) -> Result<RenewalProof<'a>> {
+    let genesis = match genesis {
+        AnyGenesis::Builtin(genesis) => {
+            let recovery = genesis.recovery.as_ref();
+            let recovery =
+                recovery.context("the genesis file is not from `pawl genesis recover`")?;
+            return Ok(RenewalProof::ListedExports(&recovery.guard_hashes));
+        }
+        AnyGenesis::Bitcoin(genesis) => genesis,
+    };
+    if let Some(recovery) = &genesis.recovery {
+        return Ok(RenewalProof::ListedExports(&recovery.guard_hashes));
+    }
+    let expiry_ms = genesis.time_ms.saturating_add(genesis.parameters.stake.trusting_period_ms);
+    ensure!(
+        UNIX_EPOCH.elapsed()?.as_millis() < expiry_ms.into(),
+        "the genesis has expired; to join its running network, start the signer with a new, empty guard_directory"
+    );
+    let previous_genesis = match previous_genesis {
+        Some(AnyGenesis::Bitcoin(it)) if it.recovery.is_none() => {
+            Some((it.compute_chain_id(), it.time_ms))
+        }
+        _ => None,
+    };
+    Ok(RenewalProof::GenesisTime { time_ms: genesis.time_ms, previous_genesis })
+}
+
+/// Lets the exported `guard_directory` sign on the chain of `genesis`, which continues or replaces its own
+/// chain, that of `previous_genesis`. Returns the new chain id.
 pub fn renew_guard(
     public_key: &PublicKey,
     genesis: &AnyGenesis,
+    previous_genesis: Option<&AnyGenesis>,
     guard_directory: &Path,
 ) -> Result<Hash> {
-    let (chain_id, guard_hashes) = match genesis {
-        AnyGenesis::Builtin(it) => {
-            (it.compute_chain_id(), it.recovery.as_ref().map(|it| &it.guard_hashes))
-        }
-        AnyGenesis::Bitcoin(it) => {
-            (it.compute_chain_id(), it.recovery.as_ref().map(|it| &it.guard_hashes))
-        }
+    let chain_id = match genesis {
+        AnyGenesis::Builtin(genesis) => genesis.compute_chain_id(),
+        AnyGenesis::Bitcoin(genesis) => genesis.compute_chain_id(),
     };
-    let guard_hashes = guard_hashes.context(
-        "the genesis file is not from `pawl genesis recover` or `pawl genesis new --guard`",
-    )?;
+    let proof = select_renewal_proof(genesis, previous_genesis)?;
     guard_directory
         .metadata()
         .with_context(|| format!("guard_directory {}", guard_directory.display()))?;
     let store = &mut SqliteGuardStore::open(guard_directory)?;
-    pawl_signer::renew_guard(store, public_key, chain_id, guard_hashes)?;
+    pawl_signer::renew_guard(store, public_key, chain_id, proof)?;
     Ok(chain_id)
 }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::BitcoinGenesis;
-use pawl_certificate::{Amount, Bls, Hash};
+use pawl_certificate::{Amount, Bls};
 use pawl_chain::{Genesis, GenesisAccount, GenesisStake, Parameters};
 use pawl_node::{AnyGenesis, read_any_genesis_file, signer_files::write_private_file};
 use unicode_normalization::UnicodeNormalization;
@@ -20,7 +20,7 @@ use crate::{
     account::RegistrationFile,
     genesis_review::{check_genesis_time, check_stake_sizes, print_fault_tolerance},
     parameter_assignment::assign_parameters,
-    work_chain::{self, WorkNodeOptions},
+    work_chain::{self, WorkNodeOptions, recovery::RecoveryOptions},
 };
 
 const DAY_SECONDS: u64 = 86_400;
@@ -71,16 +71,8 @@ struct NewArguments {
     /// With --anchor-height: the files from `pawl stake lock --before-genesis`, one for each stake
     #[arg(long = "stake-file", value_name = "FILE", num_args = 1.., requires = "anchor_height")]
     stake_files: Vec<PathBuf>,
-    /// With --anchor-height: the survivors' files from `pawl key export-guard`, to continue a halted
-    /// network whose last certified block is the anchor
-    #[arg(long = "guard", value_name = "FILE", num_args = 1.., requires_all = ["anchor_height", "last_certificate"])]
-    guard_files: Vec<PathBuf>,
-    /// With --guard: the newest certificate that a surviving node has, from `pawl_getCertificate`
-    #[arg(long, value_name = "FILE", requires = "guard_files")]
-    last_certificate: Option<PathBuf>,
-    /// With --guard: blocks of a discarded history that an export records after --last-certificate
-    #[arg(long = "abandon-block", value_name = "HASH", num_args = 1.., requires = "guard_files")]
-    abandoned_blocks: Vec<Hash>,
+    #[command(flatten)]
+    recovery: RecoveryOptions,
     /// The file to create
     #[arg(long, value_name = "FILE", default_value = "genesis.json")]
     output: PathBuf,
@@ -188,22 +180,11 @@ async fn create_bitcoin_genesis(
         create_parameters,
     )
     .await?;
-    if let Some(path) = &arguments.last_certificate {
-        genesis.recovery = Some(
-            work_chain::recovery::build_recovery(
-                &client,
-                &genesis,
-                path,
-                &arguments.guard_files,
-                &arguments.abandoned_blocks,
-            )
-            .await?,
-        );
-    }
+    arguments.recovery.add_recovery(&client, &mut genesis).await?;
     genesis.validate()?;
     work_chain::genesis::check_schedule(&genesis).context("--time")?;
     check_stake_sizes(&genesis.create_gadget_genesis().stake_table, genesis.parameters.seat_count)?;
-    work_chain::genesis::check_against_chain(&client, &genesis).await?;
+    work_chain::genesis::check_against_chain(&client, &genesis, stake_files).await?;
     write_genesis(&arguments.output, &genesis)?;
     Ok(print_bitcoin_genesis(&genesis))
 }
@@ -219,7 +200,7 @@ async fn check_bitcoin_genesis(
     work_chain::genesis::check_schedule(genesis).context("time_ms")?;
     match node.work_chain_url {
         Some(_) => {
-            work_chain::genesis::check_against_chain(&node.create_client()?, genesis).await?
+            work_chain::genesis::check_against_chain(&node.create_client()?, genesis, &[]).await?
         }
         None => eprintln!(
             "The anchor and the stake outputs are not checked; --work-chain-url names a node for that."

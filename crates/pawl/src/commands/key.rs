@@ -94,10 +94,14 @@ enum Command {
         #[command(flatten)]
         guard: Guard,
     },
-    /// Let an exported guard sign on the chain that `pawl genesis recover` built from its export
+    /// Let an exported guard sign on a chain that was recovered with its export, or on a later
+    /// genesis beside a Bitcoin-family chain
     RenewGuard {
-        /// The genesis of the recovered chain
+        /// The genesis of the new chain
         genesis_file: PathBuf,
+        /// The genesis that it replaces, for a guard that has not voted there
+        #[arg(long, value_name = "FILE")]
+        previous_genesis: Option<PathBuf>,
         #[command(flatten)]
         guard: Guard,
     },
@@ -174,8 +178,16 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             let secret_key = (sign || password_file.is_some())
                 .then(|| unlock_keystore(&keystore_file, password_file).map(|(_, key)| key))
                 .transpose()?;
-            export_guard(&read_public_key()?, secret_key.as_ref(), &guard_directory, &output_file)?;
+            let is_lost = export_guard(
+                &read_public_key()?,
+                secret_key.as_ref(),
+                &guard_directory,
+                &output_file,
+            )?;
             let usage = match secret_key {
+                _ if is_lost => {
+                    "the guard is missing or stale, so the file only admits the key to a recovery"
+                }
                 Some(_) => "publish it for the recovery",
                 None => "import it once, or repeat with --sign for a recovery",
             };
@@ -185,9 +197,15 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
                 guard_directory.display()
             );
         }
-        Command::RenewGuard { genesis_file, guard: Guard { guard_directory } } => {
+        Command::RenewGuard {
+            genesis_file,
+            previous_genesis,
+            guard: Guard { guard_directory },
+        } => {
             let genesis = read_any_genesis_file(&genesis_file)?;
-            let chain_id = renew_guard(&read_public_key()?, &genesis, &guard_directory)?;
+            let previous = previous_genesis.as_deref().map(read_any_genesis_file).transpose()?;
+            let chain_id =
+                renew_guard(&read_public_key()?, &genesis, previous.as_ref(), &guard_directory)?;
             eprintln!("{} now signs on chain {}.", guard_directory.display(), chain_id);
         }
         Command::ImportGuard { input_file, guard: Guard { guard_directory } } => {

@@ -4,12 +4,17 @@ use std::{path::PathBuf, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin::{BitcoinGenesis, GenesisStake, Network};
-use pawl_bitcoin_driver::{NodeHash, RpcClient, check_profile, get_tip, identify_network};
+use pawl_bitcoin_driver::{
+    NodeHash, RpcClient, check_profile, get_tip, has_active_block, identify_network,
+};
 use pawl_certificate::{BlockId, PROTOCOL_VERSION, Parameters};
 use pawl_finality::signer_policy::check_genesis_time;
 use serde::Deserialize;
 
-use super::{StakeFile, find_output, recovery::read_immature_receipts};
+use super::{
+    StakeFile, find_output,
+    recovery::{read_immature_receipts, was_unspent_at_anchor},
+};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
@@ -61,7 +66,12 @@ fn check_anchor_depth(network: Network, anchor_height: u64, tip_height: u64) -> 
 }
 
 /// Checks that the node's chain has the anchor, and every stake unspent in the anchor or before it.
-pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -> Result<()> {
+/// A stake of a recovery may be spent after the anchor, if one of `stake_files` has its transaction.
+pub async fn check_against_chain(
+    client: &RpcClient,
+    genesis: &BitcoinGenesis,
+    stake_files: &[PathBuf],
+) -> Result<()> {
     #[derive(Deserialize)]
     struct Header {
         height: u64,
@@ -87,12 +97,25 @@ pub async fn check_against_chain(client: &RpcClient, genesis: &BitcoinGenesis) -
             recovery.immature_receipts == read_immature_receipts(client, genesis).await?,
             "recovery.immature_receipts differs from the coinbase transactions of {client}"
         );
+        if let Some(block) = recovery.signed_block {
+            ensure!(
+                has_active_block(client, block).await?,
+                "recovery.signed_block {} is not on the chain of {client}",
+                block.hash
+            );
+        }
     } else {
         check_anchor_depth(genesis.work_chain, anchor_height, get_tip(client).await?.height)?;
     }
     for stake @ GenesisStake { transaction_hash, output_index, .. } in &genesis.stakes {
         let name = format!("stake output {transaction_hash}:{output_index}");
         let output = find_output(client, stake).await?;
+        if output.is_none()
+            && genesis.recovery.is_some()
+            && was_unspent_at_anchor(client, anchor_height, stake, stake_files).await?
+        {
+            continue;
+        }
         let output = output.with_context(|| format!("{name} is spent, or unknown to {client}"))?;
         ensure!(output.confirmations > 0, "{name} is not mined yet");
         let tip: Header = client.call("getblockheader", [output.bestblock]).await?;

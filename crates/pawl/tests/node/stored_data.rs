@@ -606,6 +606,20 @@ fn only_a_signed_and_unchanged_guard_export_proves_a_recovery() {
 }
 
 #[test]
+fn chain_is_recovered_after_the_loss_of_every_guard() {
+    let fixture = extract_fixture();
+    fs::remove_dir_all(fixture.get_path("guard")).unwrap();
+    fs::create_dir(fixture.get_path("guard")).unwrap();
+    let report = read_standard_error(&fixture, &export_guard(&fixture));
+    assert!(report.contains("RESTS ON TRUST") && !report.contains("PROVEN"), "{report}");
+    fixture.expect_failure("key import-guard export.json --guard-directory moved", "a lost guard");
+    fixture.run_pawl("key renew-guard recovery/genesis.json");
+    fixture.edit_file("node.toml", "'genesis.json'", "'recovery/genesis.json'");
+    fixture.edit_file("node.toml", "'data'", "'recovered-data'\nminer.hash_rate = 20000");
+    fixture.start_node().wait_for_checkpoint(2);
+}
+
+#[test]
 fn outdated_guard_export_does_not_prove_a_recovery() {
     let fixture = extract_archive(THIRD_ARCHIVE_PATH);
     let command = export_guard(&fixture);

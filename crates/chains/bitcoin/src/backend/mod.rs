@@ -136,7 +136,7 @@ impl BitcoinBackend {
                 monitors: NodeMonitors::open(&*store, &config.optional_roles, now)?,
                 miner_admission: MinerAdmission::new(),
                 mined_blocks: MinedBlocks::default(),
-                certified: CertifiedBlocks::new(now),
+                certified: CertifiedBlocks::new(now, genesis.get_signed_block()),
                 candidates: Candidates::default(),
                 downloader: Downloader::default(),
                 relay: BlockRelay::new(genesis.work_chain),

@@ -27,6 +27,7 @@ mod retention;
 mod scenarios;
 mod side_blocks;
 mod stake_refusals;
+mod successor_genesis;
 mod unread_blocks;
 mod unsent_payments;
 mod wallet_payments;

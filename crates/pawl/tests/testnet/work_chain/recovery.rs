@@ -18,7 +18,7 @@ use super::{
 use crate::support::*;
 
 /// Waits until the tip of `node` is final at `url`.
-fn wait_for_finality(node: &WorkNode, url: &str) {
+pub fn wait_for_finality(node: &WorkNode, url: &str) {
     let height = call_node(node, "getblockcount", json!([])).as_u64().unwrap();
     wait_until("the tip is final", || {
         call_pawl(url, GetStatus {}).is_ok_and(|it| it.finalized_height >= height)
@@ -118,7 +118,7 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
         directory,
         node,
         &format!("key renew-guard halted.json {key}"),
-        "genesis new --guard",
+        "already belongs",
     );
     run_with_wallet(directory, node, &format!("key renew-guard genesis.json {key}"), 0);
     let _survivor = spawn_pawl(directory, "node --config second.toml", "second.log");
