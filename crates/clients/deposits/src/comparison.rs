@@ -86,7 +86,7 @@ impl Operator {
         }
         self.store.run_transaction(false, |store| {
             store.call_database(|database| database.disable_idle_timeout())?;
-            let (state, mut page_id) = (store.load_state()?, 0);
+            let (state, mut page_id, mut has_unbooked_credit) = (store.load_state()?, 0, false);
             while let rows @ [.., last] = &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..] {
                 page_id = last.id;
                 let invalid_ids = find_invalid_credits(store, &state, rows.iter().map(|row| row.get_identity()))?;
@@ -95,10 +95,17 @@ impl Operator {
                     let is_due = last_id.is_none_or(|id| row.id <= id);
                     match (unmatched.remove(&row.get_key()), is_valid) {
                         (true, false) => add_difference(DifferenceKind::Invalid, row.get_key()),
-                        (false, true) if is_due => add_difference(DifferenceKind::Unbooked, row.get_key()),
+                        (false, true) if is_due => {
+                            has_unbooked_credit = true;
+                            add_difference(DifferenceKind::Unbooked, row.get_key());
+                        }
                         _ => {}
                     }
                 }
+            }
+            // The books must not take a credit of a history that a recovery may discard.
+            if has_unbooked_credit {
+                store.require_no_conflict().context("a credit is unbooked, and must stay so; --last-id 0 shows the other differences")?;
             }
             let internal_keys = store.find_keys(INTERNAL_TRANSFERS_TABLE, unmatched.iter().map(|key| key.0))?;
             for key in unmatched {

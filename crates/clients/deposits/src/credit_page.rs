@@ -138,6 +138,7 @@ pub(crate) fn load_credit_page(
 ) -> Result<CreditPage> {
     let condition = recipient.map(|it| format!("AND recipient = '{it}'")).unwrap_or_default();
     store.read_state(|store, state| {
+        store.require_no_conflict()?;
         own_addresses.require_registered(&state)?;
         let (mut credits, last_id, has_more) =
             load_rows(store, CREDITS_TABLE, &condition, after_id, limit)?;

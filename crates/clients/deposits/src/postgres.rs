@@ -71,6 +71,8 @@ const SELECT_RELATION: &str = "
 pub(crate) struct PostgresDatabase {
     session: Session,
     location: String,
+    /// `None` until the first insertion.
+    is_behind_pgpool: Option<bool>,
     /// The schema of the tables. Unless the operator names it, it is `None` until they are located.
     schema: Option<String>,
 }
@@ -87,6 +89,7 @@ impl PostgresDatabase {
             format!("{hosts:?} {:?} {schema:?}", common.get_dbname().or(common.get_user()));
         Ok(Self {
             location,
+            is_behind_pgpool: None,
             session: connect_session(url, server)?,
             schema: schema.map(Into::into),
         })
@@ -138,6 +141,67 @@ impl PostgresDatabase {
             }
             result => result,
         }
+    }
+
+    /// Pgpool-II answers this statement itself, and PostgreSQL refuses it. Call it within the savepoint `insertion`.
+    fn detect_pgpool(&mut self) -> Result<bool> {
+        if self.is_behind_pgpool.is_none() {
+            let result = self.session.execute_batch("SHOW pool_version");
+            if result.is_err() {
+                self.session.execute_batch("ROLLBACK TO insertion")?;
+            }
+            self.is_behind_pgpool = Some(result.is_ok());
+        }
+        Ok(self.is_behind_pgpool == Some(true))
+    }
+
+    /// For Pgpool-II, which never ends a `COPY` of the extended protocol. The client has no other.
+    fn insert_values(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
+        let format_value = |value| match value {
+            Value::Null => serde_json::Value::Null,
+            Value::Integer(number) => number.into(),
+            Value::Real(number) => number.into(),
+            Value::Text(text) => text.into(),
+            Value::Blob(bytes) => format!(r"\x{}", const_hex::encode(bytes)).into(),
+        };
+        let create_object = |row: Vec<Value>| {
+            serde_json::Value::from_iter(
+                columns.split(',').map(str::trim).zip(row.into_iter().map(format_value)),
+            )
+        };
+        let statement = format!(
+            "INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE
+             SELECT {columns} FROM json_populate_recordset(NULL::{table}, $1::json)"
+        );
+        self.query_rows(
+            &statement,
+            &[&serde_json::Value::from_iter(rows.map(create_object)).to_string()],
+        )
+        .map(drop)
+    }
+
+    /// The server parses some rows while the next ones are formatted.
+    fn copy_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
+        let format_value = |value| match value {
+            Value::Null => r"\N".into(),
+            Value::Integer(number) => number.to_string(),
+            Value::Real(number) => number.to_string(),
+            Value::Text(text) if text.contains('\\') => text.replace('\\', r"\\"),
+            Value::Text(text) => text,
+            Value::Blob(bytes) => format!(r"\\x{}", const_hex::encode(bytes)),
+        };
+        let mut lines =
+            rows.map(|row| Vec::from_iter(row.into_iter().map(format_value)).join("\t") + "\n");
+        self.session.call_client(async |client| {
+            let statement = format!("COPY {table} ({columns}) FROM STDIN");
+            let mut sink = pin!(client.copy_in(&statement).await?);
+            while let text = String::from_iter(lines.by_ref().take(MESSAGE_ROW_COUNT))
+                && !text.is_empty()
+            {
+                sink.send(Bytes::from(text)).await?;
+            }
+            sink.finish().await.map(drop)
+        })
     }
 
     fn query_typed(
@@ -242,35 +306,18 @@ impl Database for PostgresDatabase {
         self.query_typed(&query, &[(&keys, Type::TEXT_ARRAY)])
     }
 
-    /// The server parses some rows while the next ones are formatted.
     fn insert_rows(&mut self, table: &str, columns: &str, rows: Rows) -> Result<()> {
         self.execute_statement("SAVEPOINT insertion")?;
-        let format_value = |value| match value {
-            Value::Null => r"\N".into(),
-            Value::Integer(number) => number.to_string(),
-            Value::Real(number) => number.to_string(),
-            Value::Text(text) if text.contains('\\') => text.replace('\\', r"\\"),
-            Value::Text(text) => text,
-            Value::Blob(bytes) => format!(r"\\x{}", const_hex::encode(bytes)),
+        let result = match self.detect_pgpool()? {
+            true => self.insert_values(table, columns, rows),
+            false => self.copy_rows(table, columns, rows),
         };
-        let mut lines =
-            rows.map(|row| Vec::from_iter(row.into_iter().map(format_value)).join("\t") + "\n");
-        let result = self.session.call_client(async |client| {
-            let statement = format!("COPY {table} ({columns}) FROM STDIN");
-            let mut sink = pin!(client.copy_in(&statement).await?);
-            while let text = String::from_iter(lines.by_ref().take(MESSAGE_ROW_COUNT))
-                && !text.is_empty()
-            {
-                sink.send(Bytes::from(text)).await?;
-            }
-            sink.finish().await
-        });
         match result {
             Err(error) if get_sql_state(&error) == Some(&SqlState::UNIQUE_VIOLATION) => {
                 self.execute_statement("ROLLBACK TO insertion")?;
                 Err(error).context(DuplicateKey(0))
             }
-            result => result.map(|_| self.execute_statement("RELEASE insertion"))?,
+            result => result.and_then(|()| self.execute_statement("RELEASE insertion")),
         }
     }
 

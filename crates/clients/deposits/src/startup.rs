@@ -198,7 +198,8 @@ impl Startup<'_> {
     }
 
     fn replay_journal(&self, store: &mut Store, state: &mut State) -> Result<()> {
-        if state.command_log.database_id == 0 {
+        let has_no_journal = state.command_log.database_id == 0;
+        if has_no_journal {
             state.command_log.database_id = rand::random_range(1..1 << 53);
         }
         let directory = self
@@ -208,6 +209,9 @@ impl Startup<'_> {
             .map_or_else(|| store.find_journal_directory(), Ok)?;
         let origin = (store.call_database(|it| it.describe_location()), state.cursor.chain_id);
         let mut journal = Journal::select(&directory, state.command_log.database_id, origin)?;
+        if has_no_journal && state.is_unused() {
+            journal.import_predecessor(state.cursor.chain_id, self.network_name.as_deref())?;
+        }
         import_listed_journals(&mut journal, state);
         store.set_journal(Some(journal));
         restore_commands(store, state)

@@ -305,11 +305,12 @@ impl Store {
         self.query_rows(&statement, &[&serde_json::to_string(state)?]).map(drop)
     }
 
+    pub fn find_conflict(&mut self) -> Result<Option<String>> {
+        Ok(self.query_rows("SELECT reason FROM pawl_conflicts LIMIT 1", &[])?.concat().pop())
+    }
+
     pub fn require_no_conflict(&mut self) -> Result<()> {
-        match self.query_rows("SELECT reason FROM pawl_conflicts LIMIT 1", &[])?.pop() {
-            Some(row) => Err(create_conflict_error(&row[0])),
-            None => Ok(()),
-        }
+        self.find_conflict()?.map_or(Ok(()), |reason| Err(create_conflict_error(&reason)))
     }
 
     pub fn insert_conflict(&mut self, reason: &str, certificate: &Certificate) -> Result<()> {

@@ -17,7 +17,7 @@ use crate::{
     address_file::AddressFile,
     address_filter::advance_filter,
     backfill::{Backfill, Delivery},
-    commands::update_journal,
+    commands::{preserve_registry, update_journal},
     credit_limit::{ConfirmedPrefix, CreditLimit, admit_checkpoints},
     descriptor_registration::DescriptorRegistration,
     enforcing_node_check::EnforcingNodeCheck,
@@ -95,7 +95,14 @@ pub(crate) fn run_worker(
         Err(Some(error @ StreamError::Conflict(_))) => Some(error.clone()),
         _ => worker.check_for_conflict().err(),
     };
-    conflict.map_or(result, |error| Err(worker.record_conflict(&error)))
+    let result = conflict.map_or(result, |error| Err(worker.record_conflict(&error)));
+    if result.as_ref().is_err_and(|it| !is_temporary_failure(it))
+        && let Err(error) =
+            worker.store.connector.open_store().and_then(|mut it| preserve_registry(&mut it))
+    {
+        tracing::warn!("the journal cannot keep the registry for a new database: {error:#}");
+    }
+    result
 }
 
 /// Another instance can apply a recovery, and a restore can undo one.
@@ -302,8 +309,10 @@ impl Worker {
         self.reload_time = Instant::now();
         let uncompared_journals = update_journal(&mut self.store)?;
         self.metrics.lock_values().uncompared_journals = uncompared_journals;
-        let state =
-            self.store.read_state(|store, state| advance_filter(store, &state).map(|()| state))?;
+        let state = self.store.read_state(|store, state| {
+            store.require_no_conflict()?;
+            advance_filter(store, &state).map(|()| state)
+        })?;
         self.publish_state(state)
     }
 

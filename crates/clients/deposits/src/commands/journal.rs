@@ -11,7 +11,7 @@ use pawl_certificate::Hash;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 
-use super::log::LogPosition;
+use super::{log::LogPosition, succession::Succession};
 use crate::{failure::TemporaryFailure, sqlite::identify_file};
 
 const EXTENSION: &str = "commands";
@@ -29,6 +29,7 @@ pub(crate) struct Header {
     pub covering_position: Option<LogPosition>,
     /// The journal has every command of that log up to this id.
     pub copied_id: i64,
+    succession: Option<Succession>,
 }
 
 impl Header {
@@ -72,6 +73,18 @@ fn create_file(directory: &Path) -> Result<PathBuf> {
     Ok(path)
 }
 
+/// Returns the journals in `directory` in the order of their names.
+fn list_journals(directory: &Path) -> Result<Vec<(Journal, Header)>> {
+    let mut paths =
+        fs::read_dir(directory)?.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?;
+    paths.retain(|path| path.extension().is_some_and(|it| it == EXTENSION));
+    paths.sort();
+    let open_journal = |path: &PathBuf| {
+        Journal::open(path).and_then(|it| it.read_header().map(|header| (it, header)))
+    };
+    paths.iter().map(open_journal).collect()
+}
+
 impl Journal {
     pub fn open(path: &Path) -> Result<Self> {
         let open_connection = || {
@@ -103,32 +116,48 @@ impl Journal {
                 directory.display()
             )
         };
-        let mut candidates = Vec::new();
-        for entry in fs::create_dir_all(&directory)
-            .and_then(|()| fs::read_dir(&directory))
-            .with_context(advice)?
-        {
-            let path = entry?.path();
-            if path.extension().is_some_and(|it| it == EXTENSION) {
-                let header = Self::open(&path)?.read_header()?;
-                if header.database_id == database_id || header.origin == origin {
-                    candidates.push((header.database_id != database_id, path));
-                }
-            }
-        }
-        candidates.sort();
-        let mut paths = candidates.into_iter().map(|(_, path)| path);
-        let mut journal = Self::open(
-            &paths.next().map_or_else(|| create_file(&directory).with_context(advice), Ok)?,
-        )?;
-        paths.try_for_each(|path| journal.import_commands(&Self::open(&path)?))?;
-        let header = journal.read_header()?;
-        let new = Header { database_id, origin, ..header.clone() };
-        ensure!(
-            header == new || journal.write_commands(&header, new, &[])?,
-            journal.create_busy_error()
-        );
+        fs::create_dir_all(&directory).with_context(advice)?;
+        let mut candidates = list_journals(&directory)?;
+        candidates.retain(|(_, it)| it.database_id == database_id || it.origin == origin);
+        candidates.sort_by_key(|(_, it)| it.database_id != database_id);
+        let mut candidates = candidates.into_iter().map(|(journal, _)| journal);
+        let create_journal = || Self::open(&create_file(&directory).with_context(advice)?);
+        let mut journal = candidates.next().map_or_else(create_journal, Ok)?;
+        candidates.try_for_each(|source| journal.import_commands(&source, 0))?;
+        journal
+            .change_header(|header| (header.database_id, header.origin) = (database_id, origin))?;
         Ok(journal)
+    }
+
+    fn change_header(&mut self, change: impl FnOnce(&mut Header)) -> Result<()> {
+        let header = self.read_header()?;
+        let mut new = header.clone();
+        change(&mut new);
+        ensure!(header == new || self.write_commands(&header, new, &[])?, self.create_busy_error());
+        Ok(())
+    }
+
+    /// `last_id` is the last command of the registry.
+    pub(super) fn mark_succession(&mut self, succession: Succession, last_id: i64) -> Result<()> {
+        ensure!(self.read_header()?.copied_id >= last_id, self.create_busy_error());
+        self.change_header(|header| header.succession = Some(succession))
+    }
+
+    /// Adds the registry of the last database in this directory that a conflict has stopped on the same network.
+    pub fn import_predecessor(&mut self, chain_id: Hash, network_name: Option<&str>) -> Result<()> {
+        let journals =
+            list_journals(self.path.parent().expect("the path is absolute"))?.into_iter();
+        let predecessors = journals.filter_map(|(journal, header)| {
+            Some((
+                header.succession.filter(|it| it.applies_to(chain_id, network_name))?.after_id,
+                journal,
+            ))
+        });
+        let Some((after_id, source)) = predecessors.max_by_key(|(after_id, _)| *after_id) else {
+            return Ok(());
+        };
+        tracing::info!(path = %source.path.display(), "taking the registry of the database that a conflict has stopped");
+        self.import_commands(&source, after_id)
     }
 
     pub(super) fn is_writable(&self) -> bool {
@@ -192,10 +221,10 @@ impl Journal {
         TemporaryFailure(format!("{}: another process writes to it", describe_journal(&self.path)))
     }
 
-    /// Adds the commands of `source`.
-    pub(super) fn import_commands(&mut self, source: &Self) -> Result<()> {
+    /// Adds the commands of `source` that follow `after_id`.
+    pub(super) fn import_commands(&mut self, source: &Self, after_id: i64) -> Result<()> {
         let (mut ids, own_ids) = (source.list_ids()?, self.list_ids()?);
-        ids.retain(|id| own_ids.binary_search(id).is_err());
+        ids.retain(|id| *id > after_id && own_ids.binary_search(id).is_err());
         for chunk in ids.chunks(super::log::PAGE_COMMAND_COUNT) {
             let commands = chunk.iter().map(|id| Ok((*id, source.read_command(*id)?)));
             let (commands, header) = (commands.collect::<Result<Vec<_>>>()?, self.read_header()?);

@@ -54,7 +54,7 @@ impl JournalRecord {
     /// Adds the commands of the recorded journal to `target`. Returns false unless it is on this host.
     fn export_commands(&self, target: &mut Journal) -> bool {
         let source = Journal::open(&self.path).ok().filter(|it| it.file_id == self.file_id);
-        source.is_some_and(|it| target.import_commands(&it).is_ok())
+        source.is_some_and(|it| target.import_commands(&it, 0).is_ok())
     }
 }
 

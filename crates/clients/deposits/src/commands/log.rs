@@ -5,7 +5,10 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, journal::Header, journal_records::JournalRecord, replay::replay_command};
+use super::{
+    Command, journal::Header, journal_records::JournalRecord, replay::replay_command,
+    succession::Succession,
+};
 use crate::{state::State, store::Store};
 
 pub(crate) const COMMANDS_TABLE: &str = "pawl_commands";
@@ -43,6 +46,7 @@ pub(crate) struct CommandLog {
     /// Replayed commands that wait for a row, a descriptor or a chain, in order.
     pub(super) deferred_commands: Vec<Command>,
     pub(super) journals: Vec<JournalRecord>,
+    pub(super) succession: Option<Succession>,
 }
 
 fn insert_command(store: &mut Store, id: i64, text: &str) -> Result<()> {

@@ -12,6 +12,7 @@ mod journal;
 mod journal_records;
 mod log;
 mod replay;
+mod succession;
 
 pub(crate) use journal::{Header, Journal};
 pub(crate) use journal_records::{
@@ -22,3 +23,4 @@ pub(crate) use log::{
     restore_commands,
 };
 pub(crate) use replay::{Command, RecordedStart, apply_deferred_commands};
+pub(crate) use succession::preserve_registry;

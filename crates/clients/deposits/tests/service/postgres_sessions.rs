@@ -4,6 +4,7 @@ use std::{
     env,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
+    process::{Child, Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -248,4 +249,54 @@ fn wait_for_the_lock_needs_no_catalog_privilege() {
     }
     drop(client);
     assert_eq!(service.join().unwrap().unwrap(), setup.list_receipts(3));
+}
+
+/// Ends Pgpool-II and its child processes on drop.
+struct Pgpool(Child);
+
+impl Drop for Pgpool {
+    fn drop(&mut self) {
+        Command::new("sh").args(["-c", &format!("kill -INT {}", self.0.id())]).status().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL and /usr/sbin/pgpool"]
+fn deposits_are_credited_behind_pgpool() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_postgres());
+    let server: postgres::Config = database.location.parse().unwrap();
+    let postgres::config::Host::Unix(host) = &server.get_hosts()[0] else {
+        panic!("expected a Unix socket")
+    };
+    let (directory, host, port) =
+        (database.get_directory().display(), host.display(), server.get_ports()[0]);
+    let settings = format!(
+        "backend_clustering_mode = 'streaming_replication'; listen_addresses = ''; port = 5432; pcp_listen_addresses = '';
+         socket_dir = '{directory}'; unix_socket_directories = '{directory}'; pcp_socket_dir = '{directory}';
+         logdir = '{directory}'; pid_file_name = '{directory}/pid'; num_init_children = 4; sr_check_period = 0; pool_passwd = '';
+         backend_hostname0 = '{host}'; backend_port0 = {port}; backend_flag0 = 'ALWAYS_PRIMARY|DISALLOW_TO_FAILOVER';"
+    );
+    let path = database.get_directory().join("pgpool.conf");
+    std::fs::write(&path, settings.replace(';', "\n")).unwrap();
+    let mut command = Command::new("/usr/sbin/pgpool");
+    let _pgpool = Pgpool(
+        command
+            .args(["-n", "-F", "/dev/null", "-f"])
+            .arg(path)
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
+    let url = format!("postgres:///{}?user=pawl&host={directory}", server.get_dbname().unwrap());
+    wait_until(|| postgres::Client::connect(&url, postgres::NoTls).is_ok());
+    let pooled = TestDatabase::open_postgres(url);
+    setup.run_until(&pooled, 5).unwrap();
+    // The unique index refuses the rows that the older cursor lacks.
+    database.execute_sql("CREATE TABLE backup AS SELECT * FROM pawl_cursor");
+    setup.run_until(&pooled, 7).unwrap();
+    database.execute_sql("DELETE FROM pawl_cursor; INSERT INTO pawl_cursor SELECT * FROM backup");
+    setup.run_until(&pooled, 9).unwrap();
+    assert_eq!(database.read_credits(), setup.list_receipts(9));
 }

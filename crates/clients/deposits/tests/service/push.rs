@@ -28,11 +28,11 @@ const KEYS: [[u8; 32]; 2] = [[1; 32], [2; 32]];
 
 pub struct Receiver {
     url: SecretUrl,
-    deliveries: mpsc::Receiver<Delivery>,
+    pub deliveries: mpsc::Receiver<Delivery>,
 }
 
 /// A request with valid signatures that awaits its response.
-struct Delivery {
+pub struct Delivery {
     page: Value,
     byte_count: usize,
     socket: TcpStream,
@@ -108,7 +108,7 @@ impl Receiver {
         ServiceConfig { webhook, ..create_config(setup, database, height, 300) }
     }
 
-    fn receive_delivery(&self) -> Delivery {
+    pub fn receive_delivery(&self) -> Delivery {
         self.deliveries.recv_timeout(Duration::from_secs(120)).unwrap()
     }
 

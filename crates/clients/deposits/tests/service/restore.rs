@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use pawl_deposits::is_temporary_failure;
 
 use crate::{
-    descriptors::{create_config, create_deposits, create_wallet},
+    descriptors::{CUSTOMER, create_config, create_deposits, create_payment, create_wallet},
     http_api::{Service, create_registration, select_address, send_text},
     pending::wait_until,
     roles::create_transfers,
@@ -19,6 +19,8 @@ test_on_each_database!(
     commands_for_descriptors_survive_a_restore,
     end_of_all_addresses_survives_a_restore,
     command_on_another_host_is_confirmed_only_by_an_instance,
+    conflict_that_another_instance_has_stored_stops_every_delivery,
+    new_database_after_a_conflict_gets_the_registry,
 );
 
 fn read_roles(database: &TestDatabase) -> Vec<String> {
@@ -191,6 +193,69 @@ fn command_on_another_host_is_confirmed_only_by_an_instance(database: TestDataba
     });
     restore_backup(&database, 0);
     assert_eq!(setup.run_until(&database, 1).unwrap(), receipts);
+}
+
+fn conflict_that_another_instance_has_stored_stops_every_delivery(database: TestDatabase) {
+    let (setup, receiver) = (create_deposits(&[&[0], &[]]), crate::push::Receiver::start());
+    setup.node.set_final_height(1);
+    let config = receiver.create_config(&setup, &database, 2, 600);
+    // The worker waits here, so that only the webhook can notice the conflict.
+    let result = run_with(config, |_| {
+        let delivery = receiver.receive_delivery();
+        database.execute_sql("INSERT INTO pawl_conflicts VALUES ('test', '', CURRENT_TIMESTAMP)");
+        drop(delivery);
+        assert!(receiver.deliveries.recv_timeout(Duration::from_secs(3)).is_err());
+    });
+    assert_error(result, "a conflict has stopped crediting");
+    assert_error(
+        open_operator(&database).compare_keys(&[], None),
+        "a conflict has stopped crediting",
+    );
+    assert_eq!(open_operator(&database).compare_keys(&[], Some(0)).unwrap(), []);
+}
+
+/// No command has registered address 0, or has used the indexes of the descriptor.
+fn new_database_after_a_conflict_gets_the_registry(database: TestDatabase) {
+    let setup = create_deposits(&[&[4], &[8], &[12], &[]]);
+    let address_file = Some(setup.address_file.path().into());
+    let config = |height| ServiceConfig {
+        address_file: address_file.clone(),
+        ..create_config(&setup, &database, height, 5)
+    };
+    run_with(config(3), |_| {}).unwrap();
+    register_label(&database, 5, "customer");
+    set_role(&database, 1, Role::Own);
+    setup.node.set_conflict(Some(setup.chain.create_conflict(2)));
+    assert_error(run_with(config(9), |_| {}), "conflict");
+
+    let pay_address =
+        |byte| Receipt { recipient: Address([byte; 32]), ..create_payment(CUSTOMER, 0, 0, byte) };
+    let deposits = [create_payment(CUSTOMER, 0, 16, ""), pay_address(0), pay_address(5)];
+    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    chain.append_checkpoint([&deposits[..], &[pay_address(1)]].concat());
+    let next = Setup::new(chain);
+    let run_new_database = |network_name| {
+        let new_database = TestDatabase::create_sqlite();
+        next.node.set_network(network_name);
+        let journal_directory = config(0).journal_directory;
+        let credits = run_with(
+            ServiceConfig {
+                journal_directory,
+                address_file: None,
+                ..next.create_config(&new_database, 1)
+            },
+            |_| {},
+        )
+        .unwrap();
+        (
+            credits,
+            new_database
+                .query_rows("SELECT label FROM pawl_credits WHERE label IS NOT NULL")
+                .concat(),
+        )
+    };
+    assert_eq!(run_new_database("litecoin"), (vec![], vec![]));
+    assert_eq!(run_new_database("litecoin-regtest"), (deposits.into(), vec!["customer".into()]));
 }
 
 #[test]
