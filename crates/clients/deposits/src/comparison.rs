@@ -11,6 +11,7 @@ use crate::{
     Operator, TransferKey,
     credit_reviews::find_invalid_credits,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    migration::require_checked_credit,
     spreadsheet::resembles_address,
     state::count_checkpoints,
     store::{CHUNK_ROW_COUNT, parse_key},
@@ -96,6 +97,7 @@ impl Operator {
                     match (unmatched.remove(&row.get_key()), is_valid) {
                         (true, false) => add_difference(DifferenceKind::Invalid, row.get_key()),
                         (false, true) if is_due => {
+                            require_checked_credit(&state, Some(row.id))?;
                             has_unbooked_credit = true;
                             add_difference(DifferenceKind::Unbooked, row.get_key());
                         }

@@ -1,5 +1,7 @@
 //! The pages of transfers that the HTTP API and the webhook deliver.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use pawl_certificate::{Address, Hash};
 use schemars::JsonSchema;
@@ -8,16 +10,19 @@ use serde::Serialize;
 use crate::{
     credit_reviews::find_invalid_credits,
     database::CREDITS_TABLE,
+    migration::require_checked_credit,
     own_address_check::OwnAddressCheck,
     registry::{load_entries, load_texts},
     schema::format_held_query,
+    state::State,
     store::{Store, parse_address, parse_key},
+    transfer_ids::list_repeats,
 };
 
 /// A row of `pawl_credits` or `pawl_held_transfers`.
 #[derive(Serialize, JsonSchema)]
 pub(crate) struct Transfer {
-    /// Grows in commit order, with gaps. It is below 2^53. A restore of the database can change it.
+    /// Grows in commit order, with gaps. It is below 2^53. A restore, or a correction of a role, can change it.
     pub id: i64,
     /// `transaction_hash:output_index`, which identifies the transfer for good. Book each key once.
     key: String,
@@ -128,9 +133,74 @@ fn load_rows(
     Ok((transfers, last_id, rows.len() > limit))
 }
 
+fn load_valid_credits(
+    store: &mut Store,
+    state: &State,
+    condition: &str,
+    after_id: i64,
+    limit: usize,
+) -> Result<CreditPage> {
+    let (mut credits, last_id, has_more) =
+        load_rows(store, CREDITS_TABLE, condition, after_id, limit)?;
+    require_checked_credit(state, credits.first().map(|it| it.id))?;
+    let entries = load_entries(store, state, credits.iter().map(|it| it.recipient))?;
+    // The address may have got its label after the row.
+    for credit in &mut credits {
+        let label = entries.get(&credit.recipient).and_then(|it| it.label.clone());
+        credit.label = label.or(credit.label.take());
+    }
+    let keys =
+        credits.iter().map(|it| (it.id, (it.transaction_hash, it.output_index), it.recipient));
+    let invalid_ids = find_invalid_credits(store, state, keys)?;
+    credits.retain(|credit| !invalid_ids.contains(&credit.id));
+    Ok(CreditPage { credits, last_id, has_more })
+}
+
+/// Returns the credits before the first of `repeats`. Without any, returns the repeats before the next credit.
+fn load_page_with_repeats(
+    store: &mut Store,
+    state: &State,
+    condition: &str,
+    (after_id, limit): (i64, usize),
+    repeats: Vec<(i64, i64)>,
+) -> Result<CreditPage> {
+    let (next_credits, ..) = load_rows(store, CREDITS_TABLE, condition, after_id, 1)?;
+    let next_id = next_credits.first().map_or(i64::MAX, |it| it.id);
+    let (first_repeat_id, _) = repeats[0];
+    if next_id < first_repeat_id {
+        let condition = format!("{condition} AND id < {first_repeat_id}");
+        return Ok(CreditPage {
+            has_more: true,
+            ..load_valid_credits(store, state, &condition, after_id, limit)?
+        });
+    }
+    let count = repeats.partition_point(|(id, _)| *id < next_id).min(limit);
+    let second_ids = HashMap::<_, _>::from_iter(
+        repeats[..count].iter().map(|(id, credit_id)| (*credit_id, *id)),
+    );
+    let condition =
+        format!("AND id IN ({})", Vec::from_iter(second_ids.keys().map(i64::to_string)).join(","));
+    let mut credits = load_valid_credits(store, state, &condition, 0, limit)?.credits;
+    credits.iter_mut().for_each(|credit| credit.id = second_ids[&credit.id]);
+    credits.sort_by_key(|credit| credit.id);
+    Ok(CreditPage {
+        credits,
+        last_id: repeats[count - 1].0,
+        has_more: count < repeats.len() || next_id < i64::MAX,
+    })
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reader {
+    Api,
+    /// Its stored position moves back for a credit that becomes valid again.
+    Webhook,
+}
+
 /// Returns the credits after `after_id`, of `recipient` or of all. Omits the invalid ones.
 pub(crate) fn load_credit_page(
     store: &mut Store,
+    reader: Reader,
     own_addresses: &OwnAddressCheck,
     recipient: Option<Address>,
     after_id: i64,
@@ -140,19 +210,15 @@ pub(crate) fn load_credit_page(
     store.read_state(|store, state| {
         store.require_no_conflict()?;
         own_addresses.require_registered(&state)?;
-        let (mut credits, last_id, has_more) =
-            load_rows(store, CREDITS_TABLE, &condition, after_id, limit)?;
-        let entries = load_entries(store, &state, credits.iter().map(|it| it.recipient))?;
-        // The address may have got its label after the row.
-        for credit in &mut credits {
-            let label = entries.get(&credit.recipient).and_then(|it| it.label.clone());
-            credit.label = label.or(credit.label.take());
+        let repeats = if reader == Reader::Api {
+            list_repeats(store, &condition, after_id, limit + 1)?
+        } else {
+            Vec::new()
+        };
+        match repeats[..] {
+            [] => load_valid_credits(store, &state, &condition, after_id, limit),
+            _ => load_page_with_repeats(store, &state, &condition, (after_id, limit), repeats),
         }
-        let keys =
-            credits.iter().map(|it| (it.id, (it.transaction_hash, it.output_index), it.recipient));
-        let invalid_ids = find_invalid_credits(store, &state, keys)?;
-        credits.retain(|credit| !invalid_ids.contains(&credit.id));
-        Ok(CreditPage { credits, last_id, has_more })
     })
 }
 

@@ -66,6 +66,7 @@ mod state;
 mod statement;
 mod stock_node;
 mod store;
+mod transfer_ids;
 mod wallet_check;
 mod wallet_export;
 mod wallet_history;

@@ -8,13 +8,15 @@
 //! | 4 | Between 0.3.0 and 0.4.0 | Automatic rescans |
 //! | 5 | 0.4.0 | The fields of `State` that have no default |
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::Hash;
-use pawl_client::StreamCursor;
+use pawl_client::{RecoveryHistory, StreamCursor};
 use serde::{Deserialize, de::IgnoredAny};
 
 use crate::{
+    RecoveryConfig,
     position::Position,
+    recovery::print_lost_transfers,
     row_audit::count_rows,
     schema::ROLES_QUERY,
     state::{HaltedChain, State, TableSummary, UnknownStart},
@@ -144,6 +146,7 @@ pub(crate) fn migrate_state(
         state.unknown_start = Some(UnknownStart::OnHaltedChain);
     }
     state.recovery_ids = [old.previous_chain_last_credit_id, old.previous_chain_last_internal_id];
+    state.are_lost_rows_marked = false;
     state.has_previous_network = old.history_start.is_none() && !old.halted_chains.is_empty();
     // A stream takes the delay of protocol version 1 from the genesis, which no node of a successor has.
     if cursor.chain_id != chain_id && old.reported_confirmation_delay_ms > 0 {
@@ -185,6 +188,41 @@ pub(crate) fn migrate_state(
         state.add_unscanned(Position::MIN..Position::MAX);
     }
     Ok(state)
+}
+
+/// Returns the last id of the credits that a recovery may have lost unmarked, or 0. Only the built-in chain has such.
+fn get_last_unchecked_id(state: &State) -> i64 {
+    let is_checked = state.are_lost_rows_marked || state.has_previous_network;
+    if is_checked { 0 } else { state.recovery_ids[0] }
+}
+
+/// Fails if the credit `id` may be one that the chain does not have.
+pub(crate) fn require_checked_credit(state: &State, id: Option<i64>) -> Result<()> {
+    let last_id = get_last_unchecked_id(state);
+    ensure!(
+        id.is_none_or(|id| id > last_id),
+        "a recovery may have lost credits up to the id {last_id}; start the service once with --recovery-history, which marks them"
+    );
+    Ok(())
+}
+
+/// Marks the rows that a recovery has lost under a release before 0.4.0, which only listed them.
+pub(crate) fn mark_earlier_losses(
+    recovery: Option<(&RecoveryConfig, &RecoveryHistory)>,
+    store: &mut Store,
+    state: &mut State,
+) -> Result<()> {
+    state.are_lost_rows_marked |= state.recovery_ids == [0; 2] || state.has_previous_network;
+    // A history that omits a chain would show all of its rows as lost.
+    if let Some((config, history)) = recovery
+        && !state.are_lost_rows_marked
+        && history.check_first_chain(config.first_chain_id).is_ok()
+    {
+        store.call_database(|database| database.disable_idle_timeout())?;
+        print_lost_transfers(history, state.recovery_ids.map(|id| (0, id)), store, state)?;
+        (state.held_count, state.are_lost_rows_marked) = (count_rows(store)?.held_count, true);
+    }
+    Ok(())
 }
 
 /// Returns where `--rescan` starts. Fails if that may omit a halted chain which the database has covered.

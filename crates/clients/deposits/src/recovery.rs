@@ -124,7 +124,12 @@ pub(crate) fn move_to_recovered_chain(
     match history.check_cursor(&state.cursor) {
         Err(error @ RecoveryError::CursorNotOnHistory(_)) => {
             store.call_database(|database| database.disable_idle_timeout())?;
-            let count = print_lost_transfers(history, store, state)?;
+            let count = print_lost_transfers(
+                history,
+                state.recovery_ids.map(|id| (id, i64::MAX)),
+                store,
+                state,
+            )?;
             let RowCounts { tables: [credits, internal_transfers, _], held_count } =
                 count_rows(store)?;
             state.held_count = held_count;
@@ -201,18 +206,21 @@ fn move_cursor(
     store.query_rows("DELETE FROM pawl_conflicts", &[]).map(drop)
 }
 
-/// Prints each row since the last recovery whose transaction `history` lacks, and returns their number.
+/// Prints each row whose transaction `history` lacks, and returns their number. `id_ranges` has, for each table,
+/// the id before the first row to examine, and that of the last.
 /// Marks them, so that none is held, can become a credit, or counts as a valid one.
-fn print_lost_transfers(
+pub(crate) fn print_lost_transfers(
     history: &RecoveryHistory,
+    id_ranges: [(i64, i64); 2],
     store: &mut Store,
     state: &mut State,
 ) -> Result<u64> {
     let mut lost_count = 0;
-    for (table, mut last_id) in TRANSFER_TABLES.into_iter().zip(state.recovery_ids) {
+    for (table, (mut last_id, end_id)) in TRANSFER_TABLES.into_iter().zip(id_ranges) {
+        let source = format!("(SELECT * FROM {table} WHERE id <= {end_id}) AS examined");
         let kind = if table == CREDITS_TABLE { "credit" } else { "internal transfer" };
         let mut first_lost_id = None;
-        while let rows @ [.., last] = &store.load_page(table, last_id, PAGE_ROW_COUNT)?[..] {
+        while let rows @ [.., last] = &store.load_page(&source, last_id, PAGE_ROW_COUNT)?[..] {
             last_id = last.id;
             let hashes = rows.iter().map(|row| row.transaction_hash).collect();
             let lost_hashes =

@@ -10,6 +10,7 @@ use crate::{
     },
     pending,
     staging::{STAGING_COLUMNS, STAGING_TABLE},
+    transfer_ids::{REPEAT_COLUMNS, REPEATS_TABLE},
 };
 
 /// `memo` is binary, because `text` cannot hold NUL.
@@ -52,6 +53,7 @@ pub(crate) const TABLES: &[(&str, &str)] = &[
     (STAGING_TABLE, STAGING_COLUMNS),
     (COMMANDS_TABLE, COMMAND_COLUMNS),
     (REVIEWS_TABLE, REVIEW_COLUMNS),
+    (REPEATS_TABLE, REPEAT_COLUMNS),
     ("pawl_conflicts", CONFLICT_COLUMNS),
     ("pawl_webhooks", WEBHOOK_COLUMNS),
     (pending::CACHE_TABLE, pending::CACHE_COLUMNS),

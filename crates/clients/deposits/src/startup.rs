@@ -8,7 +8,7 @@ use pawl_client::{RecoveryHistory, StreamCursor};
 use crate::{
     RescanRequest, Role, ServiceConfig,
     commands::{Journal, import_listed_journals, restore_commands},
-    migration::{find_rescan_start, migrate_state},
+    migration::{find_rescan_start, mark_earlier_losses, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
     position::Position,
@@ -223,6 +223,7 @@ impl Startup<'_> {
         let (config, chain_count) = (self.config, state.halted_chains.len());
         let (stored, trusted) = (state.cursor.chain_id, config.initial_cursor.chain_id);
         let recovery = config.recovery.as_ref().zip(self.histories.first());
+        mark_earlier_losses(recovery.map(|(config, history)| (config, &**history)), store, state)?;
         if stored == trusted {
             store.require_no_conflict()?;
             self.apply_start_height(state)?;

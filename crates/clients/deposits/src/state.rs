@@ -82,6 +82,9 @@ pub(crate) struct State {
     /// The ids of the credits that a recovery has lost. A range also covers the gaps between them.
     #[serde(default)]
     pub lost_credit_ids: RangeSet<i64>,
+    /// False while an earlier release may have accepted lost rows up to `recovery_ids` without marking them.
+    #[serde(default)]
+    pub are_lost_rows_marked: bool,
     /// Whether `--previous-chain` has moved the database, so that a key may be certified twice.
     pub has_previous_network: bool,
     /// The mean time between blocks in the term of the cursor, or 0 if its record has none.
@@ -166,6 +169,7 @@ impl State {
             missing_change_count: 0,
             recovery_ids: [0; 2],
             lost_credit_ids: RangeSet::new(),
+            are_lost_rows_marked: true,
             has_previous_network: false,
             block_interval_ms: 0,
             credit_limit: CreditLimit::Undecided,

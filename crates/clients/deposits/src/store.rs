@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     mem,
     path::{self, Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -24,7 +24,8 @@ use crate::{
     registry::Entry,
     row_audit::check_last_rows,
     schema::complete_schema,
-    state::{SCHEMA_VERSION, State, TableSummary},
+    state::{SCHEMA_VERSION, State},
+    transfer_ids::reserve_ids,
     watchdog::{OPERATION_TIMEOUT, Watchdog},
 };
 
@@ -393,7 +394,7 @@ impl Store {
             if table == CREDITS_TABLE { &mut state.credits } else { &mut state.internal_transfers };
         let mut index = 0;
         while let Some(chunk) = transfers[index..].chunks(CHUNK_ROW_COUNT).next() {
-            let first_id = select_next_id(summary);
+            let first_id = reserve_ids(self, table, summary.last_id, chunk.len())?;
             let mut rows = (first_id..).zip(chunk).map(|(id, transfer)| {
                 create_row(
                     id,
@@ -424,8 +425,8 @@ impl Store {
 
     /// Moves the row `id` of `pawl_internal_transfers` to `pawl_credits`, where it gets a new id.
     pub fn move_to_credits(&mut self, id: i64, state: &mut State) -> Result<()> {
-        let columns =
-            INSERTED_COLUMNS.replacen("id", &select_next_id(&state.credits).to_string(), 1);
+        let credit_id = reserve_ids(self, CREDITS_TABLE, state.credits.last_id, 1)?;
+        let columns = INSERTED_COLUMNS.replacen("id", &credit_id.to_string(), 1);
         let statement = format!(
             "INSERT INTO pawl_credits ({INSERTED_COLUMNS}) OVERRIDING SYSTEM VALUE
              SELECT {columns} FROM pawl_internal_transfers WHERE id = {id};
@@ -466,13 +467,6 @@ fn create_row(
         block.map(|block| block.hash.to_string()).into(),
         recipient.and_then(|it| it.descriptor_label.clone()).into(),
     ]
-}
-
-/// Returns the id of the next row of a table of transfers. The Unix time in microseconds keeps it above
-/// the ids that a restore has lost, so that a reader of `id > :last` misses no row. No database
-/// writes a million rows a second, and the result is below 2^53 until the year 2255.
-fn select_next_id(summary: &TableSummary) -> i64 {
-    (summary.last_id + 1).max(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64)
 }
 
 pub(crate) fn create_conflict_error(reason: &str) -> anyhow::Error {

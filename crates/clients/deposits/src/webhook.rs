@@ -29,7 +29,7 @@ use tokio::{
 
 use crate::{
     WebhookKeys,
-    credit_page::{CreditPage, load_credit_page},
+    credit_page::{CreditPage, Reader, load_credit_page},
     metrics::Metrics,
     own_address_check::{OwnAddressCheck, OwnAddressesPending},
     postgres_connection::create_tls_config,
@@ -235,6 +235,7 @@ impl WebhookSender {
         while has_claim {
             let mut page = match load_credit_page(
                 store,
+                Reader::Webhook,
                 &self.own_addresses,
                 None,
                 cursor.last_credit_id,

@@ -15,6 +15,7 @@ use crate::{
     failure::{Refusal, get_sql_state},
     state::State,
     store::Store,
+    transfer_ids::{REPEATS_TABLE, repeat_credits},
 };
 
 #[derive(Clone, PartialEq, Eq)]
@@ -76,12 +77,15 @@ pub(crate) fn replace_cursor(
 }
 
 /// Moves each webhook back before the first credit of `addresses`, which pages have omitted while those had
-/// another role. It also voids the deliveries in progress, whose pages may omit them.
+/// another role. It also voids the deliveries in progress, whose pages may omit them. Readers of the
+/// HTTP API keep their own position, so the credits get second ids for them.
 pub(crate) fn rewind_webhooks(store: &mut Store, addresses: Vec<Address>) -> Result<()> {
-    let query = "SELECT CAST(id AS text) AS id_text FROM pawl_credits WHERE recipient = $1 ORDER BY id LIMIT 1";
+    let query = "SELECT CAST(id AS text) AS id_text FROM pawl_credits WHERE recipient = $1";
     let rows = store.query_each(query, addresses)?;
-    let ids = rows.iter().map(|row| row[0].parse()).collect::<Result<Vec<i64>, _>>()?;
-    let Some(id) = ids.into_iter().min() else { return Ok(()) };
+    let mut ids = rows.iter().map(|row| row[0].parse()).collect::<Result<Vec<i64>, _>>()?;
+    ids.sort_unstable();
+    let Some(id) = ids.first() else { return Ok(()) };
+    repeat_credits(store, &ids)?;
     let statement = format!(
         "UPDATE pawl_webhooks SET claim = '',
              last_credit_id = CASE WHEN last_credit_id < {id} THEN last_credit_id ELSE {id} - 1 END"
@@ -99,7 +103,7 @@ impl Operator {
         let id = compute_webhook_id(url);
         let replace = |store: &mut Store, state: &mut State| {
             // A greater id would also skip credits that do not exist yet.
-            let last_id = state.credits.last_id;
+            let last_id = state.credits.last_id.max(store.find_last_ids([REPEATS_TABLE])?[0]);
             ensure!(
                 (0..=last_id).contains(&after_id),
                 Refusal::Invalid(format!(

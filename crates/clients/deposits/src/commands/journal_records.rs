@@ -20,6 +20,7 @@ use crate::{
     failure::TemporaryFailure,
     state::{State, get_unix_time_s},
     store::Store,
+    transfer_ids::record_id,
 };
 
 const RENEWAL_INTERVAL_S: u64 = 300;
@@ -74,6 +75,7 @@ fn copy_log(store: &mut Store) -> Result<(State, String)> {
 /// and await a comparison.
 pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<PathBuf>> {
     let (mut state, incarnation) = copy_log(store)?;
+    record_id(store, state.credits.last_id)?;
     let journal = store.journal.as_mut().expect("an instance has a journal");
     let (path, file_id) = (journal.path.clone(), journal.file_id.clone());
     let list_uncompared = |state: &State| {

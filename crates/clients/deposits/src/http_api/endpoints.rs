@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::route::{Context, Endpoint, Route};
 use crate::{
     ListedAddress, PendingDeposit, RegistrationStart, Role, TransferKey,
-    credit_page::{CreditPage, HeldTransferPage, load_credit_page, load_held_page},
+    credit_page::{CreditPage, HeldTransferPage, Reader, load_credit_page, load_held_page},
     failure::Refusal,
     parse_address, parse_transfer_key,
     registry::{REGISTRATION_CHUNK_SIZE, load_entries},
@@ -247,6 +247,7 @@ impl Endpoint for ListCredits {
         let address = self.address.map(|text| parse_address_field("address", &text)).transpose()?;
         load_credit_page(
             &mut context.operator.store,
+            Reader::Api,
             context.own_addresses,
             address.map(|it| it.0),
             self.after_id,

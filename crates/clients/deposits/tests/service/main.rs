@@ -162,7 +162,8 @@ fn edit_state(database: &TestDatabase, edit: impl FnOnce(&mut serde_json::Value)
     database.execute_sql(&format!("UPDATE pawl_cursor SET cursor = '{state}'"));
 }
 
-const TABLES: [&str; 7] = [
+const TABLES: [&str; 8] = [
+    "pawl_repeated_credits",
     "pawl_commands",
     "pawl_cursor",
     "pawl_credit_reviews",

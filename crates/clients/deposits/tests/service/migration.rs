@@ -250,3 +250,20 @@ fn a_backup_of_version_5_migrates_and_gets_the_commands_since_the_upgrade(databa
     setup.run_until(&database, 5).unwrap();
     assert_eq!(database.query_rows("SELECT label FROM pawl_invalid_credits"), [["customer"]; 3]);
 }
+
+/// The state is that of an earlier release which has accepted the losses, after its migration by release 0.4.0.
+#[test]
+fn credits_that_an_earlier_release_has_accepted_as_lost_are_invalid() {
+    let (setup, database) = (RecoverySetup::new(), TestDatabase::create_sqlite());
+    setup.previous.run_until(&database, 7).unwrap();
+    setup.run_recovery(&database, Some(3)).unwrap();
+    edit_state(&database, |state| {
+        state["lost_credit_ids"] = serde_json::json!([]);
+        state.as_object_mut().unwrap().remove("are_lost_rows_marked");
+    });
+    assert_error(open_operator(&database).compare_keys(&[], None), "--recovery-history");
+    setup.run_recovery(&database, None).unwrap();
+    let receipts = [setup.previous.list_receipts(6), setup.next.list_receipts(1)].concat();
+    let keys = Vec::from_iter(receipts.iter().map(get_transfer_key));
+    assert_eq!(open_operator(&database).compare_keys(&keys, None).unwrap(), []);
+}

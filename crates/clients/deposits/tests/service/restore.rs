@@ -19,6 +19,8 @@ test_on_each_database!(
     commands_for_descriptors_survive_a_restore,
     end_of_all_addresses_survives_a_restore,
     command_on_another_host_is_confirmed_only_by_an_instance,
+    rewritten_credit_gets_an_id_above_the_lost_ones_although_the_clock_is_behind,
+    api_reader_gets_the_credits_of_an_address_that_regains_its_role,
     conflict_that_another_instance_has_stored_stops_every_delivery,
     new_database_after_a_conflict_gets_the_registry,
 );
@@ -193,6 +195,60 @@ fn command_on_another_host_is_confirmed_only_by_an_instance(database: TestDataba
     });
     restore_backup(&database, 0);
     assert_eq!(setup.run_until(&database, 1).unwrap(), receipts);
+}
+
+fn rewritten_credit_gets_an_id_above_the_lost_ones_although_the_clock_is_behind(
+    database: TestDatabase,
+) {
+    const FUTURE_ID: i64 = 1 << 52;
+    let (setup, _) = create_transfers([(9, 0), (9, 0)]);
+    let read_last_id = || read_state(&database)["credits"]["last_id"].as_i64().unwrap();
+    setup.run_until(&database, 1).unwrap();
+    create_backup(&database, 0);
+    // The second credit follows this id, as if the clock were ahead.
+    let statement = format!(
+        "CREATE TABLE moved AS SELECT * FROM pawl_credits; UPDATE moved SET id = {FUTURE_ID}; DELETE FROM pawl_credits;
+         INSERT INTO pawl_credits {} SELECT * FROM moved",
+        if database.is_postgres() { "OVERRIDING SYSTEM VALUE" } else { "" }
+    );
+    database.execute_sql(&statement);
+    setup.run_until(&database, 2).unwrap();
+    let lost_id = read_last_id();
+    restore_backup(&database, 0);
+    setup.run_until(&database, 2).unwrap();
+    assert!(FUTURE_ID < lost_id && lost_id < read_last_id());
+}
+
+fn api_reader_gets_the_credits_of_an_address_that_regains_its_role(database: TestDatabase) {
+    let (setup, _) = create_transfers([(9, 0), (9, 0), (9, 1), (9, 2), (9, 3), (9, 3)]);
+    setup.run_until(&database, 3).unwrap();
+    set_role(&database, 0, Role::Own);
+    setup.node.set_final_height(3);
+    let (service, mut last_id) = (Service::start(setup.create_config(&database, 6)), 0);
+    service.wait_for_credits(1);
+    let mut read_recipients = || {
+        let mut recipients = String::new();
+        loop {
+            let page = service.get_json(&format!("/v1/credits?limit=1&after_id={last_id}"));
+            last_id = page["last_id"].as_i64().unwrap();
+            for credit in page["credits"].as_array().unwrap() {
+                assert_eq!(credit["id"], last_id);
+                recipients += &credit["recipient"].as_str().unwrap()[3..4];
+            }
+            if page["has_more"] == false {
+                return recipients;
+            }
+        }
+    };
+    assert_eq!(read_recipients(), "1");
+    setup.node.set_final_height(4);
+    service.wait_for_credits(2);
+    set_role(&database, 0, Role::Deposit);
+    setup.node.set_final_height(5);
+    service.wait_for_credits(5);
+    assert_eq!([read_recipients(), read_recipients()], ["2003", ""]);
+    setup.node.set_final_height(6);
+    service.wait_for_exit().unwrap();
 }
 
 fn conflict_that_another_instance_has_stored_stops_every_delivery(database: TestDatabase) {

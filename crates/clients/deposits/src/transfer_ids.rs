@@ -1,0 +1,90 @@
+//! The ids by which readers follow the credits.
+//!
+//! Invariant: a credit that a reader must get has an id above every id that the reader can have passed. So a new id
+//! exceeds those that a restore has lost, and a credit that becomes valid again gets a second id for the HTTP API,
+//! whose pages have omitted it.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    time::UNIX_EPOCH,
+};
+
+use anyhow::{Context, Result};
+
+use crate::{database::CREDITS_TABLE, store::Store};
+
+pub(crate) const REPEATS_TABLE: &str = "pawl_repeated_credits";
+pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint NOT NULL";
+
+/// The file beside the journal has the greatest id of a credit that the instance knows. It has no lock that a
+/// suspended process could hold.
+fn get_maximum_path(store: &Store) -> Option<PathBuf> {
+    store.journal.as_ref().map(|journal| journal.path.with_extension("last-id"))
+}
+
+fn read_maximum(store: &Store) -> i64 {
+    let bytes = get_maximum_path(store).and_then(|path| fs::read(path).ok()?.try_into().ok());
+    bytes.map_or(0, i64::from_be_bytes)
+}
+
+/// Keeps `id` from being used again after a restore, whatever the clock shows.
+pub(crate) fn record_id(store: &Store, id: i64) -> Result<()> {
+    let Some(path) = get_maximum_path(store).filter(|_| id > read_maximum(store)) else {
+        return Ok(());
+    };
+    let file = File::options().create(true).write(true).truncate(false).open(&path);
+    file.and_then(|it| it.write_all_at(&id.to_be_bytes(), 0).and_then(|()| it.sync_data()))
+        .map_err(|error| crate::TemporaryFailure(error.to_string()))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Returns the first of `count` ids for `table`, whose last row has `last_id`. The Unix time in microseconds keeps
+/// them above lost ids that no journal has seen. No database writes a million rows a second, and the result is below
+/// 2^53 until the year 2255.
+pub(crate) fn reserve_ids(
+    store: &mut Store,
+    table: &str,
+    last_id: i64,
+    count: usize,
+) -> Result<i64> {
+    let mut first_id =
+        (last_id + 1).max(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
+    if table == CREDITS_TABLE {
+        let [last_repeat_id] = store.find_last_ids([REPEATS_TABLE])?;
+        first_id = first_id.max(last_repeat_id.max(read_maximum(store)) + 1);
+        record_id(store, first_id + count as i64 - 1)?;
+    }
+    Ok(first_id)
+}
+
+/// Gives each of `credit_ids` a second id.
+pub(crate) fn repeat_credits(store: &mut Store, credit_ids: &[i64]) -> Result<()> {
+    let [last_id] = store.find_last_ids([CREDITS_TABLE])?;
+    let first_id = reserve_ids(store, CREDITS_TABLE, last_id, credit_ids.len())?;
+    let mut rows =
+        (first_id..).zip(credit_ids).map(|(id, credit_id)| vec![id.into(), (*credit_id).into()]);
+    store.call_database(|it| it.insert_rows(REPEATS_TABLE, "id, credit_id", &mut rows))
+}
+
+/// Returns the second and the first id of up to `limit` credits that a reader at `after_id` has passed, and must get
+/// again. `condition` selects rows of `pawl_credits`.
+pub(crate) fn list_repeats(
+    store: &mut Store,
+    condition: &str,
+    after_id: i64,
+    limit: usize,
+) -> Result<Vec<(i64, i64)>> {
+    let query = format!(
+        "SELECT CAST(id AS text) AS id_text, CAST(credit_id AS text) FROM {REPEATS_TABLE}
+         WHERE id > {after_id} AND credit_id <= {after_id}
+             AND EXISTS (SELECT 1 FROM {CREDITS_TABLE} AS credit WHERE credit.id = credit_id {condition})
+         ORDER BY id LIMIT {limit}"
+    );
+    store
+        .query_rows(&query, &[])?
+        .iter()
+        .map(|row| Ok((row[0].parse()?, row[1].parse()?)))
+        .collect()
+}
