@@ -206,13 +206,23 @@ impl RecoveryHistory {
         first_height: u64,
     ) -> Result<impl Iterator<Item = Result<Vec<Deposit>, RecoveryError>> + use<'_>, RecoveryError>
     {
-        let Segment { link, first_index, .. } = self.find_segment(chain_id)?;
-        let skipped_count = first_height.saturating_sub(1).min(link.point.checkpoint_height);
         let list_deposits = |RecoveredEntry { checkpoint, receipts, .. }| {
             (0..).zip(receipts).map(|(index, it)| Deposit::new(&checkpoint, index, it)).collect()
         };
-        let entries = self.read_entries(first_index + skipped_count as usize)?;
+        let entries = self.read_entries_from(chain_id, first_height)?;
         Ok(entries.map(move |entry| entry.map(list_deposits)))
+    }
+
+    /// Yields the verified entries of `chain_id` from `first_height`, and of each later halted chain.
+    pub fn read_entries_from(
+        &self,
+        chain_id: Hash,
+        first_height: u64,
+    ) -> Result<impl Iterator<Item = Result<RecoveredEntry, RecoveryError>> + use<'_>, RecoveryError>
+    {
+        let Segment { link, first_index, .. } = self.find_segment(chain_id)?;
+        let skipped_count = first_height.saturating_sub(1).min(link.point.checkpoint_height);
+        self.read_entries(first_index + skipped_count as usize)
     }
 
     /// Yields the verified entries from the position `first_index` among those of the file.

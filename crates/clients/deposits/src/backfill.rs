@@ -1,12 +1,12 @@
 //! Reads the checkpoints of `State::unscanned` beside the live stream: those of the current chain from
 //! the nodes, and those of halted chains from history files.
 //!
-//! Each pass reads the ranges that were unscanned at its start, in ascending order. So additions, which
-//! make earlier checkpoints unscanned again, cannot starve later ones.
+//! Each pass reads the ranges that were unscanned at its start, from `State::backfill_position`, and then wraps
+//! around. So neither additions, which make earlier checkpoints unscanned again, nor restarts starve later ones.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pawl_client::{RecoveryHistory, StreamCursor, VerifiedCheckpoint};
 use rangemap::RangeSet;
 use tokio::{
@@ -18,7 +18,10 @@ use tokio::{
 
 use crate::{
     ServiceConfig,
-    live_stream::{check_cursor, create_batch, create_stream, receive_checkpoints, select_anchor},
+    live_stream::{
+        check_cursor, create_batch, create_batch_from_entries, create_stream, receive_checkpoints,
+        select_anchor,
+    },
     nodes::{Nodes, Sources},
     position::Position,
     scan::Batch,
@@ -103,7 +106,12 @@ impl Task {
         loop {
             let state = self.states.wait_for(|state| !state.unscanned.is_empty()).await?.clone();
             let mut has_progress = false;
-            for range in state.unscanned.iter().cloned() {
+            let (start, mut earlier) =
+                (state.backfill_position.unwrap_or(Position::MIN), state.unscanned.clone());
+            earlier.remove(start..Position::MAX);
+            let later =
+                Vec::from_iter(state.unscanned.iter().map(|it| it.start.max(start)..it.end));
+            for range in later.into_iter().filter(|it| !it.is_empty()).chain(earlier) {
                 has_progress |= match range.start.chain_index == state.chain_index {
                     true => self.read_from_nodes(range).await?,
                     false => self.read_from_history(&state, range).await?,
@@ -153,28 +161,28 @@ impl Task {
             return Ok(false);
         };
         let (mut first_height, end_height) = (range.start.height, range.end.height);
-        let checkpoints = history.read_deposits_from(chain_id, first_height)?;
+        let checkpoints = history.read_entries_from(chain_id, first_height)?;
         let mut checkpoints = checkpoints.take((end_height - first_height) as usize);
         while self.is_pending(&range, first_height) {
-            let (mut transfers, mut size) = (Vec::new(), 0);
+            let (mut entries, mut size) = (Vec::new(), 0);
             while size < HISTORY_BATCH_SIZE
-                && let Some(deposits) = block_in_place(|| checkpoints.next())
+                && let Some(entry) = block_in_place(|| checkpoints.next())
             {
-                let deposits =
-                    deposits.with_context(|| format!("the history of chain {chain_id}"))?;
-                size += 1 + deposits.len();
-                transfers.push(deposits);
+                let entry = entry.with_context(|| format!("the history of chain {chain_id}"))?;
+                size += 1 + entry.receipts.len();
+                entries.push((entry.checkpoint, entry.receipts));
             }
-            let next_height = first_height + transfers.len() as u64;
-            self.deliver_batch(Batch {
-                chain_id,
-                first_height,
-                transfers,
-                pivots: Vec::new(),
-                first_block_height: 0,
-            })
-            .await;
-            first_height = next_height;
+            ensure!(
+                !entries.is_empty(),
+                "the history of chain {chain_id} ends before checkpoint {first_height}"
+            );
+            first_height += entries.len() as u64;
+            let mut batch = create_batch_from_entries(entries);
+            // The blocks of a halted built-in chain are on no later one.
+            if !state.has_previous_network {
+                (batch.pivots, batch.first_block_height) = (Vec::new(), 0);
+            }
+            self.deliver_batch(batch).await;
         }
         Ok(first_height > range.start.height)
     }

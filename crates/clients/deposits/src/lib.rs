@@ -52,6 +52,7 @@ mod postgres_url;
 mod previous_history;
 mod reconciliation;
 mod recovery;
+mod registration_queue;
 mod registry;
 mod row_audit;
 mod scan;

@@ -4,7 +4,7 @@ use std::{cmp::max_by_key, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use pawl_api::Deposit;
-use pawl_certificate::Certificate;
+use pawl_certificate::{Certificate, Checkpoint, Receipt};
 use pawl_client::{
     ChainOrigin, DepositStream, StreamCursor, StreamError, TrustPolicy, VerifiedCheckpoint,
 };
@@ -58,28 +58,29 @@ pub(crate) async fn receive_checkpoints(
 }
 
 /// A Bitcoin-family chain is linear, so its checkpoints have `block_count` consecutive heights.
-pub(crate) fn get_first_block_height(
-    VerifiedCheckpoint { certificate, .. }: &VerifiedCheckpoint,
-) -> u64 {
-    (certificate.checkpoint.pivot_height + 1)
-        .saturating_sub(certificate.checkpoint.block_count.into())
+pub(crate) fn get_first_block_height(checkpoint: &Checkpoint) -> u64 {
+    (checkpoint.pivot_height + 1).saturating_sub(checkpoint.block_count.into())
+}
+
+/// `entries` is consecutive and not empty.
+pub(crate) fn create_batch_from_entries(entries: Vec<(Checkpoint, Vec<Receipt>)>) -> Batch {
+    let list_transfers = |(checkpoint, receipts): (Checkpoint, Vec<Receipt>)| {
+        (0..).zip(receipts).map(|(index, it)| Deposit::new(&checkpoint, index, it)).collect()
+    };
+    let (first, _) = &entries[0];
+    Batch {
+        first_block_height: get_first_block_height(first),
+        chain_id: first.chain_id,
+        first_height: first.height,
+        pivots: entries.iter().map(|(checkpoint, _)| checkpoint.get_pivot()).collect(),
+        transfers: entries.into_iter().map(list_transfers).collect(),
+    }
 }
 
 /// `checkpoints` is consecutive and not empty.
 pub(crate) fn create_batch(checkpoints: Vec<VerifiedCheckpoint>) -> Batch {
-    let StreamCursor { chain_id, checkpoint_height: first_height, .. } = checkpoints[0].cursor;
-    let list_transfers = |VerifiedCheckpoint { certificate, receipts, .. }| {
-        let create_transfer =
-            |(index, receipt)| Deposit::new(&certificate.checkpoint, index, receipt);
-        (0..).zip(receipts).map(create_transfer).collect()
-    };
-    Batch {
-        first_block_height: get_first_block_height(&checkpoints[0]),
-        chain_id,
-        first_height,
-        pivots: checkpoints.iter().map(|it| it.certificate.checkpoint.get_pivot()).collect(),
-        transfers: checkpoints.into_iter().map(list_transfers).collect(),
-    }
+    let entries = checkpoints.into_iter().map(|it| (it.certificate.checkpoint, it.receipts));
+    create_batch_from_entries(entries.collect())
 }
 
 /// Fails if `checkpoints` contradicts the stored `cursor`.

@@ -16,12 +16,13 @@ use crate::{
     failure::{Refusal, TemporaryFailure},
     network_check::{check_network, find_network},
     position::Position,
+    registration_queue::{create_registration, dequeue_chunk, queue_list},
     registry::{
         Entry, REGISTRATION_CHUNK_SIZE, check_label, load_entries, pause_registration,
         sort_addresses, update_entries,
     },
     schema::LOST_REVIEW_VALUE,
-    staging::{STAGING_CHUNK_SIZE, select_staged_part, stage_list, unstage_addresses},
+    staging::{STAGING_CHUNK_SIZE, select_staged_part, unstage_addresses},
     state::{State, count_checkpoints},
     store::Store,
     watchdog::Watchdog,
@@ -245,8 +246,8 @@ impl Operator {
     /// Gives `role` to the unknown ones of `addresses`, and makes all count from `start` at the latest.
     /// Returns a position from which a repetition covers all that this registration does.
     ///
-    /// Fails at an address with another role. A long list takes several transactions, so an interruption may
-    /// leave a part of it registered, and the rest staged.
+    /// Fails at an address with another role. A long list takes several transactions, and after an interruption
+    /// the service registers the part that was staged.
     pub fn register_addresses(
         &mut self,
         addresses: Vec<ListedAddress>,
@@ -279,7 +280,10 @@ impl Operator {
             let mut known = chunk.iter().filter_map(|it| Some((it, entries.get(&it.0)?)));
             known.try_for_each(|(listed, entry)| check_entry(listed, entry, role, &labels))?;
         }
-        stage_list(&mut self.store, select_staged_part(&addresses), role)?;
+        let (part, queued_start) =
+            (select_staged_part(&addresses), RecordedStart::new(start, &state));
+        let mut queue_ids =
+            queue_list(&mut self.store, part, &labels, role, queued_start)?.into_iter();
         let (offsets, mut ids) = ((0..).step_by(REGISTRATION_CHUNK_SIZE), Vec::new());
         for (offset, chunk) in offsets.zip(addresses.chunks(REGISTRATION_CHUNK_SIZE)) {
             if offset > 0 {
@@ -292,12 +296,9 @@ impl Operator {
                 lowest_position = lowest_position
                     .min(apply_registration(store, state, chunk, &labels, role, position, check)?);
                 unstage_addresses(store, &addresses[..offset + chunk.len()], offset, false)?;
-                let labels = chunk
-                    .iter()
-                    .filter_map(|(it, _)| Some((*it, labels.get(it)?.clone())))
-                    .collect();
+                queue_ids.next().map_or(Ok(()), |id| dequeue_chunk(store, id))?;
                 let start = RecordedStart::new(start, state);
-                Ok(((), vec![Command::Register { role, start, addresses: chunk.into(), labels }]))
+                Ok(((), vec![create_registration(chunk, &labels, role, start)]))
             })?;
         }
         confirm_commands(&mut self.store, &ids)?;

@@ -60,7 +60,7 @@ pub(crate) struct Batch {
     pub first_height: u64,
     /// One element for each checkpoint, in ledger order.
     pub transfers: Vec<Vec<Deposit>>,
-    /// The pivot block of each checkpoint. Empty for a halted chain, to which no credit limit applies.
+    /// The pivot block of each checkpoint. Empty for a halted built-in chain.
     pub pivots: Vec<BlockId>,
     /// The height after the pivot block of the checkpoint that precedes `pivots`.
     pub first_block_height: u64,

@@ -9,6 +9,7 @@ use crate::{
         CREDITS_TABLE, Database, INSERTED_COLUMNS, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES,
     },
     pending,
+    registration_queue::{QUEUE_COLUMNS, QUEUE_TABLE},
     staging::{STAGING_COLUMNS, STAGING_TABLE},
     transfer_ids::{REPEAT_COLUMNS, REPEATS_TABLE},
 };
@@ -52,6 +53,7 @@ pub(crate) const TABLES: &[(&str, &str)] = &[
     ("pawl_addresses", "recipient text PRIMARY KEY, address text NOT NULL"),
     (STAGING_TABLE, STAGING_COLUMNS),
     (COMMANDS_TABLE, COMMAND_COLUMNS),
+    (QUEUE_TABLE, QUEUE_COLUMNS),
     (REVIEWS_TABLE, REVIEW_COLUMNS),
     (REPEATS_TABLE, REPEAT_COLUMNS),
     ("pawl_conflicts", CONFLICT_COLUMNS),

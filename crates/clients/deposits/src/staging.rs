@@ -1,8 +1,8 @@
 //! `pawl_staged_addresses`: the addresses of long lists that the registry may still lack.
 //!
 //! A list that takes several transactions is staged whole before its first entry is written, which takes a
-//! small part of the time. From then on, the scan of every instance knows all of its addresses, also if the
-//! registration stops for good. A row has the first 8 bytes of those addresses that share a bucket.
+//! small part of the time. From then on, the scan of every instance knows all of its addresses, also while the
+//! registration is interrupted. A row has the first 8 bytes of those addresses that share a bucket.
 
 use std::collections::{HashMap, HashSet};
 
@@ -12,7 +12,7 @@ use pawl_certificate::Address;
 use crate::{
     ListedAddress, Role,
     registry::{REGISTRATION_CHUNK_SIZE, pause_registration},
-    store::Store,
+    store::{Store, parse_address},
 };
 
 pub(crate) const STAGING_TABLE: &str = "pawl_staged_addresses";
@@ -24,6 +24,9 @@ pub(crate) const STAGING_COLUMNS: &str = "
 
 /// The addresses that one transaction stages, which bounds how long it blocks crediting.
 pub(crate) const STAGING_CHUNK_SIZE: usize = 40_000;
+
+/// The rows that one transaction of [`delete_registered_rows`] examines. One has 150 of 10 million addresses.
+const CLEANUP_ROW_COUNT: usize = 250;
 
 /// An address is a hash or a key, so an unlisted one matches one of 100 million with a probability below
 /// 2^-37.
@@ -51,6 +54,23 @@ fn get_bucket(Address(bytes): &Address) -> [u8; 2] {
     [bytes[0], bytes[1]]
 }
 
+const ROW_QUERY: &str = "SELECT CAST(id AS text) AS id_text, CAST(is_own_file AS text), prefixes, role FROM pawl_staged_addresses";
+
+fn parse_row(mut row: Vec<String>) -> Result<StagedRow> {
+    let bytes = const_hex::decode(&row[2]).context("pawl_staged_addresses is corrupt")?;
+    let prefixes = bytes.as_chunks().0.to_vec();
+    let staged_role = StagedRole { role: row[3].parse()?, is_own_file: row[1] == "1" };
+    Ok(StagedRow { staged_role, prefixes, id: row.swap_remove(0) })
+}
+
+fn delete_rows<'a>(store: &mut Store, rows: impl Iterator<Item = &'a StagedRow>) -> Result<()> {
+    let ids = Vec::from_iter(rows.map(|row| &row.id[..])).join(",");
+    if !ids.is_empty() {
+        store.query_rows(&format!("DELETE FROM {STAGING_TABLE} WHERE id IN ({ids})"), &[])?;
+    }
+    Ok(())
+}
+
 /// Returns the rows of the buckets of `addresses`.
 fn load_rows(
     store: &mut Store,
@@ -59,16 +79,8 @@ fn load_rows(
     if store.find_last_ids([STAGING_TABLE])? == [0] {
         return Ok(Vec::new());
     }
-    let query = format!(
-        "SELECT CAST(id AS text), CAST(is_own_file AS text), prefixes, role FROM {STAGING_TABLE} WHERE bucket = $1"
-    );
+    let query = format!("{ROW_QUERY} WHERE bucket = $1");
     let buckets = addresses.into_iter().map(|it| const_hex::encode(get_bucket(&it)));
-    let parse_row = |mut row: Vec<String>| {
-        let bytes = const_hex::decode(&row[2]).context("pawl_staged_addresses is corrupt")?;
-        let prefixes = bytes.as_chunks().0.to_vec();
-        let staged_role = StagedRole { role: row[3].parse()?, is_own_file: row[1] == "1" };
-        Ok(StagedRow { staged_role, prefixes, id: row.swap_remove(0) })
-    };
     store.query_each(&query, buckets)?.into_iter().map(parse_row).collect()
 }
 
@@ -121,17 +133,42 @@ pub(crate) fn unstage_addresses(
     let is_registered =
         |prefix| registered.binary_search_by_key(prefix, |(it, _)| get_prefix(it)).is_ok();
     // Only `--own-addresses` changes the role of a deposit address.
-    let ids = rows
-        .iter()
-        .filter(|row| {
-            (is_own_file || !row.staged_role.is_own_file) && row.prefixes.iter().all(is_registered)
-        })
-        .map(|row| &row.id[..]);
-    let ids = Vec::from_iter(ids).join(",");
-    if !ids.is_empty() {
-        store.query_rows(&format!("DELETE FROM {STAGING_TABLE} WHERE id IN ({ids})"), &[])?;
+    let rows = rows.iter().filter(|row| {
+        (is_own_file || !row.staged_role.is_own_file) && row.prefixes.iter().all(is_registered)
+    });
+    delete_rows(store, rows)
+}
+
+/// Deletes those of the first rows after `after_id` whose addresses all have entries that their list would not
+/// change. Returns the last examined id, or `None` at the end.
+pub(crate) fn delete_registered_rows(store: &mut Store, after_id: i64) -> Result<Option<i64>> {
+    let query = format!("{ROW_QUERY} WHERE id > {after_id} ORDER BY id LIMIT {CLEANUP_ROW_COUNT}");
+    let rows =
+        store.query_rows(&query, &[])?.into_iter().map(parse_row).collect::<Result<Vec<_>>>()?;
+    let query = format!(
+        "SELECT address, CAST(id AS text), action, role FROM pawl_address_changes
+         WHERE address BETWEEN $1 || '{}' AND $1 || '{}'",
+        "0".repeat(48),
+        "f".repeat(48)
+    );
+    let prefixes = rows.iter().flat_map(|row| &row.prefixes).map(const_hex::encode_prefixed);
+    let mut changes = store.query_each(&query, prefixes)?;
+    changes.sort_by_cached_key(|row| row[1].parse::<i64>().ok());
+    // For each address with an entry, whether `--own-addresses` would change its role.
+    let mut entries = HashMap::new();
+    for row in changes {
+        let prefix = get_prefix(&parse_address(&row[0])?);
+        match &row[2][..] {
+            "remove" => entries.remove(&prefix),
+            action => entries.insert(prefix, action != "set-role" && row[3] == "deposit"),
+        };
     }
-    Ok(())
+    let is_registered = |row: &&StagedRow| {
+        let is_final = |is_replaceable: &bool| !(*is_replaceable && row.staged_role.is_own_file);
+        row.prefixes.iter().all(|it| entries.get(it).is_some_and(is_final))
+    };
+    delete_rows(store, rows.iter().filter(is_registered))?;
+    Ok(rows.last().map(|row| row.id.parse()).transpose()?)
 }
 
 /// Returns those of `addresses` that are staged. Among several lists, `own` applies first and `foreign` last.

@@ -162,6 +162,7 @@ impl Startup<'_> {
         store.create_tables(config.initial_cursor.chain_id)?;
         let (mut state, is_new) = self.load_state(store)?;
         check_last_rows(store, &mut state)?;
+        state.start_credit_reviews();
         let wildcard_start = if is_new { Position::MIN } else { state.get_next_position() };
         let has_new_chains = self.follow_chain(store, &mut state)?;
         self.replay_journal(store, &mut state)?;
@@ -187,7 +188,6 @@ impl Startup<'_> {
         if let Some(delay) = config.min_confirmation_delay {
             state.cursor = state.cursor.apply_min_confirmation_delay(delay);
         }
-        state.start_credit_reviews();
         state.credit_limit.apply_options(config)?;
         if let Some(name) = self.network_name.clone().filter(|_| !state.is_network_proven) {
             state.record_network(name);

@@ -43,6 +43,9 @@ pub(crate) struct State {
     pub start_height: Option<u64>,
     /// No range spans two chains.
     pub unscanned: RangeSet<Position>,
+    /// Where the backfill has stopped, if its pass is incomplete.
+    #[serde(default)]
+    pub backfill_position: Option<Position>,
     /// The positions at which an unregistered recipient has the role `deposit`.
     pub wildcard_ranges: RangeSet<Position>,
     pub credits: TableSummary,
@@ -150,6 +153,7 @@ impl State {
             unknown_start: None,
             start_height: None,
             unscanned: RangeSet::new(),
+            backfill_position: None,
             wildcard_ranges: RangeSet::new(),
             credits: TableSummary::default(),
             internal_transfers: TableSummary::default(),

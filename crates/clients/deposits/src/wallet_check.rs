@@ -17,7 +17,7 @@ use crate::{Role, TransferKey, registry::load_entries, state::State, store::Stor
 pub struct WalletQuery {
     pub receipts: Vec<Receipt>,
     pub first_block_height: u64,
-    /// The wallet must have processed this certified block. `None` for the checkpoints of a halted network.
+    /// The wallet must have processed this certified block. `None` for a halted built-in chain.
     pub last_block: Option<BlockId>,
 }
 

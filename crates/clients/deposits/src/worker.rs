@@ -33,6 +33,7 @@ use crate::{
     pending::PendingMonitor,
     position::Position,
     recovery::open_histories,
+    registration_queue::QueueCompletion,
     row_audit::RowAudit,
     scan::{Batch, scan_batch},
     startup::{check_settings, initialize_database},
@@ -64,6 +65,7 @@ struct Worker {
     /// The file of own addresses is first.
     files: Vec<AddressFile>,
     descriptors: DescriptorRegistration,
+    queue_completion: QueueCompletion,
     own_addresses: Arc<OwnAddressCheck>,
     /// The id of the last credit, which wakes the webhook.
     newest_credit_id: watch::Sender<i64>,
@@ -183,6 +185,7 @@ impl Worker {
         Ok(Self {
             stock_node: StockNodeMonitor::start(config.stock_node.clone(), &runtime),
             wallet_check: WalletCheck::new(config.wallets.clone()),
+            queue_completion: QueueCompletion::new(config.stall_timeout),
             is_limit_reached: false,
             reload_time: Instant::now(),
             config,
@@ -267,6 +270,7 @@ impl Worker {
             }
             let is_busy = iter_valid_files(&self.files).any(AddressFile::is_busy)
                 || self.store.address_filter.is_loading()
+                || self.queue_completion.is_busy()
                 || self.state.borrow().has_incomplete_descriptor();
             let poll_interval = match is_busy {
                 _ if has_answers => Duration::ZERO,
@@ -331,6 +335,7 @@ impl Worker {
             std::thread::sleep(POLL_INTERVAL);
         }
         self.descriptors.advance_registration(&mut self.store, &mut state)?;
+        self.queue_completion.advance_completion(&mut self.store, &mut state)?;
         for file in &mut self.files {
             file.advance_registration(&mut self.store, &mut state, &self.nodes)?;
             if file.role == Role::Own && file.has_predecessor(&state) {
@@ -424,6 +429,9 @@ impl Worker {
             held_count = batch.pivots.len()
                 - admit_checkpoints(store, state, confirmed, batch.first_height, checkpoints)?;
             let count = batch.transfers.len() - held_count;
+            let end = Position { height: start.height + count as u64, ..start };
+            state.backfill_position =
+                state.unscanned.overlaps(&(end..Position::MAX)).then_some(end);
             Ok((count > 0).then(|| batch.take_prefix(count)))
         })?;
         self.is_limit_reached |= held_count > 0;
@@ -448,7 +456,7 @@ impl Worker {
             let checkpoints = live.pending[..count].iter();
             let start = Position::new(state.chain_index, height);
             let receipts = checkpoints.clone().flat_map(|it| &it.receipts);
-            let first_height = get_first_block_height(&live.pending[0]);
+            let first_height = get_first_block_height(&live.pending[0].certificate.checkpoint);
             let last_block = Some(live.pending[count - 1].certificate.checkpoint.get_pivot());
             if state.has_backlog_before(start, &pruned)
                 || !admit_recipients(store, state, receipts.clone().map(|it| it.recipient))?

@@ -22,5 +22,5 @@ pub(crate) use log::{
     COMMAND_COLUMNS, COMMANDS_TABLE, CommandLog, ReplayScope, append_command, is_log_complete,
     restore_commands,
 };
-pub(crate) use replay::{Command, RecordedStart, apply_deferred_commands};
+pub(crate) use replay::{Command, RecordedStart, apply_deferred_commands, replay_command};
 pub(crate) use succession::preserve_registry;

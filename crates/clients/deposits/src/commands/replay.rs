@@ -198,7 +198,7 @@ fn apply_command(store: &mut Store, state: &mut State, command: &Command) -> Res
     Ok(true)
 }
 
-pub(super) fn replay_command(store: &mut Store, state: &mut State, command: Command) -> Result<()> {
+pub(crate) fn replay_command(store: &mut Store, state: &mut State, command: Command) -> Result<()> {
     state.command_log.deferred_commands.retain(|it| !command.supersedes(it));
     if !apply_command(store, state, &command)? {
         state.command_log.deferred_commands.push(command);

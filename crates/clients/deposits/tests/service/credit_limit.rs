@@ -265,3 +265,30 @@ fn backfill_of_confirmed_checkpoints_does_not_count_while_the_stock_node_is_down
     result.recv_timeout(Duration::from_secs(60)).expect("the limit holds a checkpoint").unwrap();
     assert_eq!(sort_receipts(database.read_credits()), sort_receipts(receipts.to_vec()));
 }
+
+/// The stock node has confirmed checkpoint 1 of the halted network, whose pivot block has height 2.
+#[test]
+fn late_registration_on_a_halted_network_does_not_bypass_the_limit() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&previous.chain);
+    *node.chain.lock().unwrap() = PublicChain { shared_height: 2, tip_height: 100, is_down: false };
+    previous.watch_recipients(&[9]);
+    run_with(add_limit(previous.create_config(&database, 3), &node, 0), |_| {}).unwrap();
+    let (file, committee) = (NamedTempFile::new().unwrap(), &previous.chain.committees[0]);
+    pawl_deposits::export_history(&[SecretUrl::new(&previous.node.url)], committee, 3, &file)
+        .unwrap();
+    let next = Setup::new(TestChain::new("recovered", SKEWED_STAKES, 3));
+    next.node.set_network("litecoin");
+    let config = ServiceConfig {
+        previous_chain: Some((committee.get_record().chain_id, 3)),
+        previous_history_files: vec![file.path().into()],
+        ..add_limit(next.create_config(&database, 0), &node, 0)
+    };
+    let service = thread::spawn(|| run_with(config, |_| {}));
+    pending::wait_until(|| !database.read_credits().is_empty());
+    thread::sleep(QUIET_PERIOD);
+    assert_eq!(database.read_credits(), previous.list_receipts(1));
+    node.confirm_all_blocks();
+    assert_eq!(service.join().unwrap().unwrap(), previous.list_receipts(3));
+}

@@ -162,8 +162,9 @@ fn edit_state(database: &TestDatabase, edit: impl FnOnce(&mut serde_json::Value)
     database.execute_sql(&format!("UPDATE pawl_cursor SET cursor = '{state}'"));
 }
 
-const TABLES: [&str; 8] = [
+const TABLES: [&str; 9] = [
     "pawl_repeated_credits",
+    "pawl_queued_registrations",
     "pawl_commands",
     "pawl_cursor",
     "pawl_credit_reviews",

@@ -21,7 +21,10 @@ use crate::{
     *,
 };
 
-test_on_each_database!(wildcard_credits_no_address_of_an_interrupted_own_or_foreign_list);
+test_on_each_database!(
+    wildcard_credits_no_address_of_an_interrupted_own_or_foreign_list,
+    service_completes_an_interrupted_list_and_deletes_stale_staged_rows,
+);
 
 /// A file with this many addresses is registered beside crediting.
 const ADDRESS_COUNT: u32 = 17_000;
@@ -311,4 +314,54 @@ fn long_deposit_list_recovers_the_transfers_that_an_interrupted_foreign_list_has
     assert_eq!(run_until(2).unwrap(), []);
     register(Role::Deposit).unwrap();
     assert_eq!(run_until(2).unwrap(), [deposit]);
+}
+
+/// The list stops at its first chunk. The operator then gives its second greatest address another role.
+fn service_completes_an_interrupted_list_and_deletes_stale_staged_rows(database: TestDatabase) {
+    let create_address = |index: u32| Address(hash_value("test/address", &index).0);
+    let addresses = Vec::from_iter(BTreeSet::from_iter((0..5000).map(create_address)));
+    let deposit = Receipt { recipient: addresses[4999], ..create_receipt(0) };
+    let setup = create_setup([vec![deposit.clone()], Vec::new()]);
+    setup.node.set_final_height(1);
+    setup.run_until(&database, 1).unwrap();
+    let end_fault = fail_at_address(&database, addresses[0]);
+    let (list, labels) = addresses.iter().map(|it| ((*it, None), (*it, "customer".into()))).unzip();
+    let (mut operator, start) = (open_operator(&database), RegistrationStart::Earliest);
+    assert_error(operator.register_labeled_addresses(list, labels, Role::Deposit, start), "crash");
+    database.execute_sql(end_fault);
+    operator.set_role((addresses[4998], None), Role::Own).unwrap();
+    // Another instance has registered the first address, and nobody the second.
+    database.execute_sql(
+        "INSERT INTO pawl_staged_addresses (bucket, is_own_file, prefixes)
+         VALUES ('0101', 0, '0101010101010101'), ('0707', 0, '0707070707070707')",
+    );
+
+    let stall_timeout = std::time::Duration::from_secs(1);
+    let config = ServiceConfig { stall_timeout, ..setup.create_config(&database, 2) };
+    let service = thread::spawn(|| run_with(config, |_| {}));
+    pending::wait_until(|| {
+        database.query_rows("SELECT bucket FROM pawl_staged_addresses") == [["0707"]]
+    });
+    setup.node.set_final_height(2);
+    assert_eq!(service.join().unwrap().unwrap(), [deposit]);
+    assert_eq!(database.query_rows("SELECT label FROM pawl_credits"), [["customer"]]);
+    let query = "SELECT address FROM pawl_address_roles WHERE role = 'own'";
+    assert_eq!(database.query_rows(query), [[addresses[4998].to_string()]]);
+    assert_eq!(read_state(&database)["address_count"], 5004);
+}
+
+/// A pass takes four commits. Each start follows a registration, and ends after one commit.
+#[test]
+fn restarts_and_additions_do_not_starve_the_backfill() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(11)), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[9]);
+    setup.run_until(&database, 11).unwrap();
+    setup.watch_recipients(&[0, 1, 2, 3]);
+    for byte in 10..14 {
+        register(&database, byte, Role::Deposit, RegistrationStart::Earliest).unwrap();
+        let result = run_service(setup.create_config(&database, 11), |_| anyhow::bail!("crash"));
+        assert_error(result, "crash");
+    }
+    assert_eq!(database.read_credits(), setup.list_receipts(11));
 }
