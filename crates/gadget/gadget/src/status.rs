@@ -98,8 +98,11 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         }
         let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
         let known_time = *now - self.chain.oldest_known_at.unwrap_or(*now);
-        let finality_lag =
+        let eligible_time =
             oldest_pivot_time.max(known_time).saturating_sub(self.confirmation_delay);
+        let estimated_time =
+            self.estimate_eligible_time().filter(|_| finality == FinalityState::Paused);
+        let finality_lag = eligible_time.max(estimated_time.unwrap_or_default().min(reported_age));
         let mut status = Status {
             finality,
             reason,
@@ -167,12 +170,24 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         }
     }
 
-    /// Returns for how long the oldest unfinalized block has been eligible, if its timestamp is right.
-    /// That may precede the block by one block interval, since a miner sets it in its template.
+    /// Returns whether this process has not seen the newest checkpoint become final. Its own timers then
+    /// omit the time before its start or its download.
+    fn is_history_unobserved(&self) -> bool {
+        // At the genesis, the members' timers are as new as this node's.
+        let is_restarted =
+            self.finalizer.finalized_at.is_none() && self.finalizer.get_reported().0.height > 0;
+        self.finalizer.has_downloaded_checkpoint
+            || is_restarted && self.context.peers.get_leases().is_valid(self.lease_time)
+    }
+
+    /// Returns for how long the oldest unfinalized block has been eligible, if this node's timers may omit
+    /// a part of that. Its timestamp may precede it by one block interval, since a miner sets it in its template.
     fn estimate_eligible_time(&self) -> Option<Duration> {
+        let timestamp =
+            self.chain.oldest_pivot_timestamp.filter(|_| self.is_history_unobserved())?;
         let checkpoints = &self.context.checkpoints;
         let interval = checkpoints.get_election().get_context().parameters.get_block_interval();
-        let age = checkpoints.wall_time.checked_sub(self.chain.oldest_pivot_timestamp?)?;
+        let age = checkpoints.wall_time.checked_sub(timestamp)?;
         age.checked_sub(self.confirmation_delay + interval)
     }
 
@@ -190,10 +205,9 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let oldest_pivot_time = self.chain.oldest_pivot_time;
         let eligible_time = oldest_pivot_time.and_then(|time| time.checked_sub(delay));
         let is_downloaded = self.finalizer.has_downloaded_checkpoint;
-        let (checkpoint_age, estimated_time) = match is_downloaded {
-            true => (reported_age, self.estimate_eligible_time()),
-            false => (checkpoint_age, None),
-        };
+        let checkpoint_age =
+            if self.is_history_unobserved() { reported_age } else { checkpoint_age };
+        let estimated_time = self.estimate_eligible_time();
         if let Some(stall) = eligible_time.max(estimated_time).map(|time| time.min(checkpoint_age))
             && stall > PAUSE_THRESHOLD
         {
