@@ -29,7 +29,7 @@ use crate::{
     history::History,
     lease_proofs::{LeaseProofs, Route},
     link_view::LinkView,
-    readiness::{HeartbeatState, NotReadyReason, check_chain, check_readiness},
+    readiness::{ChainPosition, HeartbeatState, NotReadyReason, check_chain, check_readiness},
     signing::{Signing, VoterInput},
     snapshot::complete_installation,
     status::{StatusSource, find_attested_height},
@@ -457,6 +457,11 @@ impl<B: ChainBackend> Gadget<B> {
                     links.handle_message(now, connection, message, &mut context.peers, view)?
                 {
                     sync.handle_status(context, connection, &status)?;
+                    if let Some(signing) =
+                        signing.as_mut().filter(|_| context.peers.is_trusted(connection))
+                    {
+                        signing.outage_monitor.record_peer_tip(status.tip);
+                    }
                     if history.advance_sync(context, true)? {
                         return Ok(());
                     }
@@ -677,7 +682,9 @@ impl<B: ChainBackend> Gadget<B> {
         if check_chain(context, backend, finalizer, signing).is_ok()
             && let Some(age) = context.peers.get_leases().get_age(lease_time)
         {
-            signing.outage_monitor.record_lease(lease_time, age, delay);
+            let position =
+                ChainPosition { tip: backend.get_tip(), suspended_time: lease_time - now };
+            signing.outage_monitor.record_lease(lease_time, age, position, delay);
         }
         let state = match check_readiness(context, backend, finalizer, signing, (now, lease_time)) {
             _ if signing.voter.is_standby() => HeartbeatState::Standby,

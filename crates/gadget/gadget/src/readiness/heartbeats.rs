@@ -8,7 +8,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Committee, PublicKey, Seats, hash_value};
-use pawl_peers::{ConnectionId, Peers, WireMessage};
+use pawl_peers::{ConnectionId, LEASE_DURATION, Peers, WireMessage};
 
 use crate::{CheckpointChain, Context, Message, lag::TOLERATED_LAG_HEIGHTS};
 
@@ -17,6 +17,8 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_HEARTBEAT_RATE: u32 = 32;
 /// A heartbeat is valid for its member's interval plus this, which covers a lost one or a round trip.
 const HEARTBEAT_MARGIN: Duration = Duration::from_secs(2);
+/// A heartbeat is one round trip old when it arrives. On a slow link, the margin exceeds that by this.
+const ROUND_TRIP_MARGIN: Duration = Duration::from_secs(1);
 /// The interval of a standby whose key has no seat. It is that of a member with one seat.
 const UNSEATED_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -133,9 +135,9 @@ impl Heartbeats {
         }
     }
 
-    pub fn receive_heartbeat<M>(
+    pub fn receive_heartbeat<M: BorshSerialize + Clone>(
         &mut self,
-        Context { lease_time, checkpoints, .. }: &Context<M>,
+        Context { lease_time, checkpoints, peers, .. }: &Context<M>,
         connection: ConnectionId,
         sender: &PublicKey,
         mut heartbeat: Heartbeat,
@@ -148,7 +150,9 @@ impl Heartbeats {
         if matches!(heartbeat.state, HeartbeatState::Ready { height } if height < min_height) {
             heartbeat.state = HeartbeatState::NotReady;
         }
-        let expires_at = sent_at + interval + HEARTBEAT_MARGIN;
+        let round_trip = peers.get_leases().get_round_trip(connection).unwrap_or_default();
+        let margin = (round_trip + ROUND_TRIP_MARGIN).clamp(HEARTBEAT_MARGIN, LEASE_DURATION);
+        let expires_at = sent_at + interval + margin;
         if heartbeat.state != HeartbeatState::Standby {
             let end_time = self.voter_contacts.entry(*sender).or_default();
             *end_time = (expires_at + HEARTBEAT_MARGIN).max(*end_time);

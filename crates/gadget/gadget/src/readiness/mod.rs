@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use heartbeats::{Heartbeat, HeartbeatState};
 pub(crate) use heartbeats::{Heartbeats, MemberState};
-pub(crate) use outage_monitor::OutageMonitor;
+pub(crate) use outage_monitor::{ChainPosition, OutageMonitor};
 use pawl_agreement::VoterState;
 use pawl_certificate::Seats;
 use pawl_signer::TakeoverPriority;
@@ -45,7 +45,7 @@ pub enum NotReadyReason {
     #[error("the wall clock is over 10 minutes behind the newest certified time, or a day ahead")]
     WallClock,
     #[error(
-        "after an outage it may vote late, so no member counts it for another {} s",
+        "after an outage it may vote late, so no member counts it for up to another {} s",
         .0.as_secs()
     )]
     TrailingPivotTimes(Duration),

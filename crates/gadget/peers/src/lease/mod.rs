@@ -11,6 +11,7 @@ mod clock;
 mod evidence;
 mod message;
 mod proof;
+mod round_trip;
 
 use std::{
     cmp::Reverse,
@@ -26,6 +27,7 @@ use evidence::{Attestation, Evidence};
 pub use message::{Echo, LeaseMessage};
 use pawl_certificate::{Committee, PublicKey};
 pub use proof::{LeaseProof, SignedLease, is_lease_weight};
+use round_trip::RoundTrip;
 
 use crate::ConnectionId;
 
@@ -51,6 +53,7 @@ pub struct LeaseContext<'a> {
 struct LeaseLink {
     has_signer: bool,
     clock: Option<PeerClock>,
+    round_trip: RoundTrip,
     piggyback_at: Duration,
     is_poll_due: bool,
     /// Attestations above the executed height.
@@ -125,6 +128,11 @@ impl Leases {
         now: Duration,
     ) -> Option<Duration> {
         self.links.get(&connection)?.clock?.convert_time(now)
+    }
+
+    /// Returns the least recent age at which a dated statement has arrived on `connection`.
+    pub fn get_round_trip(&self, connection: ConnectionId) -> Option<Duration> {
+        self.links.get(&connection)?.round_trip.get_minimum()
     }
 
     pub fn add_link(&mut self, connection: ConnectionId) {
@@ -213,6 +221,7 @@ impl Leases {
             tracing::debug!(connection = connection.0, ?now, ?message, "ignoring a postdated echo");
             return;
         }
+        link.round_trip.add_sample(now, now - attested_at);
         self.contact_at = self.contact_at.max(Some(attested_at));
         let Some((height, member)) = attested_height.zip(member) else { return };
         let attestation = Attestation { attested_at, height, member };

@@ -395,3 +395,37 @@ fn periodic_heartbeats_of_all_members_leave_together() {
         assert_eq!(send_times.lock().unwrap().len(), 10, "seed {seed}");
     }
 }
+
+#[test]
+fn member_with_a_round_trip_of_3_s_is_ready_and_counts() {
+    let mut simulation = start_idle_simulation();
+    simulation.apply_action(Action::SetNodeLag { node: 1, lag: Duration::from_millis(1460) });
+    simulation.run_for(TIMEOUT / 2);
+    let is_not_counted = |it: &mut Simulation| !get_can_stop(it, 0) || !get_can_stop(it, 1);
+    assert!(!simulation.wait_until(TIMEOUT, is_not_counted));
+
+    // One round trip more than on a short link.
+    simulation.apply_action(Action::Pause { node: 1, duration: TIMEOUT });
+    assert!(simulation.wait_until(Duration::from_secs(6), |it| !get_can_stop(it, 0)));
+}
+
+#[test]
+fn member_that_has_missed_no_block_counts_soon_after_an_outage() {
+    let mut config = Config::with_equal_signers(4, TIMEOUT);
+    config.traffic.deposits_per_second = 0.0;
+    let mut simulation = start_simulation(config);
+    let set_block_rate = |simulation: &mut Simulation, block_rate| {
+        (0..4).for_each(|node| simulation.apply_action(Action::SetBlockRate { node, block_rate }));
+    };
+    set_block_rate(&mut simulation, 0.0);
+    for has_missed_blocks in [false, true] {
+        simulation.run_for(Duration::from_secs(5));
+        simulation.apply_action(Action::Pause { node: 1, duration: Duration::from_secs(12) });
+        set_block_rate(&mut simulation, if has_missed_blocks { 1.0 } else { 0.0 });
+        simulation.run_for(Duration::from_secs(3));
+        set_block_rate(&mut simulation, 0.0);
+        simulation.run_for(Duration::from_secs(9));
+        let is_counted = simulation.wait_until(Duration::from_secs(10), |it| get_can_stop(it, 0));
+        assert_eq!(is_counted, !has_missed_blocks);
+    }
+}
