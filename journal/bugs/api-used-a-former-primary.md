@@ -1,6 +1,6 @@
-# The API confirmed registrations in a former primary (N22)
+# The API confirmed registrations in a former primary (N22, N129)
 
-**Found by** an independent tester (a model), with `api_uses_former_primary.py`. After a failover the former primary booted and accepted writes. `POST /v1/addresses` answered 200 from it, and the deposit got no row on the new one.
+**Found by** an independent tester (a model), with `api_uses_former_primary.py`. After a failover the former primary booted and accepted writes. `POST /v1/addresses` answered 200 from it, and the deposit got no row on the new one. Another found the same for the webhook, with `webhook_uses_former_primary.py`.
 
 **Cause.** Each thread selected a host of the URL for itself, whenever it connected.
 

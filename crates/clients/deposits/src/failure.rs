@@ -61,7 +61,12 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
         };
     }
     let sqlite_code = cause.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    let io_kind = cause.downcast_ref().map(std::io::Error::kind);
     cause.is::<TemporaryFailure>()
+        || matches!(
+            io_kind,
+            Some(std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
+        )
         || cause.is::<crate::own_address_check::OwnAddressesPending>()
         || matches!(
             sqlite_code,

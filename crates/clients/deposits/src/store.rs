@@ -306,12 +306,11 @@ impl Store {
         self.query_rows(&statement, &[&serde_json::to_string(state)?]).map(drop)
     }
 
-    pub fn find_conflict(&mut self) -> Result<Option<String>> {
-        Ok(self.query_rows("SELECT reason FROM pawl_conflicts LIMIT 1", &[])?.concat().pop())
-    }
-
     pub fn require_no_conflict(&mut self) -> Result<()> {
-        self.find_conflict()?.map_or(Ok(()), |reason| Err(create_conflict_error(&reason)))
+        match self.query_rows("SELECT reason FROM pawl_conflicts LIMIT 1", &[])?.pop() {
+            Some(row) => Err(create_conflict_error(&row[0])),
+            None => Ok(()),
+        }
     }
 
     pub fn insert_conflict(&mut self, reason: &str, certificate: &Certificate) -> Result<()> {
@@ -469,8 +468,12 @@ fn create_row(
     ]
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("a conflict has stopped crediting for as long as pawl_conflicts has a row: {0}")]
+pub(crate) struct StoredConflict(String);
+
 pub(crate) fn create_conflict_error(reason: &str) -> anyhow::Error {
-    anyhow!("a conflict has stopped crediting for as long as pawl_conflicts has a row: {reason}")
+    StoredConflict(reason.into()).into()
 }
 
 pub(crate) fn parse_key(transaction_hash: &str, output_index: &str) -> Result<TransferKey> {

@@ -21,7 +21,7 @@ pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint
 /// The file beside the journal has the greatest id of a credit that the instance knows. It has no lock that a
 /// suspended process could hold.
 fn get_maximum_path(store: &Store) -> Option<PathBuf> {
-    store.journal.as_ref().map(|journal| journal.path.with_extension("last-id"))
+    store.journal.as_ref().map(|journal| journal.get_last_id_path())
 }
 
 fn read_maximum(store: &Store) -> i64 {
@@ -34,7 +34,7 @@ pub(crate) fn record_id(store: &Store, id: i64) -> Result<()> {
     let Some(path) = get_maximum_path(store).filter(|_| id > read_maximum(store)) else {
         return Ok(());
     };
-    let file = File::options().create(true).write(true).truncate(false).open(&path);
+    let file = File::options().write(true).open(&path);
     file.and_then(|it| it.write_all_at(&id.to_be_bytes(), 0).and_then(|()| it.sync_data()))
         .map_err(|error| crate::TemporaryFailure(error.to_string()))
         .with_context(|| format!("cannot write {}", path.display()))

@@ -39,7 +39,7 @@ use crate::{
     startup::{check_settings, initialize_database},
     state::{State, count_checkpoints},
     stock_node::{Observation, StockNodeMonitor},
-    store::{Store, create_conflict_error},
+    store::{Store, StoredConflict, create_conflict_error},
     wallet_check::WalletCheck,
     watchdog::Watchdog,
     webhook::WebhookSender,
@@ -98,7 +98,7 @@ pub(crate) fn run_worker(
         _ => worker.check_for_conflict().err(),
     };
     let result = conflict.map_or(result, |error| Err(worker.record_conflict(&error)));
-    if result.as_ref().is_err_and(|it| !is_temporary_failure(it))
+    if result.as_ref().is_err_and(|it| it.is::<StoredConflict>())
         && let Err(error) =
             worker.store.connector.open_store().and_then(|mut it| preserve_registry(&mut it))
     {

@@ -50,6 +50,14 @@ fn describe_journal(path: &Path) -> String {
     format!("cannot use the command journal {}", path.display())
 }
 
+/// The path of a journal is valid, so SQLite cannot open its files only while the volume is full, or it is deleted.
+fn mark_temporary(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code) {
+        Some(ErrorCode::CannotOpen) => TemporaryFailure(error.to_string()).into(),
+        _ => error,
+    }
+}
+
 fn read_header(connection: &Connection) -> Result<Header> {
     let text: String = connection.query_row("SELECT value FROM header", [], |row| row.get(0))?;
     Ok(serde_json::from_str(&text)?)
@@ -59,6 +67,7 @@ fn read_header(connection: &Connection) -> Result<Header> {
 fn create_file(directory: &Path) -> Result<PathBuf> {
     let path = directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()));
     let temporary_path = path.with_extension("new");
+    File::create(&temporary_path)?;
     let connection = Connection::open(&temporary_path)?;
     connection.execute_batch(
         "CREATE TABLE commands (id INTEGER PRIMARY KEY, command TEXT NOT NULL) STRICT;
@@ -101,7 +110,7 @@ impl Journal {
             );
             anyhow::Ok(Self { connection, path: path.into(), file_id })
         };
-        open_connection().with_context(|| describe_journal(path))
+        open_connection().map_err(mark_temporary).with_context(|| describe_journal(path))
     }
 
     /// Returns the journal in `directory` of the database `database_id`. A database that is new, or is a backup
@@ -121,12 +130,24 @@ impl Journal {
         candidates.retain(|(_, it)| it.database_id == database_id || it.origin == origin);
         candidates.sort_by_key(|(_, it)| it.database_id != database_id);
         let mut candidates = candidates.into_iter().map(|(journal, _)| journal);
-        let create_journal = || Self::open(&create_file(&directory).with_context(advice)?);
+        let create_journal =
+            || Self::open(&create_file(&directory).map_err(mark_temporary).with_context(advice)?);
         let mut journal = candidates.next().map_or_else(create_journal, Ok)?;
         candidates.try_for_each(|source| journal.import_commands(&source, 0))?;
         journal
             .change_header(|header| (header.database_id, header.origin) = (database_id, origin))?;
+        // A command of another user must not be the one to create it.
+        File::options()
+            .create(true)
+            .append(true)
+            .open(journal.get_last_id_path())
+            .with_context(advice)?;
         Ok(journal)
+    }
+
+    /// See `transfer_ids`.
+    pub fn get_last_id_path(&self) -> PathBuf {
+        self.path.with_extension("last-id")
     }
 
     fn change_header(&mut self, change: impl FnOnce(&mut Header)) -> Result<()> {
@@ -165,7 +186,9 @@ impl Journal {
     }
 
     pub fn read_header(&self) -> Result<Header> {
-        read_header(&self.connection).with_context(|| describe_journal(&self.path))
+        read_header(&self.connection)
+            .map_err(mark_temporary)
+            .with_context(|| describe_journal(&self.path))
     }
 
     pub(super) fn list_ids(&self) -> Result<Vec<i64>> {

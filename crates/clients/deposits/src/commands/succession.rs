@@ -83,11 +83,8 @@ fn log_entries(store: &mut Store, state: &mut State) -> Result<()> {
     Ok(())
 }
 
-/// If a conflict has stopped the database, leaves its registry in the journal of `store`.
+/// Leaves the registry of a database that a conflict has stopped in the journal of `store`.
 pub(crate) fn preserve_registry(store: &mut Store) -> Result<()> {
-    if store.run_transaction(false, Store::find_conflict)?.is_none() {
-        return Ok(());
-    }
     let ((), state) = store.update_state(|store, state| {
         let network_name = state.network_name.clone().filter(|it| it != BUILT_IN_NETWORK_NAME);
         let Some(network_name) = network_name.filter(|_| state.command_log.succession.is_none())

@@ -1,6 +1,6 @@
 //! Confirmed commands, and databases that go back in time.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use pawl_deposits::is_temporary_failure;
 
@@ -341,7 +341,8 @@ fn restore_of_the_journal_too_fails_readiness_until_the_operator_gives_it_up() {
         .next()
         .unwrap()
         .unwrap()
-        .path();
+        .path()
+        .with_extension("commands");
     [Path::new(&database.location), &journal_path].into_iter().for_each(|it| replace_file(it, it));
     assert_error(setup.run_until(&database, 0), "may lack commands of the journal");
 
@@ -358,4 +359,20 @@ fn restore_of_the_journal_too_fails_readiness_until_the_operator_gives_it_up() {
     wait_until(|| get_readiness().0 == 200);
     setup.node.set_final_height(2);
     service.wait_for_exit().unwrap();
+}
+
+/// A file that a command of root created would be read-only for the service.
+#[test]
+fn command_creates_no_file_in_the_directory_of_the_journals() {
+    let ((setup, [held]), database) = (create_transfers([(1, 0)]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    let list_files = || {
+        let entries = fs::read_dir(database.get_directory().join("pawl-journals")).unwrap();
+        let names = entries.map(|it| it.unwrap().file_name().into_string().unwrap());
+        // SQLite gives these the owner of their database.
+        BTreeSet::from_iter(names.filter(|it| !it.ends_with("-wal") && !it.ends_with("-shm")))
+    };
+    let expected = list_files();
+    open_operator(&database).resolve_transfer(get_transfer_key(&held), true).unwrap();
+    assert_eq!(list_files(), expected);
 }
