@@ -102,6 +102,10 @@ pub struct WorkChainInfo {
     pub minimum_stake: Amount,
     /// The least total with which a new key is drawn.
     pub minimum_first_stake: Amount,
+    /// After large withdrawals, no new lock is drawn until this much more is locked, or up to
+    /// `lock_margin_ms` have passed for each halving of the stake. Zero otherwise.
+    #[serde(default)]
+    pub stake_shortfall: Amount,
     /// An output counts as stake only while its lock lasts at least this much longer.
     pub lock_margin_ms: u64,
     /// A new lock that is shorter than this ends before a draw reads it.

@@ -149,6 +149,8 @@ fn describe_work_chain(
         signal_percent: nodes.signal_percent,
         minimum_stake: parameters.minimum_stake,
         minimum_first_stake: parameters.minimum_stake.max(seat_share.unwrap_or(Amount(0))),
+        stake_shortfall: (election.get_pending_stake())
+            .map_or(Amount(0), |table| gadget.get_backend().compute_stake_shortfall(table)),
         lock_margin_ms: parameters.stake.lock_time_ms,
         min_lock_duration_ms: parameters.stake.lock_time_ms
             + parameters.confirmation_delay_ms

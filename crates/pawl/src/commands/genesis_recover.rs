@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_api::ConflictEvidence;
-use pawl_certificate::{Bls, Committee, PROTOCOL_VERSION};
+use pawl_certificate::{Bls, Committee, PROTOCOL_VERSION, PublicKey};
 use pawl_chain::{Genesis, InactiveStatus};
 use pawl_node::{
     AnyGenesis, format_state, parse_timestamp, read_any_genesis_file, read_json_file,
@@ -51,6 +51,9 @@ pub struct Arguments {
     /// The result or response of `pawl_getConflict`. The keys that signed both certificates forfeit their stake
     #[arg(long = "conflict", value_name = "FILE")]
     conflict_file: Option<PathBuf>,
+    /// The keys of signers that the survivors do not trust. Their stake returns to its owners, and cannot resume
+    #[arg(long = "unlock", value_name = "PUBLIC_KEY", num_args = 1..)]
+    untrusted_keys: Vec<PublicKey>,
     /// Accept a history.jsonl of release 0.2.0 without first-genesis.json. A chain that it omits can never be added
     #[arg(long)]
     allow_incomplete_history: bool,
@@ -107,6 +110,7 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
             .collect::<Result<_>>()?,
         checkpoint: arguments.checkpoint,
         conflict: arguments.conflict_file.as_deref().map(read_conflict).transpose()?,
+        untrusted_keys: &arguments.untrusted_keys,
         time_ms,
         change_parameters: &|parameters| assign_parameters(parameters, &arguments.assignments),
     };
@@ -217,7 +221,8 @@ fn print_shares(genesis: &Genesis, committee: &Committee) {
         );
     }
     eprintln!(
-        "The new chain is safe only if the malicious survivors held less than {:.1}% of the halted chain's stake.",
+        "The new chain is safe only if the malicious survivors held less than {:.1}% of the halted chain's stake. \
+         Suspended stake resumes when its signer runs, unless --unlock names its key.",
         100.0 * active_total / previous_total / 3.0
     );
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{FeeRate, OutPoint, Transaction, consensus::encode::serialize_hex};
 use pawl_api::{
     ErrorCode, TransactionStatus,
-    methods::GetTransaction,
+    methods::{GetStakeTable, GetTransaction},
     work_chain::{GetLockedStake, GetWorkChain, LockedStake},
 };
 use pawl_bitcoin::{
@@ -34,6 +34,9 @@ const MAX_STALENESS: Duration = Duration::from_secs(5);
 /// `RPC_VERIFY_ALREADY_IN_CHAIN`.
 const ALREADY_MINED_CODE: i32 = -27;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+const SHORTFALL_CAUSE: &str = "after large withdrawals each key keeps only its former share, until the \
+                               stake_shortfall of pawl_getWorkChain is locked or stake.lock_time has passed";
 
 /// What `lock` and `renew` take on a Bitcoin-family chain.
 #[derive(clap::Args)]
@@ -147,6 +150,10 @@ impl<'a> Staker<'a> {
             "this key has signed twice and is never drawn"
         );
         ensure!(
+            !stake.as_ref().is_some_and(|it| it.is_suspended),
+            "this key is suspended, so a lock for it would not count; lock once its signer runs again"
+        );
+        ensure!(
             amount >= chain.minimum_stake,
             "{amount} units are below the minimum stake of {}",
             chain.minimum_stake
@@ -165,6 +172,13 @@ impl<'a> Staker<'a> {
             "stake that is locked for less than {} is never drawn; choose a longer --duration",
             humantime::format_duration(Duration::from_secs(min_duration.as_secs() + 1))
         );
+        // A refusal would keep small stakers from ending the shortfall together.
+        if amount < chain.stake_shortfall {
+            STANDARD_ERROR.write_line(format_args!(
+                "warning: the network lacks {} units of stake, so this lock alone gets no seat; {SHORTFALL_CAUSE}",
+                chain.stake_shortfall
+            ));
+        }
         Ok(())
     }
 
@@ -262,19 +276,28 @@ impl<'a> Staker<'a> {
         self.send_withdrawal(&stake, &withdrawal).await
     }
 
-    /// Succeeds also if the node already has `withdrawal`, unless it is mined and its output is spent.
+    /// Succeeds also if the node already has `withdrawal`, or pawl knows it as mined.
     pub(super) async fn send_withdrawal(
         &self,
         stake: &GenesisStake,
         withdrawal: &Transaction,
     ) -> Result<Hash> {
+        let hash = convert_hash(withdrawal.compute_txid());
         match self.wallet.client.call("sendrawtransaction", [serialize_hex(withdrawal)]).await {
-            Ok(NodeHash(hash)) => Ok(hash),
-            Err(CallError::Refused { code: ALREADY_MINED_CODE, .. }) => {
-                Ok(convert_hash(withdrawal.compute_txid()))
-            }
+            Ok(NodeHash(_)) | Err(CallError::Refused { code: ALREADY_MINED_CODE, .. }) => Ok(hash),
+            // The node recognizes a mined transaction only by an unspent output.
+            Err(_) if self.is_mined(hash).await => Ok(hash),
             Err(error) => self.require_spendable(stake).await.and(Err(error.into())),
         }
+    }
+
+    /// Returns false also if no pawl node answers.
+    async fn is_mined(&self, transaction_hash: Hash) -> bool {
+        let Ok(client) = self.pawl.create_pool() else { return false };
+        let result = client.call(GetTransaction { transaction_hash }).await;
+        result.is_ok_and(|it| {
+            matches!(it.status, TransactionStatus::Mined | TransactionStatus::Final)
+        })
     }
 
     /// Makes the node write its mempool, which has the transaction `hash`, to disk.
@@ -413,6 +436,15 @@ impl<'a> Staker<'a> {
         let has_ended = u64::from(end_time) < UNIX_EPOCH.elapsed()?.as_secs();
         let is_too_small =
             key_stake.as_ref().is_some_and(|it| Some(it.amount) < it.minimum_first_amount);
+        let is_suspended = key_stake.as_ref().is_some_and(|it| it.is_suspended);
+        let is_drawn = match &key_stake {
+            Some(key) if chain.stake_shortfall.0 > 0 => {
+                let term = client.get_status().await?.term;
+                let entries = client.call(GetStakeTable { term }).await?.entries;
+                entries.iter().any(|it| it.public_key == key.public_key && it.amount >= key.amount)
+            }
+            _ => true,
+        };
         let description = match (output, transaction) {
             _ if key_stake.as_ref().is_some_and(|it| it.is_excluded) => {
                 Err("its key has signed twice")
@@ -420,6 +452,10 @@ impl<'a> Staker<'a> {
             (Some(output), _) if output.staked_amount.0 > 0 && is_too_small => {
                 Err("a new key needs one seat's share of all stake; lock more for it")
             }
+            (Some(output), _) if output.staked_amount.0 > 0 && is_suspended => {
+                Err("its key is suspended until its signer runs again")
+            }
+            (Some(output), _) if output.staked_amount.0 > 0 && !is_drawn => Err(SHORTFALL_CAUSE),
             (Some(output), _) if output.staked_amount.0 > 0 && has_ended => Ok(format!(
                 "{} units, until enough other stake is locked or they are withdrawn; keep the signer running while it has seats",
                 output.staked_amount

@@ -234,6 +234,21 @@ async fn every_deposit_is_credited_once_after_half_of_the_signers_are_destroyed(
             ["recovery", "comparison"].map(|it| fs::read(network.get_path(it).join(name)).unwrap());
         assert!(first == second, "{name} differs between the survivors");
     }
+    let suspended = read_genesis_file(&network.get_path("recovery/genesis.json")).unwrap();
+    let unlock = format!(
+        "{command} --data-directory {} --output-directory unlocked --unlock",
+        network.get_data_directory(0).display()
+    );
+    let error = network.run_pawl(&format!("{unlock} {}", pawl_certificate::PublicKey::ZERO));
+    assert!(error.as_ref().is_err_and(|it| it.contains("has no stake")), "{error:?}");
+    let untrusted_key = suspended.get_inactive_stakes()[0].public_key;
+    network.run_pawl(&format!("{unlock} {untrusted_key}")).unwrap();
+    assert_eq!(
+        list_inactive_statuses(
+            &read_genesis_file(&network.get_path("unlocked/genesis.json")).unwrap()
+        ),
+        [InactiveStatus::Unlocked, InactiveStatus::Suspended]
+    );
     let previous_chain_id = network.manifest.chain_id;
     let genesis = network.start_recovered_chain(0..2).await;
     assert_eq!(

@@ -7,7 +7,7 @@ mod slice;
 use std::{collections::VecDeque, time::Duration};
 
 use node_status::NodeMonitors;
-use pawl_certificate::{BlockId, Checkpoint, Hash, Parameters, PublicKey};
+use pawl_certificate::{Amount, BlockId, Checkpoint, Hash, Parameters, PublicKey, StakeTable};
 use pawl_finality::{election::Handoff, pivot_time::PivotChain, stake::Stake};
 use pawl_gadget::{
     ChainBackend, ChainInput, ChainSummary, EngineError, FinalizationEffects, Gadget, GadgetConfig,
@@ -189,6 +189,11 @@ impl BitcoinBackend {
 
     pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {
         self.stakes.get_stake(key)
+    }
+
+    /// Returns the stake that must be locked before a handoff stops repeating `drawn_table`. Rule C21.
+    pub fn compute_stake_shortfall(&self, drawn_table: &StakeTable) -> Amount {
+        self.stakes.compute_shortfall(drawn_table, self.parameters.seat_count)
     }
 
     /// Returns the final and unspent stake outputs of `key`, also those that no longer count.

@@ -39,7 +39,12 @@ impl LastingStake {
 
     /// Returns whether a table with `total` is drawn.
     pub fn is_sufficient(&self, total: u128) -> bool {
-        total * 100 >= self.amount * MIN_DRAWN_PERCENT
+        self.compute_shortfall(total) == 0
+    }
+
+    /// Returns what `total` lacks for its table to be drawn.
+    pub fn compute_shortfall(&self, total: u128) -> u128 {
+        (self.amount * MIN_DRAWN_PERCENT).div_ceil(100).saturating_sub(total)
     }
 
     /// Records the `total` of the handoff at `time_ms`.

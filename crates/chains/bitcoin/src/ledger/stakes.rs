@@ -7,7 +7,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{
-    Amount, Hash, Parameters, ProtocolVersion, PublicKey, SignatureScheme, StakeEntry,
+    Amount, Hash, Parameters, ProtocolVersion, PublicKey, Seats, SignatureScheme, StakeEntry,
     StakeRegistration, StakeTable, StakeUpdate, StakeUpdateKind, encode,
 };
 use pawl_finality::{
@@ -286,7 +286,8 @@ impl Stakes {
     /// Returns the total that the next table would have before suspensions, with the outputs that `is_counted`.
     fn sum_listed_outputs(
         &self,
-        handoff: &Handoff,
+        drawn_table: &StakeTable,
+        seat_count: Seats,
         is_counted: impl Fn(&StakeOutput) -> bool,
     ) -> u128 {
         let mut amounts = BTreeMap::new();
@@ -298,8 +299,15 @@ impl Stakes {
             .into_iter()
             .map(|(public_key, amount)| StakeEntry { public_key, amount: Amount(amount) });
         let mut table = StakeTable { entries: entries.collect() };
-        remove_small_new_keys(&mut table, &handoff.drawn_table, handoff.parameters.seat_count);
+        remove_small_new_keys(&mut table, drawn_table, seat_count);
         table.sum_amounts()
+    }
+
+    /// Returns the stake that must be locked before a handoff stops repeating `drawn_table`. Rule C21.
+    pub fn compute_shortfall(&self, drawn_table: &StakeTable, seat_count: Seats) -> Amount {
+        let total = self.sum_listed_outputs(drawn_table, seat_count, |_| true);
+        let shortfall = self.lasting_stake.map_or(0, |it| it.compute_shortfall(total));
+        Amount(shortfall.try_into().unwrap_or(u64::MAX))
     }
 
     /// Returns the total that the seats' holders had when they were last drawn.
@@ -320,12 +328,13 @@ impl Stakes {
         }
         let mut lasting_stake = (self.lasting_stake)
             .unwrap_or_else(|| LastingStake::new(self.get_drawn_total(handoff), handoff.time_ms));
-        if lasting_stake
-            .allows_retirement(self.sum_listed_outputs(handoff, |it| is_locked(it, handoff)))
-        {
+        let (drawn_table, seat_count) = (&handoff.drawn_table, handoff.parameters.seat_count);
+        let locked_total =
+            self.sum_listed_outputs(drawn_table, seat_count, |it| is_locked(it, handoff));
+        if lasting_stake.allows_retirement(locked_total) {
             self.retire_ended_outputs(handoff, batch);
         }
-        let total = self.sum_listed_outputs(handoff, |_| true);
+        let total = self.sum_listed_outputs(drawn_table, seat_count, |_| true);
         let stake_table = self.update_stakes(handoff, batch);
         let is_drawn = lasting_stake.is_sufficient(total);
         if !is_drawn {

@@ -46,6 +46,8 @@ pub struct RecoveryRequest<'a> {
     /// The recovery point. By default it is the last checkpoint of the history and the exports.
     pub checkpoint: Option<CheckpointId>,
     pub conflict: Option<ConflictEvidence>,
+    /// The keys whose stake is unlocked, so that it cannot resume.
+    pub untrusted_keys: &'a [PublicKey],
     /// The new genesis has this time, or the certified one if that is later.
     pub time_ms: u64,
     /// Returns the parameters of the new chain, given those that follow the recovery point.
@@ -67,7 +69,7 @@ pub struct RecoveryResult {
 }
 
 /// Writes the lines of the history file to `history_writer`. They and the genesis depend only on the
-/// recovery point, the set of exports, the double signers, the parameters and `time_ms`.
+/// recovery point, the set of exports, the double signers, the untrusted keys, the parameters and `time_ms`.
 pub fn recover_chain(
     mut request: RecoveryRequest<'_>,
     history_writer: &mut impl Write,
@@ -166,8 +168,13 @@ pub fn recover_chain(
     let (accounts, nonces) = state::read_accounts(&*store)?;
     request.registrations.extend(previous.stakes.into_iter().map(|it| (it.owner, it.registration)));
     let stakes = FinalReader::new(store).list_stakes()?;
-    let (stakes, inactive_stakes) =
-        state::partition_stakes(stakes, &exports, &request.registrations, &double_signers)?;
+    let (stakes, inactive_stakes) = state::partition_stakes(
+        stakes,
+        &exports,
+        &request.registrations,
+        &double_signers,
+        request.untrusted_keys,
+    )?;
     ensure!(
         !stakes.is_empty(),
         "no guard export belongs to a stake that is locked and not forfeited"

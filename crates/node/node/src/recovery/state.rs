@@ -1,6 +1,6 @@
 //! Converts the state at the recovery point into the lists of a genesis. Rule V3.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pawl_certificate::{Address, Bls, PublicKey, StakeRegistration};
 use pawl_chain::{
     GenesisAccount, GenesisStake, InactiveStake, InactiveStatus,
@@ -37,12 +37,16 @@ pub fn partition_stakes(
     exports: &GuardExports,
     registrations: &[(Address, StakeRegistration)],
     double_signers: &[PublicKey],
+    untrusted_keys: &[PublicKey],
 ) -> Result<(Vec<GenesisStake>, Vec<InactiveStake>)> {
+    for key in untrusted_keys {
+        ensure!(stakes.iter().any(|it| it.public_key == *key), "--unlock {key} has no stake");
+    }
     let (mut active_stakes, mut inactive_stakes, scheme) = (Vec::new(), Vec::new(), Bls::default());
     for stake @ Stake { public_key, owner, amount, .. } in stakes {
         let status = if stake.is_forfeited || double_signers.contains(&public_key) {
             InactiveStatus::Forfeited
-        } else if stake.unlocked_term.is_some() {
+        } else if stake.unlocked_term.is_some() || untrusted_keys.contains(&public_key) {
             InactiveStatus::Unlocked
         } else if !exports.contains_key(&public_key) {
             InactiveStatus::Suspended

@@ -2,10 +2,14 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use pawl_api::methods::GetStatus;
+use pawl_api::{
+    methods::GetStatus,
+    work_chain::{GetLockedStake, GetWorkChain},
+};
 use pawl_bitcoin::OwnerKey;
 use pawl_bitcoin_driver::identify_network;
 use pawl_certificate::Address;
+use pawl_signer::SecretKey;
 use pawl_testnet::{
     ports::{PortRange, reserve_ports},
     process::Process,
@@ -162,6 +166,132 @@ fn lock_below_the_share_of_one_seat_is_not_reported_as_counted() {
     run_with_wallet(directory, &node, &format!("{lock} --before-genesis"), 0);
     mine_blocks(&node, 1);
     assert_refused(directory, &node, &format!("{lock} --rpc-url {url}"), "one seat's share");
+}
+
+/// A second key has 32% of the stake in a lock that has ended, and its signer never runs.
+struct AbsentSigner {
+    _processes: [Process; 2],
+    _ports: PortRange,
+    node: WorkNode,
+    url: String,
+    public_key: pawl_certificate::PublicKey,
+}
+
+impl AbsentSigner {
+    fn launch_network(directory: &Path) -> Self {
+        let (_ports, node, process) = start_wallet(directory, &[]);
+        let run_pawl = |arguments: &str| run_with_wallet(directory, &node, arguments, 0);
+        let public_key =
+            register_key(directory, "absent", run_pawl("stake owner").trim()).get_public_key();
+        run_pawl(&LOCK.replace("500000000", "680000000"));
+        run_pawl(
+            "stake lock --before-genesis --registration-file absent.json --amount 320000000 --duration 1s \
+             --output absent-stake.json",
+        );
+        mine_blocks(&node, 2);
+        let time = std::time::SystemTime::now() - Duration::from_secs(7200);
+        run_pawl(&format!(
+            "genesis new --name test --stake-file stake.json absent-stake.json --confirmation-delay 500ms \
+             --term-length 4 --set is_test_network=true --set block_interval=100ms --set stake.lock_time=1h \
+             --anchor-height 102 --time {}",
+            humantime::format_rfc3339_seconds(time)
+        ));
+        let signer = start_pawl(directory, "first", &node, _ports.base_port, None);
+        let url = format!("http://127.0.0.1:{}", _ports.base_port + 1);
+        let network = Self { _processes: [signer, process], _ports, node, url, public_key };
+        network.mine_until("the second term has started", || {
+            call_pawl(&network.url, GetStatus {}).is_ok_and(|it| it.term > 0)
+        });
+        let show = "stake show --stake-file absent-stake.json";
+        network.mine_until("the lock has ended", || {
+            run_with_wallet(directory, &network.node, show, 0).contains("free to withdraw")
+        });
+        network
+    }
+
+    fn mine_until(&self, description: &str, is_done: impl Fn() -> bool) {
+        wait_until(description, || {
+            mine_blocks(&self.node, 1);
+            is_done()
+        });
+    }
+
+    /// Runs `pawl stake` while blocks are mined.
+    fn run_stake_command(&self, directory: &Path, arguments: &str, expected_code: i32) -> String {
+        let arguments = format!("stake {arguments} --rpc-url {}", self.url);
+        std::thread::scope(|scope| {
+            let command =
+                scope.spawn(|| run_with_wallet(directory, &self.node, &arguments, expected_code));
+            self.mine_until("the command has ended", || command.is_finished());
+            command.join().unwrap()
+        })
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn nothing_is_locked_for_a_suspended_key() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (directory, network) = (directory.path(), AbsentSigner::launch_network(directory.path()));
+    network.mine_until("the key is suspended", || {
+        let stake = call_pawl(&network.url, GetLockedStake { public_key: network.public_key });
+        stake.ok().flatten().is_some_and(|it| it.is_suspended)
+    });
+    let lock =
+        "lock --registration-file absent.json --amount 100000000 --duration 1day --output a.json";
+    let text = network.run_stake_command(directory, lock, 1);
+    assert!(text.contains("is suspended") && !directory.join("a.json").exists(), "{text}");
+    let text = network.run_stake_command(directory, "show --stake-file absent-stake.json", 0);
+    assert!(text.contains("no; its key is suspended"), "{text}");
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn lock_is_not_reported_as_counted_while_the_stake_is_short() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (directory, network) = (directory.path(), AbsentSigner::launch_network(directory.path()));
+    network.run_stake_command(directory, "withdraw --stake-file absent-stake.json", 0);
+    network.mine_until("70% of the stake lacks 2%", || {
+        call_pawl(&network.url, GetWorkChain {}).is_ok_and(|it| it.stake_shortfall.0 == 20_000_000)
+    });
+    register_key(
+        directory,
+        "new",
+        run_with_wallet(directory, &network.node, "stake owner", 0).trim(),
+    );
+    let lock = "lock --registration-file new.json --duration 1day";
+    let text = network.run_stake_command(
+        directory,
+        &format!("{lock} --amount 10000000 --output a.json"),
+        1,
+    );
+    assert!(text.contains("lacks 20000000 units") && text.contains("do not count"), "{text}");
+    let show = |name| network.run_stake_command(directory, &format!("show --stake-file {name}"), 0);
+    assert!(show("a.json").contains("no; after large withdrawals"), "{}", show("a.json"));
+    assert!(show("stake.json").contains("Counted       680000000 units"), "{}", show("stake.json"));
+    network.run_stake_command(directory, &format!("{lock} --amount 10000000 --output b.json"), 0);
+    assert!(show("a.json").contains("Counted       10000000 units"), "{}", show("a.json"));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn withdrawal_is_sent_again_after_its_output_is_spent() {
+    let (_slot, directory) = (acquire_network_slot(), TempDir::new().unwrap());
+    let (directory, network) = (directory.path(), AbsentSigner::launch_network(directory.path()));
+    let node = &network.node;
+    network.run_stake_command(directory, "withdraw --stake-file absent-stake.json --psbt", 0);
+    network.run_stake_command(directory, "sign absent-stake.withdrawal.psbt", 0);
+    let send = "send --stake-file absent-stake.json absent-stake.withdrawal.signed.psbt";
+    let text = network.run_stake_command(directory, send, 0);
+    let hash = text.lines().find_map(|line| line.strip_prefix("0x")).unwrap();
+    let address = call_node(node, "getnewaddress", json!([]));
+    let outputs = json!({ address.as_str().unwrap(): 3.19 });
+    let unsigned =
+        call_node(node, "createrawtransaction", json!([[{ "txid": hash, "vout": 0 }], outputs]));
+    let signed = call_node(node, "signrawtransactionwithwallet", json!([unsigned]));
+    call_node(node, "sendrawtransaction", json!([signed["hex"], 0]));
+    mine_blocks(node, 1);
+    assert!(network.run_stake_command(directory, send, 0).contains(hash));
 }
 
 #[test]
