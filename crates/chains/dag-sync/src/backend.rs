@@ -25,8 +25,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response, SubmissionId,
-    SubmissionResults,
+    ChainState, Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, Response,
+    SubmissionId, SubmissionResults,
     admission::Source,
     block_sync::BlockSync,
     execution_poll::ExecutionPoller,
@@ -123,9 +123,8 @@ impl DagBackend {
         transactions: &[Transaction],
     ) -> StoreResult<SubmissionId> {
         self.sample_load(context)?;
-        let (mirror, transactions) = (&mut self.mirror, transactions.to_vec());
-        let id =
-            self.transactions.queue_submission(context, mirror, Source::Client, transactions)?;
+        let admission = &mut self.transactions.admission;
+        let id = admission.push_batch(context.now, Source::Client, transactions.to_vec());
         self.check_batches(context).map(|()| id)
     }
 
@@ -147,8 +146,18 @@ impl DagBackend {
         self.transactions.update_latest(context, &mut self.mirror)
     }
 
-    /// As [`Self::update_latest`], but at a high rate only twice a second, in a bounded step, and not while
-    /// jobs do it or the node catches up.
+    /// Does one bounded step of [`Self::update_latest`]. Timers do the others, while [`Self::is_recovering`] holds.
+    pub fn update_latest_slice(&mut self, context: &mut Context) -> StoreResult<()> {
+        self.transactions.update_latest_slice(context, &mut self.mirror)
+    }
+
+    /// Returns whether the latest state or the mempool is incomplete, so that neither may answer a client.
+    pub fn is_recovering(&self) -> bool {
+        self.mirror.state.is_recovering()
+    }
+
+    /// As [`Self::update_latest_slice`], but at a high rate only twice a second, and not while jobs do it or the
+    /// node catches up.
     pub fn update_latest_for_status(&mut self, context: &mut Context) -> StoreResult<()> {
         if self.mirror.state.get_local().is_none()
             || self.mirror.is_catching_up
@@ -391,7 +400,18 @@ impl DagBackend {
         if self.mirror.state.get_local().is_none() || self.mirror.state.is_recovering() {
             return Ok(Duration::ZERO);
         }
-        let found_block = match step == InlineStep::MineBlock && self.can_mine() {
+        let is_block_due = step == InlineStep::MineBlock
+            && self.can_mine()
+            && self.miner.get_deadline().is_some_and(|time| time <= context.now);
+        // A selection completes any update, so one that is too long for a job runs in slices before it.
+        let ChainState { ledger, mempool, .. } = self.mirror.state.get();
+        if is_block_due && mempool.create_excerpt(&self.mirror.dag, ledger, None)?.is_none() {
+            self.update_latest_slice(context)?;
+            if self.is_recovering() {
+                return Ok(Duration::ZERO);
+            }
+        }
+        let found_block = match is_block_due {
             true => self.miner.find_block(context.now, &self.mirror)?,
             false => None,
         };
@@ -440,7 +460,7 @@ impl DagBackend {
             self.mirror.new_bodies.push(VerifiedBody::from_trusted(block.transactions));
             return Ok(());
         }
-        self.update_latest(context)
+        self.update_latest_slice(context)
     }
 }
 
@@ -619,7 +639,7 @@ impl ChainBackend for DagBackend {
                 self.links.block_sync.fetch_block(context.now, hash, connection);
             }
             ChainInput::SubmitStakeAction(action) => {
-                self.transactions.submit_stake_action(context, &mut self.mirror, action)?;
+                self.transactions.submit_stake_action(context, action);
                 self.check_batches(context)?;
             }
             ChainInput::Verified(verdict) => self.handle_verdict(context, verdict)?,

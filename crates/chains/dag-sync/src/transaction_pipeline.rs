@@ -10,7 +10,7 @@ use pawl_store::StoreResult;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    ChainState, Context, DagConfig, Mirror, SubmissionId,
+    ChainState, Context, DagConfig, Mirror,
     admission::{AdmissionQueue, Source, WorkLimits},
     miner::FoundBlock,
     state_work::{InlineBudget, StateWork},
@@ -158,20 +158,6 @@ impl TransactionPipeline {
         Ok(Duration::ZERO)
     }
 
-    pub fn queue_submission(
-        &mut self,
-        context: &mut Context,
-        mirror: &mut Mirror,
-        source: Source,
-        transactions: Vec<Transaction>,
-    ) -> StoreResult<SubmissionId> {
-        // A client does not wait for the slices of a recovery.
-        if mirror.state.is_recovering() {
-            self.update_latest(context, mirror)?;
-        }
-        Ok(self.admission.push_batch(context.now, source, transactions))
-    }
-
     /// Takes the `transactions` that `connection` has pushed, or delivered as gossip.
     pub fn handle_transactions(
         &mut self,
@@ -191,12 +177,7 @@ impl TransactionPipeline {
     }
 
     /// The sender is derived from the action, so that repeating it yields the same transaction.
-    pub fn submit_stake_action(
-        &mut self,
-        context: &mut Context,
-        mirror: &mut Mirror,
-        action: StakeAction,
-    ) -> StoreResult<()> {
+    pub fn submit_stake_action(&mut self, context: &Context, action: StakeAction) {
         let action = match action {
             StakeAction::Resume { public_key, suspended_term, proof } => {
                 Action::ResumeStake { public_key, suspended_term, proof }
@@ -205,6 +186,6 @@ impl TransactionPipeline {
         };
         let sender = AccountKey::from_seed(hash_value("pawl/throwaway-account", &action).0);
         let transaction = sender.sign_transaction(&context.checkpoints.get_chain_id(), 0, action);
-        self.queue_submission(context, mirror, Source::Signer, vec![transaction]).map(drop)
+        self.admission.push_batch(context.now, Source::Signer, vec![transaction]);
     }
 }

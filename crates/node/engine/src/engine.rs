@@ -108,7 +108,17 @@ impl Engine {
         Ok(Some(self.create_queries(status)))
     }
 
-    /// Recreates the view that [`Self::query`] returned with `status`. No input may come between.
+    /// As [`Self::query`], but in a bounded step. The latest state and the mempool are up to date only if
+    /// [`DagBackend::is_recovering`] is false afterwards.
+    pub fn query_status(&mut self, now: Duration) -> Result<Option<Status>, EngineError> {
+        if !self.prepare_query(now)? {
+            return Ok(None);
+        }
+        self.call_backend(now, DagBackend::update_latest_slice)?;
+        Ok(Some(self.create_status()?))
+    }
+
+    /// Creates the view for the `status` of [`Self::query_status`]. No input may come between.
     pub fn create_queries(&self, status: Status) -> Queries<'_> {
         Queries {
             status,

@@ -10,6 +10,11 @@ pub trait ServedEngine: Any {
     /// Returns the status, or `None` while an executed checkpoint is not durable (rule R2).
     fn prepare_reads(&mut self, now: Duration) -> Result<Option<Status>, EngineError>;
 
+    /// Returns whether unfinalized state may be read. Later turns of the engine make it so.
+    fn can_answer_lookups(&self) -> bool {
+        true
+    }
+
     fn get_checkpoint_chain(&self) -> &CheckpointChain;
 
     /// Returns the most recently refused forks, oldest first.
@@ -23,7 +28,11 @@ pub trait ServedEngine: Any {
 
 impl ServedEngine for Engine {
     fn prepare_reads(&mut self, now: Duration) -> Result<Option<Status>, EngineError> {
-        Ok(self.query(now)?.map(|queries| queries.status))
+        self.query_status(now)
+    }
+
+    fn can_answer_lookups(&self) -> bool {
+        !self.get_backend().is_recovering()
     }
 
     fn get_checkpoint_chain(&self) -> &CheckpointChain {

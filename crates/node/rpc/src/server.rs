@@ -29,6 +29,8 @@ pub struct RpcServer<E = Engine> {
     submissions: SubmissionQueue,
     /// Whether `views` and `lookups` wait for a checkpoint to become durable.
     are_reads_deferred: bool,
+    /// Whether `lookups` wait for [`ServedEngine::can_answer_lookups`].
+    are_lookups_deferred: bool,
     finality_changes: watch::Sender<()>,
     _listener: DropGuard,
     engine_type: PhantomData<fn(E)>,
@@ -74,6 +76,7 @@ impl<E: ServedEngine> RpcServer<E> {
             lookups,
             submissions,
             are_reads_deferred: false,
+            are_lookups_deferred: false,
             finality_changes,
             _listener,
             engine_type: PhantomData,
@@ -88,7 +91,7 @@ impl<E: ServedEngine> RpcServer<E> {
     pub async fn wait_for_requests(&mut self) {
         tokio::select! {
             () = self.views.wait_until_ready(), if !self.are_reads_deferred => {}
-            () = self.lookups.wait_until_ready(), if !self.are_reads_deferred => {}
+            () = self.lookups.wait_until_ready(), if !self.are_reads_deferred && !self.are_lookups_deferred => {}
             () = self.submissions.wait_until_ready() => {}
         }
     }
@@ -113,15 +116,20 @@ impl<E: ServedEngine> RpcServer<E> {
         let status = engine.prepare_reads(now)?;
         self.are_reads_deferred = status.is_none();
         let Some(status) = &status else { return Ok(()) };
+        self.are_lookups_deferred = !engine.can_answer_lookups();
         let mut context =
             ReadContext { status, engine, render_metrics: &mut render_metrics, fatal_error: None };
         self.views.run_reads(&mut context);
-        self.lookups.run_reads(&mut context);
+        if !self.are_lookups_deferred {
+            self.lookups.run_reads(&mut context);
+        }
         context.fatal_error.map_or(Ok(()), |error| Err(error.into()))
     }
 
-    /// Replies to the submissions that have results. Called after every turn, because a refusal needs no sync.
+    /// Replies to the submissions that have results, and resumes deferred lookups. Called after every turn, because
+    /// neither a refusal nor the end of a recovery needs a sync.
     pub fn answer_submissions(&mut self, engine: &mut E) {
+        self.are_lookups_deferred &= !engine.can_answer_lookups();
         if let Some(engine) = engine.get_mempool_engine() {
             self.submissions.answer_groups(engine);
         }

@@ -113,7 +113,15 @@ impl<'a> Executor<'a> {
 
     /// Applies a verified transaction completely or not at all, and returns whether it took effect.
     pub fn apply(&mut self, transaction: &Transaction) -> StoreResult<bool> {
-        let Ok(update) = self.check(transaction)? else { return Ok(false) };
+        Ok(self.try_apply(transaction)?.is_ok())
+    }
+
+    /// As [`Self::apply`], but returns why the transaction was skipped.
+    pub fn try_apply(&mut self, transaction: &Transaction) -> StoreResult<Result<(), SkipReason>> {
+        let update = match self.check(transaction)? {
+            Ok(update) => update,
+            Err(reason) => return Ok(Err(reason)),
+        };
         if let Some(account) = update.sender {
             self.changes.accounts.insert(transaction.get_sender(), account);
         }
@@ -125,7 +133,7 @@ impl<'a> Executor<'a> {
             let account = self.get_account(&recipient)?.credit(amount);
             self.changes.accounts.insert(recipient, account);
         }
-        Ok(true)
+        Ok(Ok(()))
     }
 
     /// Returns the stake record that `body` writes, if any. Checks all but nonce and balance.

@@ -1,6 +1,11 @@
 //! The state after the newest executed checkpoint.
 
-use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use pawl_certificate::{Announcement, PublicKey, StakeTable};
 use pawl_finality::{
@@ -25,6 +30,8 @@ const PARAMETERS_KEY: &[u8] = b"ledger/v2/parameters";
 #[derive(Default)]
 pub(super) struct TermEffects {
     pub has_suspension: bool,
+    /// The keys whose stakes it has changed or removed.
+    pub changed_keys: BTreeSet<PublicKey>,
     /// The accounts to which stake has returned.
     pub release_owners: Vec<HashedAddress>,
     pub stake_table: Option<StakeTable>,
@@ -139,16 +146,17 @@ impl FinalState {
         let previous_stakes = self.stakes.clone();
         let TermStart { releases, stake_table } =
             start_term(&mut self.stakes, self.metadata.term, handoff);
-        let mut has_suspension = false;
+        let (mut has_suspension, mut changed_keys) = (false, BTreeSet::new());
         for (key, previous) in previous_stakes {
             match self.stakes.get(&key) {
                 None => batch.delete(Table::Stakes, &key.0),
-                Some(stake) if *stake == previous => {}
+                Some(stake) if *stake == previous => continue,
                 Some(stake) => {
                     has_suspension |= stake.suspended_term != previous.suspended_term;
                     batch.put(Table::Stakes, &key.0, stake);
                 }
             }
+            changed_keys.insert(key);
         }
         for &(owner, amount) in &releases {
             let owner = HashedAddress::from(owner);
@@ -158,6 +166,7 @@ impl FinalState {
         }
         Ok(TermEffects {
             has_suspension,
+            changed_keys,
             release_owners: releases.iter().map(|(owner, _)| (*owner).into()).collect(),
             stake_table: Some(stake_table),
         })

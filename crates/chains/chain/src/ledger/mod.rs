@@ -12,13 +12,13 @@ mod latest;
 mod loaded_accounts;
 mod schema;
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, task::Poll, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub(crate) use branch::{BranchState, PivotState};
 pub use checkpoint_job::{CheckpointJob, PreparedCheckpoint};
 pub use final_reader::FinalReader;
-pub(crate) use latest::LatestChanges;
+pub(crate) use latest::{Budget, LatestChanges};
 pub use loaded_accounts::{LoadedShard, ShardLoader};
 use pawl_certificate::{Address, Amount, BlockId, Hash, PublicKey, Receipt, StakeTable};
 use pawl_finality::election::Handoff;
@@ -32,8 +32,8 @@ use self::{
     checkpoint_job::JobState,
     epoch_quota::load_quota,
     execution::{Changes, Executor, State},
-    final_state::{FinalState, TermEffects},
-    latest::{BlockEffects, LatestState, TransferList},
+    final_state::FinalState,
+    latest::{BlockDependencies, BlockEffects, LatestState, TransferList},
 };
 use crate::{
     Genesis, Parameters, Transaction,
@@ -79,7 +79,7 @@ pub struct Ledger {
     /// The last result of `execute`, with its pivot block, and with its rows if a job has encoded them.
     candidate: Option<(Hash, ExecutionSummary, Candidate, Option<Batch>)>,
     job_state: JobState,
-    /// The pivot tip at the last `update_latest`.
+    /// The pivot tip at the last `update_latest`, unless that was pending.
     tip: Option<BlockId>,
     /// Since the last `update_latest`.
     changes: LatestChanges,
@@ -132,9 +132,9 @@ impl Ledger {
         if (version, parameters) == (self.final_state.get_version(), self.get_parameters()) {
             return Ok(());
         }
-        // The latest state was executed under the old rules. It is undone first, so that a crash in
+        // The latest state was executed under the old rules. It is invalidated first, so that a crash in
         // between repeats this call.
-        self.latest_state.undo_blocks(&mut self.changes, |_| Ok(false))?;
+        self.latest_state.invalidate_blocks(&mut self.changes, 0, |_| Ok(false))?;
         (self.candidate, self.tip) = (None, None);
         self.revision += 1;
         self.final_state.set_parameters(version, parameters)
@@ -176,12 +176,12 @@ impl Ledger {
         self.revision += 1;
         let Self { final_state, latest_state, changes, .. } = self;
         let (_, _, candidate, rows) = self.candidate.take().expect("execute caches its result");
-        let pivot_height = load_block_id(dag, pivot)?.height;
+        let pivot_id @ BlockId { height: pivot_height, .. } = load_block_id(dag, pivot)?;
         changes.has_new_checkpoint = true;
         // A checkpoint that repeats its pivot block (rule I5) leaves the latest state as it is.
-        if *pivot != dag.get_checkpoint().hash && !latest_state.contains_epoch(pivot)? {
+        if *pivot != dag.get_checkpoint().hash && !latest_state.contains_epoch(pivot_id)? {
             changes.add_addresses(candidate.changes.accounts.get_entries().iter().map(|it| it.0));
-            latest_state.undo_blocks(changes, |block| {
+            latest_state.invalidate_blocks(changes, 0, |block| {
                 Ok(dag.get_ancestor(pivot, block.height)? == Some(block.hash))
             })?;
         }
@@ -190,27 +190,24 @@ impl Ledger {
             let (applied, pruned) = join_calls(
                 candidate.receipts.len(),
                 || final_state.apply_checkpoint(checkpoint_height, (candidate, rows), None, batch),
-                || latest_state.prune_epochs(pivot_height, &mut prune_batch),
+                || latest_state.prune_epochs(changes, pivot_height, &mut prune_batch),
             );
             batch.writes.append(&mut prune_batch.writes);
             return applied.and(pruned).map(|()| None);
         }
-        let TermEffects { has_suspension, release_owners, stake_table } =
+        let effects =
             final_state.apply_checkpoint(checkpoint_height, (candidate, None), handoff, batch)?;
-        let has_release = !release_owners.is_empty();
-        changes.add_addresses(release_owners.into_iter());
-        // A release can alter what any later transaction does. The rest of a term change alters
-        // only stake transactions.
-        let has_stake_changes = latest_state.iter_stakes().next().is_some();
-        if has_release || has_suspension || has_stake_changes {
-            let end_height = match has_release {
-                true => pivot_height + 1,
-                false => latest_state.find_stake_transaction_height(pivot_height + 1),
-            };
-            latest_state.undo_blocks(changes, |block| Ok(block.height < end_height))?;
+        changes.add_addresses(effects.release_owners.iter().copied());
+        if let Some(height) = latest_state.find_altered_height(pivot_height + 1, &effects)? {
+            latest_state.invalidate_blocks(changes, height, |block| Ok(block.height < height))?;
         }
-        latest_state.prune_epochs(pivot_height, batch)?;
-        Ok(stake_table)
+        latest_state.prune_epochs(changes, pivot_height, batch)?;
+        Ok(effects.stake_table)
+    }
+
+    /// Returns the budget of one slice of [`Self::update_latest`].
+    pub(crate) fn create_budget(&self) -> Budget {
+        self.latest_state.create_budget()
     }
 
     /// Returns whether the latest state ends at the pivot tip `tip`, and has followed the last checkpoint.
@@ -241,38 +238,49 @@ impl Ledger {
 
     /// Brings the latest state in line with the pivot chain. `follow_accounts` gets the new values of
     /// the accounts of each executed block, on any thread. Returns what else has changed since the last
-    /// call. O(1) if nothing has.
+    /// result. O(1) if nothing has. It is pending if `budget` ends before the tip.
     pub(crate) fn update_latest(
         &mut self,
         dag: &dyn BlockReader,
+        mut budget: Budget,
         mut follow_accounts: impl FnMut(&[(HashedAddress, Account)]) + Send,
-    ) -> StoreResult<Option<LatestChanges>> {
+    ) -> StoreResult<Poll<Option<LatestChanges>>> {
         let tip = dag.get_tip();
         if self.is_current(tip) {
-            return Ok(None);
+            return Ok(Poll::Ready(None));
         }
-        self.tip = Some(tip);
+        self.tip = None;
         self.revision += 1;
         let is_pivot = |block: BlockId| Ok(dag.get_pivot_hash(block.height)? == Some(block.hash));
-        let executed = self.latest_state.undo_blocks(&mut self.changes, is_pivot)?;
+        let Poll::Ready(executed) =
+            self.latest_state.undo_blocks(&mut self.changes, &mut budget, is_pivot)?
+        else {
+            return Ok(Poll::Pending);
+        };
         let overdue_time = self.get_overdue_time();
         for height in executed.unwrap_or(dag.get_checkpoint()).height + 1..=tip.height {
+            if budget.is_exhausted() {
+                self.changes.is_sliced = true;
+                return Ok(Poll::Pending);
+            }
             let hash = require_stored(dag.get_pivot_hash(height)?, "pivot block", height)?;
             let epoch = load_epoch(dag, &hash)?;
             let quota = load_quota(dag, &epoch, 0)?;
             for block_hash in epoch {
-                let (effects, skipped) =
+                let (effects, dependencies, skipped) =
                     self.execute_latest_block(dag, BlockId { height, hash }, block_hash, quota)?;
                 let (transaction_count, accounts) =
                     (effects.transaction_hashes.len(), effects.accounts.clone());
+                budget.charge_block(transaction_count + skipped.len());
                 let push_block = || {
-                    self.push_latest_block(effects, &skipped)?;
+                    self.push_latest_block(effects, dependencies, &skipped)?;
                     self.latest_state.spill_blocks(dag, overdue_time)
                 };
                 join_calls(transaction_count, push_block, || follow_accounts(&accounts)).0?;
             }
         }
-        Ok(Some(mem::take(&mut self.changes)))
+        self.tip = Some(tip);
+        Ok(Poll::Ready(Some(mem::take(&mut self.changes))))
     }
 
     /// Executes the first `quota` transactions of the next block of the ledger order, without changing the
@@ -283,16 +291,21 @@ impl Ledger {
         pivot: BlockId,
         block_hash: Hash,
         quota: usize,
-    ) -> StoreResult<(BlockEffects, Vec<Transaction>)> {
+    ) -> StoreResult<(BlockEffects, BlockDependencies, Vec<Transaction>)> {
         let body = load_body(dag, &block_hash)?;
         let mut executor = Executor::with_changes(self, Changes::with_capacity(2 * body.len()));
         let (mut effective, mut skipped) = (Vec::with_capacity(body.len()), Vec::new());
-        for (index, transaction) in iter_prefetched(self, &body).enumerate() {
-            match index < quota && executor.apply(transaction)? {
-                true => effective.push(transaction),
-                false => skipped.push(transaction.clone()),
+        let mut dependencies = BlockDependencies::default();
+        let (executed, excess) = body.split_at(quota.min(body.len()));
+        for transaction in iter_prefetched(self, executed) {
+            let result = executor.try_apply(transaction)?;
+            dependencies.add_transaction(transaction, result);
+            match result {
+                Ok(()) => effective.push(transaction),
+                Err(_) => skipped.push(transaction.clone()),
             }
         }
+        skipped.extend_from_slice(excess);
         let changes = executor.into_changes();
         let transaction_hashes = effective.iter().map(|it| it.get_hash()).collect();
         let transfers = TransferList::new(&effective, &changes);
@@ -308,17 +321,18 @@ impl Ledger {
             stakes,
             transfers,
         };
-        Ok((effects, skipped))
+        Ok((effects, dependencies, skipped))
     }
 
     fn push_latest_block(
         &mut self,
         effects: BlockEffects,
+        dependencies: BlockDependencies,
         skipped: &[Transaction],
     ) -> StoreResult<()> {
         let block_hash = effects.block_hash;
         self.changes.effective_count += effects.transaction_hashes.len() as u64;
-        self.latest_state.push_block(effects);
+        self.latest_state.push_block(effects, dependencies);
         for transaction in self.latest_state.iter_with_mining_blocks(skipped) {
             if !self.has_taken_effect(&transaction.get_hash())? {
                 self.changes.blocks_with_skips.push(block_hash);

@@ -26,7 +26,7 @@ mod storage_limit;
 mod submission;
 mod transfer_search;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, task::Poll, time::Duration};
 
 pub use client_limit::ClientLoad;
 pub use index::TransactionIndex;
@@ -45,7 +45,7 @@ use self::{
 use crate::{
     Transaction,
     dag::{BlockReader, Dag, DagExcerpt},
-    ledger::{LatestChanges, Ledger},
+    ledger::{Budget, LatestChanges, Ledger},
     verifier::VerifiedBody,
 };
 
@@ -107,6 +107,8 @@ pub struct Mempool {
     undone_count: u64,
     /// The remaining work of an incomplete update.
     recovery_queue: Option<RecoveryQueue>,
+    /// The transactions whose nonces the executed blocks of an incomplete update have used.
+    removed_transactions: Vec<Transaction>,
 }
 
 impl Mempool {
@@ -124,6 +126,7 @@ impl Mempool {
             effective_count: 0,
             undone_count: 0,
             recovery_queue: None,
+            removed_transactions: Vec::new(),
         })
     }
 
@@ -144,13 +147,14 @@ impl Mempool {
     /// if that is unchanged. Called before `Dag::discard_dead_blocks` and before any use of the
     /// latest state. Rules L13 and L15.
     pub fn update(&mut self, dag: &dyn BlockReader, ledger: &mut Ledger) -> StoreResult<()> {
-        self.update_with_limit(dag, ledger, usize::MAX)
+        self.update_with_limit(dag, ledger, (Budget::UNLIMITED, usize::MAX))
     }
 
-    /// As [`Self::update`], but recovers bodies and reloads the client queue only up to
-    /// [`RECOVERY_SLICE_TRANSACTIONS`]. The caller repeats it while [`Self::is_recovering`] holds.
+    /// As [`Self::update`], but undoes and executes only one slice of blocks, and recovers bodies and reloads
+    /// the client queue only up to [`RECOVERY_SLICE_TRANSACTIONS`]. The caller repeats it while
+    /// [`Self::is_recovering`] holds.
     pub fn update_slice(&mut self, dag: &dyn BlockReader, ledger: &mut Ledger) -> StoreResult<()> {
-        self.update_with_limit(dag, ledger, RECOVERY_SLICE_TRANSACTIONS)
+        self.update_with_limit(dag, ledger, (ledger.create_budget(), RECOVERY_SLICE_TRANSACTIONS))
     }
 
     /// Returns what the next [`Self::update`] and a selection with `plan` read of `dag`, so that they can run on
@@ -177,15 +181,18 @@ impl Mempool {
         &mut self,
         dag: &dyn BlockReader,
         ledger: &mut Ledger,
-        transaction_limit: usize,
+        (budget, transaction_limit): (Budget, usize),
     ) -> StoreResult<()> {
         self.sharding.advance_time(dag.get_time(), self.pool.get_pending().get_next_sequence());
         self.displaced_sequences.advance_time(dag.get_time());
-        let mut removed = Vec::new();
-        if let Some(changes) =
-            ledger.update_latest(dag, |it| self.pool.set_accounts(it, &mut removed))?
-        {
-            self.apply_changes(dag, ledger, &changes, removed)?;
+        let Self { pool, removed_transactions: removed, .. } = self;
+        match ledger.update_latest(dag, budget, |it| pool.set_accounts(it, removed))? {
+            Poll::Pending => {
+                self.recovery_queue.get_or_insert_default();
+                return Ok(());
+            }
+            Poll::Ready(Some(changes)) => self.apply_changes(dag, ledger, &changes)?,
+            Poll::Ready(None) => {}
         }
         if let Some(queue) = &mut self.recovery_queue {
             let mut transaction_count = 0;
@@ -220,11 +227,15 @@ impl Mempool {
         dag: &dyn BlockReader,
         ledger: &Ledger,
         changes: &LatestChanges,
-        removed: Vec<Transaction>,
     ) -> StoreResult<()> {
+        let removed = mem::take(&mut self.removed_transactions);
         let undone_count = self.undone_count + changes.undone_count;
         self.effective_count += changes.effective_count.saturating_sub(undone_count);
-        self.undone_count = undone_count.saturating_sub(changes.effective_count);
+        self.undone_count = if changes.is_sliced {
+            0
+        } else {
+            undone_count.saturating_sub(changes.effective_count)
+        };
         let queue = self.recovery_queue.get_or_insert_default();
         queue.has_new_checkpoint |= changes.has_new_checkpoint;
         queue.is_expiry_due |= self.pool.set_tip(dag.get_time(), dag.get_tip());

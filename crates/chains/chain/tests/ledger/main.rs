@@ -3,6 +3,7 @@
 mod acknowledged;
 mod acknowledged_model;
 mod age_priority;
+mod backlog_steps;
 mod checkpoint_job;
 mod client_limit;
 mod congestion;

@@ -169,6 +169,8 @@ struct Run {
     /// Accepted from a client, or seen in a block since the last restart.
     tracked_hashes: BTreeSet<Hash>,
     client_hashes: BTreeSet<Hash>,
+    /// Whether one slice of an update follows each step.
+    uses_slices: bool,
 }
 
 impl Run {
@@ -296,7 +298,10 @@ impl Run {
                 self.tracked_hashes = self.client_hashes.clone();
             }
         }
-        if self.rng.random_bool(0.6) {
+        if self.uses_slices {
+            self.node.mempool.update_slice(&self.node.dag, &mut self.node.ledger).unwrap();
+        }
+        if self.rng.random_bool(if self.uses_slices { 0.2 } else { 0.6 }) {
             self.node.update();
             self.assert_ledger();
         }
@@ -332,7 +337,7 @@ impl Run {
 }
 
 /// `PAWL_LEDGER_SEEDS` sets the number of seeds.
-fn run_seeds(limits: Limits) {
+fn run_seeds(limits: Limits, uses_slices: bool) {
     let seed_count = std::env::var("PAWL_LEDGER_SEEDS").map_or(16, |text| text.parse().unwrap());
     for seed in (0..seed_count).chain(REGRESSION_SEEDS) {
         println!("seed {seed}");
@@ -344,6 +349,7 @@ fn run_seeds(limits: Limits) {
             transactions: Vec::new(),
             tracked_hashes: BTreeSet::new(),
             client_hashes: BTreeSet::new(),
+            uses_slices,
         };
         (0..STEP_COUNT).for_each(|_| run.take_step());
         run.assert_nothing_lost();
@@ -353,20 +359,27 @@ fn run_seeds(limits: Limits) {
 
 #[test]
 fn ledger_in_memory_matches_model() {
-    run_seeds(Limits::default());
+    run_seeds(Limits::default(), false);
 }
 
 #[test]
 fn logged_ledger_matches_model() {
-    run_seeds(Limits { latest_state_bytes: 64_000, ..Limits::default() });
+    run_seeds(Limits { latest_state_bytes: 64_000, ..Limits::default() }, false);
 }
 
 #[test]
 fn spilled_ledger_matches_model() {
-    run_seeds(Limits { mempool_bytes: Limits::default().mempool_bytes, ..SMALL_LIMITS });
+    run_seeds(Limits { mempool_bytes: Limits::default().mempool_bytes, ..SMALL_LIMITS }, false);
 }
 
 #[test]
 fn ledger_with_full_mempool_matches_model() {
-    run_seeds(SMALL_LIMITS);
+    run_seeds(SMALL_LIMITS, false);
+}
+
+#[test]
+fn ledger_that_is_updated_in_slices_matches_model() {
+    for latest_state_bytes in [SMALL_LIMITS.latest_state_bytes, 64_000] {
+        run_seeds(Limits { latest_state_bytes, ..Limits::default() }, true);
+    }
 }

@@ -148,3 +148,29 @@ fn block_is_discarded_if_a_checkpoint_makes_its_parent_dead_during_the_selection
     assert_eq!(network.engines[0].get_dag().get_tip(), get_block_id(&decided));
     assert!(!network.events.iter().any(|(_, event)| matches!(event, Event::BlockMined { .. })));
 }
+
+#[test]
+fn neither_the_status_nor_a_submission_completes_a_long_recovery_in_one_step() {
+    let mut network = create_network();
+    let (base, now) = (network.engines[0].get_dag().get_tip(), network.now);
+    let transfers = Vec::from_iter((0..=12_000).map(|nonce| network.create_transfer(nonce, 1)));
+    let (mined, new) = transfers.split_at(12_000);
+    for bodies in [Vec::from_iter(mined.chunks(3000)), vec![&[][..]; 5]] {
+        network.engines[0].query(now).unwrap();
+        bodies.into_iter().fold(base, |parent, body| {
+            let block = create_block(parent, &[], body.to_vec());
+            network.engines[0].get_backend_mut().mirror.dag.insert_block(&block).unwrap().unwrap();
+            get_block_id(&block)
+        });
+    }
+    let engine = network.engines[0].get_engine();
+    assert!(engine.query_status(now).unwrap().is_some());
+    let id = engine.submit_transactions(now, new).unwrap();
+    assert!(engine.get_backend().is_recovering());
+    assert_eq!(engine.poll_submission(), None);
+
+    network.engines[0].resume_jobs(now).unwrap();
+    network.engines[0].run_due_work(now).unwrap();
+    assert_eq!(network.engines[0].poll_submission(), Some((id, vec![Ok(())])));
+    assert_eq!(network.engines[0].get_mempool().count_pending_transactions(), transfers.len());
+}

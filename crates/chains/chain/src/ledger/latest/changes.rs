@@ -2,6 +2,7 @@
 
 use pawl_certificate::Hash;
 
+use super::BlockEffects;
 use crate::key_hash::HashedAddress;
 
 /// 18 MiB, or 2.6 s at 100,000 transfers a second.
@@ -20,11 +21,20 @@ pub(crate) struct LatestChanges {
     pub blocks_with_skips: Vec<Hash>,
     /// The transactions that took effect in the executed blocks.
     pub effective_count: u64,
+    /// Whether the update took several slices. Checkpoints may then have passed blocks that it had undone,
+    /// so the two counts are not comparable.
+    pub is_sliced: bool,
 }
 
 impl LatestChanges {
     pub fn add_addresses(&mut self, addresses: impl Iterator<Item = HashedAddress>) {
         self.addresses.extend(addresses.take(MAX_ADDRESSES - self.addresses.len()));
+    }
+
+    pub(super) fn add_undone_block(&mut self, effects: &BlockEffects) {
+        self.add_addresses(effects.iter_addresses());
+        self.undone_count += effects.transaction_hashes.len() as u64;
+        self.undone_blocks.push(effects.block_hash);
     }
 
     /// Returns the accounts that may have changed, or `None` if any may have.

@@ -140,7 +140,12 @@ impl StoredLayer {
     }
 
     /// Adds the removal of the epochs up to `pivot_height` to the `batch` that makes them final.
-    pub fn prune_epochs(&mut self, pivot_height: u64, batch: &mut Batch) -> StoreResult<()> {
+    pub fn prune_epochs(
+        &mut self,
+        pivot_height: u64,
+        batch: &mut Batch,
+        mut visit: impl FnMut(&BlockEffects),
+    ) -> StoreResult<()> {
         if self.is_empty() {
             return Ok(());
         }
@@ -155,6 +160,7 @@ impl StoredLayer {
             }
             self.stakes.prune_block(position, &effects.stakes);
             delete_record(position, &effects, batch);
+            visit(&effects);
             self.positions.start += 1;
         }
         self.put_metadata(batch);
