@@ -2,11 +2,11 @@
 
 use std::{
     cmp::Ordering,
-    collections::{BinaryHeap, binary_heap::PeekMut},
+    collections::{BinaryHeap, HashMap, binary_heap::PeekMut},
     ops::Range,
 };
 
-use pawl_certificate::{Hash, PublicKey};
+use pawl_certificate::{Address, Hash, PublicKey};
 use pawl_store::StoreResult;
 
 use super::{
@@ -236,23 +236,32 @@ pub(super) fn select_transactions<'a>(
         create_head(sender, queue, nonce)
     };
     let mut heads = BinaryHeap::from_iter(pending.iter_queues().filter_map(create_first_head));
-    while !body.is_full()
-        && let Some(mut head) = heads.peek_mut()
-    {
+    // The senders whose next transaction was left out. A transfer to one of them may fund it.
+    let mut waiting_heads = HashMap::<Address, Head>::new();
+    while !body.is_full() {
+        let Some(mut head) = heads.peek_mut() else { break };
         let Head { sender, queue, entry, .. } = *head;
         let account = state.merged.accounts.get(sender).unwrap_or(&queue.account);
         let is_certain = queue.stake_count == 0
             && queue.total_debit <= account.balance.0.into()
             && !has_small_order(sender);
-        let next_nonce = if account.nonce > entry.nonce {
-            Some(account.nonce)
+        let (next_nonce, recipient) = if account.nonce > entry.nonce {
+            (account.nonce, None)
+        } else if body.add_transaction(&entry.transaction, is_certain)? {
+            let recipient = (!waiting_heads.is_empty()).then(|| entry.transaction.get_recipient());
+            (entry.nonce + 1, recipient.flatten())
         } else {
-            body.add_transaction(&entry.transaction, is_certain)?.then_some(entry.nonce + 1)
+            waiting_heads.insert(sender.address, PeekMut::pop(head));
+            continue;
         };
-        match next_nonce.and_then(|nonce| create_head(sender, queue, nonce)) {
-            Some(next_head) => *head = next_head,
+        match create_head(sender, queue, next_nonce) {
+            Some(next_head) => {
+                *head = next_head;
+                drop(head);
+            }
             None => drop(PeekMut::pop(head)),
         }
+        heads.extend(recipient.and_then(|recipient| waiting_heads.remove(&recipient.address)));
     }
     Ok(body.transactions)
 }
