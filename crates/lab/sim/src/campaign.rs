@@ -5,7 +5,7 @@ use std::{sync::Mutex, time::Instant};
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::Serialize;
 
-use crate::{Counters, Outcome, Scale, Scenario, bitcoin::BitcoinScenario};
+use crate::{Counters, Outcome, Scale, Scenario, Shortage, bitcoin::BitcoinScenario};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct FailedSeed {
@@ -68,6 +68,14 @@ pub fn run_bitcoin_campaign(
     observe: impl Fn(u64, &Outcome) -> bool + Sync,
 ) -> Campaign {
     run_seeds(seeds, |seed| BitcoinScenario::from_seed(seed).run(), observe)
+}
+
+/// As [`run_campaign`], with the runs of [`Shortage::from_seed`].
+pub fn run_shortage_campaign(
+    seeds: impl Iterator<Item = u64> + Send,
+    observe: impl Fn(u64, &Outcome) -> bool + Sync,
+) -> Campaign {
+    run_seeds(seeds, |seed| Shortage::from_seed(seed).run(), observe)
 }
 
 fn run_seeds(

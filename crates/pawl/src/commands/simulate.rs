@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use pawl_sim::{
     Campaign, Counters, Outcome, Scale, Scenario, Trace, bitcoin::run_bitcoin_campaign,
-    run_campaign,
+    run_campaign, run_shortage_campaign,
 };
 
 #[derive(clap::Args)]
@@ -30,6 +30,9 @@ pub struct Arguments {
     /// Run beside model nodes of the Bitcoin family instead of the built-in chain
     #[arg(long, conflicts_with_all = ["large", "history", "trace"])]
     bitcoin: bool,
+    /// Run 100 to 120 signers through a shortage of CPU time or bandwidth, after which the backlog must shrink
+    #[arg(long, conflicts_with_all = ["large", "bitcoin", "history", "trace"])]
+    shortage: bool,
     /// Threads to use [default: one per core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -86,9 +89,10 @@ fn run_seeds(arguments: &Arguments, scale: Scale) -> anyhow::Result<Campaign> {
         }
         failure.is_none() || !arguments.fail_fast
     };
-    let campaign = pool.install(|| match arguments.bitcoin {
-        true => run_bitcoin_campaign(seeds, observe),
-        false => run_campaign(seeds, scale, observe),
+    let campaign = pool.install(|| match (arguments.bitcoin, arguments.shortage) {
+        (true, _) => run_bitcoin_campaign(seeds, observe),
+        (_, true) => run_shortage_campaign(seeds, observe),
+        _ => run_campaign(seeds, scale, observe),
     });
     progress.finish_and_clear();
     Ok(campaign)
@@ -148,9 +152,10 @@ fn print_totals(campaign: &Campaign, elapsed: Duration, arguments: &Arguments) {
     );
     match campaign.failed_seeds.first() {
         None => println!("All promises held."),
-        Some(failed) if arguments.bitcoin => println!(
-            "{} failed. To repeat the first:\n  pawl simulate --bitcoin --first-seed {} --seed-count 1",
+        Some(failed) if arguments.bitcoin || arguments.shortage => println!(
+            "{} failed. To repeat the first:\n  pawl simulate {} --first-seed {} --seed-count 1",
             campaign.failed_seeds.len(),
+            if arguments.bitcoin { "--bitcoin" } else { "--shortage" },
             failed.seed,
         ),
         Some(failed) => println!(

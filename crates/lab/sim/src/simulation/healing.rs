@@ -66,6 +66,11 @@ impl Simulation {
         self.outcome
     }
 
+    /// Returns how many of the clients' requests the first consumer has not credited.
+    pub(crate) fn count_uncredited_deposits(&self) -> usize {
+        self.chain.clients.requests.len() - self.chain.consumers[0].credited.len()
+    }
+
     /// `credited_count` is the length of the prefix of the requests that is known to be settled.
     fn is_everything_credited(&self, credited_count: &mut usize) -> bool {
         let settled = self.chain.clients.requests[*credited_count..].iter().take_while(|request| {
