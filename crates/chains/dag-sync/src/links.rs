@@ -7,7 +7,7 @@ use std::{
 
 use pawl_chain::{HashedShortId, Transaction};
 use pawl_gadget::{Event, RequestId, count_bytes};
-use pawl_peers::{ConnectionId, Quota};
+use pawl_peers::{ConnectionId, Peer, Quota};
 use pawl_store::StoreResult;
 
 use crate::{
@@ -39,28 +39,33 @@ struct Host<'a> {
     is_admission_full: bool,
 }
 
+/// See [`FetchHost::retain_missing`].
+fn retain_missing(mirror: &Mirror, bodies: &BodySync, items: &mut Vec<Item>, need: Need) {
+    let mut short_ids = Vec::with_capacity(items.len());
+    short_ids.extend(items.iter().filter_map(Item::get_short_id));
+    if need == Need::Gossip {
+        mirror.received.retain_unreceived(&mut short_ids);
+    }
+    mirror.retain_missing_ids(&mut short_ids);
+    let mut missing_ids = short_ids.into_iter().peekable();
+    items.retain(|item| match item {
+        Item::Transaction(short_id) => missing_ids.next_if_eq(short_id).is_some(),
+        Item::Layout(hash) => bodies.lacks_layout(hash),
+        Item::Body(hash) => bodies.lacks_body(hash),
+    });
+}
+
 impl FetchHost for Host<'_> {
     fn is_trusted(&self, connection: ConnectionId) -> bool {
         self.context.peers.is_trusted(connection)
     }
 
-    fn get_receive_time(&self, connection: ConnectionId) -> Duration {
-        self.context.peers.get(connection).map_or(Duration::ZERO, |peer| peer.last_received_at)
+    fn is_vote_link(&self, connection: ConnectionId) -> bool {
+        self.context.peers.get(connection).is_some_and(Peer::is_vote_link)
     }
 
     fn retain_missing(&self, items: &mut Vec<Item>, need: Need) {
-        let mut short_ids = Vec::with_capacity(items.len());
-        short_ids.extend(items.iter().filter_map(Item::get_short_id));
-        if need == Need::Gossip {
-            self.mirror.received.retain_unreceived(&mut short_ids);
-        }
-        self.mirror.retain_missing_ids(&mut short_ids);
-        let mut missing_ids = short_ids.into_iter().peekable();
-        items.retain(|item| match item {
-            Item::Transaction(short_id) => missing_ids.next_if_eq(short_id).is_some(),
-            Item::Layout(hash) => self.bodies.lacks_layout(hash),
-            Item::Body(hash) => self.bodies.lacks_body(hash),
-        });
+        retain_missing(self.mirror, self.bodies, items, need);
     }
 
     fn accepts_gossip(&mut self, connection: ConnectionId, is_idle: bool) -> bool {
@@ -99,7 +104,7 @@ impl Links {
     }
 
     pub fn handle_tick(&mut self, context: &mut Context, mirror: &mut Mirror) {
-        mirror.received.remove_expired(context.now);
+        mirror.received.remove_expired(context.now, self.block_sync.bodies.has_open_plans());
         self.fetch_queue.handle_tick();
         self.block_sync.schedule_pass();
         self.block_sync.bodies.handle_tick(&mut SyncContext {
@@ -154,7 +159,7 @@ impl Links {
                 .extend((!is_probe).then_some((key, (request, transaction_count))));
             return !is_probe;
         }
-        self.block_sync.accept_headers(key.0, key.1)
+        self.block_sync.accept_headers(now, key.0, key.1)
     }
 
     /// Returns the transactions that `response` brings as gossip.
@@ -165,13 +170,18 @@ impl Links {
         key @ (connection, _): (ConnectionId, RequestId),
         response: Response,
     ) -> StoreResult<Vec<Transaction>> {
-        let Some((AnsweredRequest { need, items, .. }, _)) = self.answered_requests.remove(&key)
-        else {
+        let Some((request, _)) = self.answered_requests.remove(&key) else {
             return self
                 .block_sync
                 .handle_headers(context, mirror, key, response)
                 .map(|()| Vec::new());
         };
+        let (need, items) = (request.need, &request.items);
+        if need != Need::Gossip {
+            let mut missing_items = vec![items[0]];
+            retain_missing(mirror, &self.block_sync.bodies, &mut missing_items, need);
+            self.fetch_queue.record_result(&request, !missing_items.is_empty());
+        }
         let sync = &mut SyncContext { context, mirror, fetch_queue: &mut self.fetch_queue };
         let hashes = items.iter().filter_map(Item::get_block_hash);
         let bodies = &mut self.block_sync.bodies;

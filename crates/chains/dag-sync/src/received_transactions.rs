@@ -3,6 +3,7 @@
 use std::{mem, time::Duration};
 
 use pawl_chain::{HashedShortId, ShortIdMap, Transaction};
+use pawl_gadget::REQUEST_TIMEOUT;
 
 /// An entry is kept for one or two generations.
 const GENERATION_TIME: Duration = Duration::from_secs(2);
@@ -11,24 +12,20 @@ const GENERATION_TIME: Duration = Duration::from_secs(2);
 const MAX_GOSSIP_ENTRIES: usize = 7 << 16;
 const MAX_BLOCK_ENTRIES: usize = 1 << 16;
 
-#[derive(Default)]
-struct Generation {
-    gossip_ids: ShortIdMap<()>,
-    /// Those that were requested for a block. They are not verified.
-    block_transactions: ShortIdMap<Option<Transaction>>,
-}
-
+/// Each pair has the current generation first.
 #[derive(Default)]
 pub(crate) struct ReceivedTransactions {
-    /// The current one first.
-    generations: [Generation; 2],
-    generation_started_at: Duration,
+    gossip_ids: [ShortIdMap<()>; 2],
+    gossip_started_at: Duration,
+    /// Those that were requested for a block. They are not verified.
+    block_transactions: [ShortIdMap<Option<Transaction>>; 2],
+    blocks_started_at: Duration,
 }
 
 impl ReceivedTransactions {
     /// A transaction that needs a pairing is not recorded, since its verification may be skipped.
     pub fn record_gossip(&mut self, transactions: &[Transaction]) {
-        let ids = &mut self.generations[0].gossip_ids;
+        let ids = &mut self.gossip_ids[0];
         let recorded = transactions.iter().filter(|it| !it.get_body().action.needs_pairing());
         let recorded = recorded.take(MAX_GOSSIP_ENTRIES.saturating_sub(ids.count_values()));
         let short_ids = Vec::from_iter(recorded.map(HashedShortId::from));
@@ -38,14 +35,14 @@ impl ReceivedTransactions {
 
     /// Removes those of a few hundred `short_ids` that have arrived as gossip.
     pub fn retain_unreceived(&self, short_ids: &mut Vec<HashedShortId>) {
-        for Generation { gossip_ids, .. } in &self.generations {
+        for gossip_ids in &self.gossip_ids {
             gossip_ids.prefetch_slots(short_ids);
             short_ids.retain(|short_id| gossip_ids.get(*short_id).is_none());
         }
     }
 
     pub fn add_block_transactions(&mut self, transactions: Vec<Transaction>) {
-        let map = &mut self.generations[0].block_transactions;
+        let map = &mut self.block_transactions[0];
         for transaction in
             transactions.into_iter().take(MAX_BLOCK_ENTRIES.saturating_sub(map.count_values()))
         {
@@ -54,18 +51,22 @@ impl ReceivedTransactions {
     }
 
     pub fn find_block_transaction(&self, short_id: HashedShortId) -> Option<&Transaction> {
-        self.generations.iter().find_map(|it| it.block_transactions.get(short_id)?.as_ref())
+        self.block_transactions.iter().find_map(|it| it.get(short_id)?.as_ref())
     }
 
-    pub fn remove_expired(&mut self, now: Duration) {
-        if now >= self.generation_started_at + GENERATION_TIME {
-            let gossip_ids =
-                ShortIdMap::with_capacity(self.generations[0].gossip_ids.count_values());
-            self.generations[1] = mem::replace(
-                &mut self.generations[0],
-                Generation { gossip_ids, ..Generation::default() },
-            );
-            self.generation_started_at = now;
+    /// `is_rebuilding` is whether a body waits for further transactions. Its earlier ones then stay while they
+    /// fit, however slow the responses are, since it would otherwise be fetched again whole.
+    pub fn remove_expired(&mut self, now: Duration, is_rebuilding: bool) {
+        if now >= self.gossip_started_at + GENERATION_TIME {
+            let gossip_ids = ShortIdMap::with_capacity(self.gossip_ids[0].count_values());
+            self.gossip_ids[1] = mem::replace(&mut self.gossip_ids[0], gossip_ids);
+            self.gossip_started_at = now;
+        }
+        let is_kept =
+            is_rebuilding && self.block_transactions[0].count_values() < MAX_BLOCK_ENTRIES / 4;
+        if now >= self.blocks_started_at + if is_kept { REQUEST_TIMEOUT } else { GENERATION_TIME } {
+            self.block_transactions[1] = mem::take(&mut self.block_transactions[0]);
+            self.blocks_started_at = now;
         }
     }
 }

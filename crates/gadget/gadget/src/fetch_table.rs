@@ -3,6 +3,9 @@
 //! A link may be deferred by other links' fetches, which avoids duplicate downloads, until it is
 //! *overdue*. Only verified data that the link would have delivered itself postpones that time. Every
 //! wait for another link must end at [`FetchTable::get_overdue_time`].
+//!
+//! No timer shows whether a peer is silent, or whether it or this node is slow. So the other waits grow: with
+//! the measured response time before a repeat, and with the number of open fetches before a further one.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,10 +15,12 @@ use tracing::debug;
 
 use crate::{Context, Message, RequestId};
 
-/// A request is sent again, with the same id, after this long, and then at doubling intervals.
+/// A request is sent again, with the same id, after this long or two response times, and then at doubling intervals.
 pub const RETRANSMIT_DELAY: Duration = Duration::from_millis(1500);
 /// A second peer is asked for the same kind of data once the first has been silent this long.
 pub const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// Each further fetch that is open for the same data doubles that delay, up to this many times.
+const MAX_HEDGE_BACKOFF_COUNT: usize = 6;
 /// A link that has waited this long is overdue, unless [`FetchTable::postpone_link`] applies.
 pub const MAX_DEFERRAL: Duration = Duration::from_secs(2);
 /// The bounds on what one full response of other links postpones a link by.
@@ -69,6 +74,8 @@ pub struct FetchTable<T, M> {
     deadline: Option<Duration>,
     /// Before this time no further vote link is overdue.
     vote_link_turn_at: Duration,
+    /// How long the last response with data took, on any link.
+    last_response_time: Duration,
 }
 
 impl<T, M> Default for FetchTable<T, M> {
@@ -79,6 +86,7 @@ impl<T, M> Default for FetchTable<T, M> {
             next_id: 0,
             deadline: None,
             vote_link_turn_at: Duration::ZERO,
+            last_response_time: Duration::ZERO,
         }
     }
 }
@@ -139,8 +147,10 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         retransmit_delay: Duration,
         create_request: impl FnOnce(RequestId) -> Message<M>,
     ) {
-        let (request, retransmit_at) =
-            (create_request(self.next_id), context.now + retransmit_delay);
+        let response_time = self.histories.get(&connection).and_then(|it| it.response_time);
+        let response_time = response_time.unwrap_or(self.last_response_time);
+        let delay = retransmit_delay.max(MAX_RETRANSMIT_DELAY.min(2 * response_time));
+        let (request, retransmit_at) = (create_request(self.next_id), context.now + delay);
         context.peers.send(connection, request.clone());
         let min_received_at =
             (retransmit_delay > RETRANSMIT_DELAY).then(|| context.now + retransmit_delay / 2);
@@ -204,8 +214,9 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
     /// Measures the response to request `id`, which has data. Must precede [`Self::take_fetch`].
     pub fn record_response_time(&mut self, now: Duration, connection: ConnectionId, id: RequestId) {
         if let Some(fetch) = self.fetches.get(&connection).filter(|fetch| fetch.id == id) {
+            self.last_response_time = now - fetch.requested_at;
             self.histories.entry(connection).or_default().response_time =
-                Some(now - fetch.requested_at);
+                Some(self.last_response_time);
         }
     }
 
@@ -294,8 +305,12 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
             .fetches
             .values()
             .filter(|fetch| fetch.is_trusted >= is_trusted && is_competing(&fetch.state));
-        let hedge_times = competing
-            .map(|fetch| (fetch.requested_at + HEDGE_DELAY).min(fetch.started_at + MAX_DEFERRAL));
+        let backoff_count = competing.clone().count().saturating_sub(1);
+        let factor = 1 << backoff_count.min(MAX_HEDGE_BACKOFF_COUNT);
+        let hedge_times = competing.map(|fetch| {
+            (fetch.requested_at + HEDGE_DELAY * factor)
+                .min(fetch.started_at + MAX_DEFERRAL * factor)
+        });
         hedge_times.max().unwrap_or_default()
     }
 

@@ -56,6 +56,10 @@ impl BodyStore {
         Self { store, recent: RecentBodies::default() }
     }
 
+    pub fn record_checkpoint(&mut self) {
+        self.recent.checkpoint_count += 1;
+    }
+
     pub fn get_cache_limit(&self) -> usize {
         self.recent.byte_limit
     }

@@ -308,6 +308,7 @@ impl Dag {
             }
         }
         self.side_weights.prune(checkpoint.height);
+        self.bodies.record_checkpoint();
         self.state.checkpoint = checkpoint;
         self.distinct_counter.take();
         self.state.required_block = required_block;

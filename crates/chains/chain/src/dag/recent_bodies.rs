@@ -15,6 +15,9 @@ use crate::{
 
 /// Longer than concurrent blocks take to arrive, also in a congested network.
 const RETENTION: Duration = Duration::from_secs(30);
+/// A body also stays for this many checkpoints, which take less than `RETENTION` unless finality is slow. A node
+/// then executes and serves its old blocks again and again, and has no time to decode them for each use.
+const RETENTION_CHECKPOINT_COUNT: u64 = 32;
 /// The default limit: about 80,000 distinct transfers.
 pub const RECENT_BODY_BYTES: usize = 24 << 20;
 /// Memory of an indexed transaction beyond its encoded size.
@@ -46,11 +49,15 @@ struct RecentBody {
     transactions: Arc<[Transaction]>,
     segment_length: u16,
     arrived_at: Duration,
+    /// [`RecentBodies::checkpoint_count`] at that time.
+    checkpoint_count: u64,
     byte_count: usize,
 }
 
 pub struct RecentBodies {
     pub byte_limit: usize,
+    /// Since the start.
+    pub checkpoint_count: u64,
     bodies: BTreeMap<Index, RecentBody>,
     /// The transactions in the segments of `bodies`, and `stale_count` of removed ones.
     entries: ProbeTable<Entry>,
@@ -61,8 +68,17 @@ pub struct RecentBodies {
 
 impl Default for RecentBodies {
     fn default() -> Self {
-        let (bodies, entries, stale_count, byte_count, evicted) = Default::default();
-        Self { byte_limit: RECENT_BODY_BYTES, bodies, entries, stale_count, byte_count, evicted }
+        let (checkpoint_count, bodies, entries, stale_count, byte_count, evicted) =
+            Default::default();
+        Self {
+            byte_limit: RECENT_BODY_BYTES,
+            checkpoint_count,
+            bodies,
+            entries,
+            stale_count,
+            byte_count,
+            evicted,
+        }
     }
 }
 
@@ -137,7 +153,13 @@ impl RecentBodies {
             byte_count += transaction.get_byte_count() + TRANSACTION_OVERHEAD_BYTES;
         }
         let transactions = transactions.into();
-        let body = RecentBody { transactions, segment_length, arrived_at: now, byte_count };
+        let body = RecentBody {
+            transactions,
+            segment_length,
+            arrived_at: now,
+            checkpoint_count: self.checkpoint_count,
+            byte_count,
+        };
         self.bodies.insert(index, body);
         self.byte_count += byte_count;
     }
@@ -158,10 +180,12 @@ impl RecentBodies {
         mem::take(&mut self.evicted)
     }
 
-    /// Removes the oldest bodies while they exceed [`RETENTION`] or `byte_limit`.
+    /// Removes the oldest bodies while they exceed both retentions, or `byte_limit`.
     pub fn evict_bodies(&mut self, now: Duration) {
         while let Some((&index, oldest)) = self.bodies.first_key_value()
-            && (oldest.arrived_at + RETENTION < now || self.byte_count > self.byte_limit)
+            && (oldest.arrived_at + RETENTION < now
+                && oldest.checkpoint_count + RETENTION_CHECKPOINT_COUNT <= self.checkpoint_count
+                || self.byte_count > self.byte_limit)
         {
             self.remove_body(index);
         }

@@ -17,6 +17,9 @@ use crate::dag::{BlockRates, BlockReader};
 
 /// The shards are so narrow that a transaction is repeated this often on average.
 const TARGET_REPEAT_COUNT: f64 = 0.5;
+/// A saturated node's block has room for this many copies of its limit. Repeats cost every node time, which makes
+/// more blocks concurrent, so without a bound miners that lag would keep the nodes saturated by themselves.
+const MAX_COPY_COUNT: f64 = 3.0;
 /// Bodies that carry fewer transactions per second cost too little to be worth any wait.
 const MIN_BODY_RATE: f64 = 512.0;
 /// Upper bound on the mean time until a block has a given sender in its shard.
@@ -158,7 +161,7 @@ impl Sharding {
         let width = ((share.end - share.start).max(1.0 / shard_count) * RING_LENGTH) as u64;
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
         let SelectionLimits { max_count, min_age } = self.limits;
-        let copy_count = 1.0 + rates.concurrent_block_count / shard_count;
+        let copy_count = MAX_COPY_COUNT.min(1.0 + rates.concurrent_block_count / shard_count);
         ShardFilter {
             max_count: plan.max_count.min((max_count as f64 * copy_count) as usize),
             start: center.wrapping_sub(width / 2),

@@ -133,3 +133,40 @@ fn unfinalized_block_writes_at_most_one_row_until_finality_is_overdue() {
     node.extend(tip, 1, &[]);
     assert_eq!(node.count_rows(Table::LatestTransactions), transfers.len());
 }
+
+#[test]
+fn old_body_stays_decoded_until_finality_has_advanced() {
+    let mut node = Node::new(Limits::default());
+    let transfers = sign_transfers(&node, 3);
+    let hash = node.extend(node.chain_id, 1, &transfers[..1]);
+    let is_decoded = |node: &Node| {
+        let [first, second] = [(); 2].map(|()| node.dag.get_body(&hash).unwrap().unwrap());
+        std::sync::Arc::ptr_eq(&first, &second)
+    };
+    // Two minutes pass.
+    node.wait_blocks(240);
+    node.extend(node.dag.get_tip().hash, 1, &transfers[1..2]);
+    assert!(is_decoded(&node));
+    for _ in 0..32 {
+        node.mine();
+        node.finalize_tip();
+    }
+    node.extend(node.dag.get_tip().hash, 1, &transfers[2..]);
+    assert!(!is_decoded(&node));
+}
+
+#[test]
+fn concurrent_blocks_at_most_triple_the_limit_of_a_saturated_miner() {
+    let mut node = Node::new(Limits::default());
+    let transfers = sign_transfers(&node, 200);
+    node.submit_batch(&transfers, Origin::Peer);
+    // One block a second arrives from miners that are all 20 blocks behind.
+    let mut hashes = vec![node.chain_id; 20];
+    for index in 0..200 {
+        node.dag.advance_clock(Duration::from_secs(index as u64)).unwrap();
+        hashes.push(node.insert_block(hashes[index], &[], &[]));
+    }
+    let limits = SelectionLimits { max_count: 16, ..SelectionLimits::NONE };
+    node.mempool.set_selection_limits(Duration::from_secs(199), limits);
+    assert_eq!(node.mine().len(), 48);
+}

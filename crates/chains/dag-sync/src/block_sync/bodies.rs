@@ -10,7 +10,7 @@ use std::{
 };
 
 use pawl_certificate::{Hash, Header};
-use pawl_chain::HashedShortId;
+use pawl_chain::{HashedShortId, Transaction};
 use pawl_peers::ConnectionId;
 
 use super::{
@@ -19,7 +19,7 @@ use super::{
     verifications::Verifications,
 };
 use crate::{
-    BodyLayout, Context,
+    BodyLayout, Context, Mirror,
     fetch::{Entry, Item},
     peer_error::PeerError,
 };
@@ -39,7 +39,7 @@ const LAYOUT_PROBE_INTERVAL: u64 = 16;
 /// The size that is expected of a layout, per transaction.
 const LAYOUT_ENTRY_BYTES: u32 = 8;
 /// A slower link may no longer find transactions by their short ids when the request arrives.
-const MAX_REBUILD_RESPONSE_TIME: Duration = Duration::from_secs(5);
+const MAX_REBUILD_RESPONSE_TIME: Duration = Duration::from_secs(15);
 /// A pass examines no further plan of a link whose transactions are queued once this many stay open. They
 /// arrive in order, and a node that trails would otherwise read all its missing blocks for each response.
 const MAX_OPEN_PLANS_PER_PASS: usize = 8;
@@ -80,6 +80,9 @@ pub(crate) struct BodySync {
     links: BTreeMap<ConnectionId, LinkPlans>,
     /// Whether the last layout of at least `MIN_USELESS_LAYOUT_LENGTH` was useless.
     are_layouts_useless: bool,
+    /// Whether this node held most of the last body of at least `MIN_LAYOUT_REQUEST_LENGTH` before its request.
+    /// Miners that lag repeat each other's transactions, also when no new ones arrive.
+    held_last_body: bool,
 }
 
 impl Plan {
@@ -187,6 +190,25 @@ impl BodySync {
             });
             self.blocks.changed_links.extend(holders);
         }
+    }
+
+    /// Records how much of the `body` that a link has delivered whole this node held before.
+    pub(super) fn sample_whole_body(&mut self, mirror: &Mirror, body: &[Transaction]) {
+        let sample_length = MIN_LAYOUT_REQUEST_LENGTH as usize;
+        if body.len() >= sample_length {
+            let sample = body.iter().step_by(body.len() / sample_length);
+            let mut short_ids =
+                Vec::from_iter(sample.take(sample_length).map(Transaction::get_short_id));
+            short_ids.sort_unstable();
+            short_ids.dedup();
+            let held_count = short_ids.len() - mirror.iter_missing_indexes(&short_ids).count();
+            self.held_last_body = 2 * held_count > sample_length;
+        }
+    }
+
+    /// Returns whether a body waits for its layout or for transactions.
+    pub fn has_open_plans(&self) -> bool {
+        self.links.values().any(|link| !link.open_blocks.is_empty())
     }
 
     /// Makes the links examine their plans again, after transactions have arrived.
@@ -351,7 +373,7 @@ impl BodySync {
         match (&plan, &block.layout) {
             (Plan::Undecided | Plan::Layout, Some(layout)) => *plan = Plan::from_layout(layout),
             (Plan::Undecided, None)
-                if mirror.transaction_rate.was_recently_high()
+                if (mirror.transaction_rate.was_recently_high() || self.held_last_body)
                     && block.transaction_count >= MIN_LAYOUT_REQUEST_LENGTH
                     && (!self.are_layouts_useless
                         || block.sequence % LAYOUT_PROBE_INTERVAL == 0) =>
@@ -386,6 +408,9 @@ impl BodySync {
             if !mem::replace(is_queued, true) {
                 let short_ids = missing.iter().map(|it| layout.short_ids[*held_count + it]);
                 let (short_ids, length) = (Vec::from_iter(short_ids), layout.short_ids.len());
+                if length >= MIN_LAYOUT_REQUEST_LENGTH as usize {
+                    self.held_last_body = 2 * short_ids.len() < length;
+                }
                 let is_long = length >= MIN_USELESS_LAYOUT_LENGTH;
                 let is_almost_all =
                     |count: usize| USELESS_LAYOUT_DIVISOR * (length - count) < length;

@@ -41,6 +41,7 @@ impl BodySync {
         {
             return self.record_failure(sync, source);
         }
+        self.sample_whole_body(sync.mirror, &transactions);
         self.accept_body(sync, (source, hash), transactions);
     }
 

@@ -172,8 +172,17 @@ impl BlockSync {
     }
 
     /// Returns whether a response with `id` should be queued for [`Self::handle_headers`].
-    pub fn accept_headers(&mut self, connection: ConnectionId, id: RequestId) -> bool {
-        self.downloads.accept_response(connection, id)
+    pub fn accept_headers(
+        &mut self,
+        now: Duration,
+        connection: ConnectionId,
+        id: RequestId,
+    ) -> bool {
+        let is_first = self.downloads.accept_response(connection, id);
+        if is_first {
+            self.downloads.record_response_time(now, connection, id);
+        }
+        is_first
     }
 
     /// Takes the response to a request for epochs.

@@ -23,6 +23,8 @@ pub(super) struct RequestToken {
     pub connection: ConnectionId,
     pub need: Need,
     pub is_trusted: bool,
+    /// Whether the link is trusted, or has delivered and not stalled. Only then may it defer slow links longer.
+    pub is_credible: bool,
     pub requested_at: Duration,
 }
 
@@ -70,6 +72,16 @@ impl OwedItems {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// Items that no other link owes, or the round trip if it has no entry.
+    Original,
+    /// Items that another link owes.
+    Duplicate,
+    /// Whether earlier requests are lost. It waits behind their responses, and so measures nothing.
+    LossProbe,
+}
+
 pub(super) struct OutstandingRequest {
     pub token: Arc<RequestToken>,
     /// All have the same kind. A request without any measures the round trip.
@@ -78,8 +90,15 @@ pub(super) struct OutstandingRequest {
     /// Whether it uses the shared allowance instead of the link's window.
     pub is_borrowed: bool,
     pub was_idle: bool,
-    /// When it is repeated or abandoned.
+    pub purpose: Purpose,
+    /// When it is repeated or abandoned, or a probe tests whether it is lost.
     pub deadline: Duration,
+    /// The least id of a request that was sent after its newest copy.
+    pub next_id: RequestId,
+    /// Whether such a request has been answered. Until then, it may merely be late.
+    pub is_overtaken: bool,
+    /// Whether `deadline` has passed since its newest copy.
+    pub is_late: bool,
 }
 
 /// The entries of one [`Need`].
@@ -177,6 +196,10 @@ pub(super) struct Link {
     pub small_gossip_at: Option<Duration>,
     /// Before this time the link is not overdue for blocks, because others are delivering them.
     pub postponed_until: Duration,
+    /// Whether its last response to a request for items was not empty.
+    pub has_delivered: bool,
+    /// Whether it has been the first to answer a duplicate request, and no later response was redundant.
+    pub has_won_duplicate: bool,
 }
 
 impl Link {
@@ -202,24 +225,32 @@ impl Link {
         self.requests.values().any(|it| it.token.need != Need::Gossip)
     }
 
+    /// Returns whether a request for blocks has been unanswered for longer than this link's deferral.
+    pub fn has_stalled(&self, now: Duration) -> bool {
+        let deferral = self.window.get_slow_deferral().unwrap_or(MAX_DEFERRAL);
+        let mut tokens = self.requests.values().map(|request| &request.token);
+        tokens.any(|it| it.need != Need::Gossip && now > it.requested_at + deferral)
+    }
+
     /// Returns the next entry for `request`: one that is missing, and that no other request owes or that is
-    /// overdue. Drops or defers the entries before it.
+    /// overdue, which is not before `min_hedge_time`. Drops or defers the entries before it.
     pub fn peek_entry(
         &mut self,
-        request: &RequestToken,
+        (request, min_hedge_time): (&RequestToken, Duration),
         owed_items: &OwedItems,
         host: &impl FetchHost,
     ) -> Option<Entry> {
-        let RequestToken { connection, need, is_trusted, requested_at: now } = *request;
+        let RequestToken { connection, need, is_trusted, requested_at: now, .. } = *request;
         let hedge_delay = self.window.get_hedge_delay(need.get_lane());
-        let postponed_until = self.get_postponed_time(need.get_lane());
-        // `Err` if the entry is to be dropped, and otherwise the time of the request that defers it.
+        let slow_delay = hedge_delay.max(self.window.get_slow_deferral().unwrap_or_default());
+        let postponed_until = self.get_postponed_time(need.get_lane()).max(min_hedge_time);
+        // `Err` if the entry is to be dropped, and otherwise the time of the request that defers it, and by how long.
         let find_request_time = |item: &Item| match owed_items.find_request(item) {
             Some(it) if it.connection == connection && it.need.get_lane() == need.get_lane() => {
                 Err(())
             }
             Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
-                Ok(Some(it.requested_at))
+                Ok(Some((it.requested_at, if it.is_credible { slow_delay } else { hedge_delay })))
             }
             _ => Ok(None),
         };
@@ -231,14 +262,15 @@ impl Link {
         loop {
             (queue.hedge_at, queue.is_hedging) = (None, true);
             while let Some(entry) = queue.peek_missing(retain_missing) {
-                let Ok(requested_at) = find_request_time(&entry.item) else {
+                let Ok(deferral) = find_request_time(&entry.item) else {
                     queue.remove_peeked();
                     continue;
                 };
                 // Other links cannot withhold an item in turns.
-                let overdue_at = queue.deferred[0].1 + hedge_delay.max(MAX_DEFERRAL);
-                let hedge_at =
-                    requested_at.map(|it| overdue_at.min(it + hedge_delay).max(postponed_until));
+                let hedge_at = deferral.map(|(requested_at, delay)| {
+                    let overdue_at = queue.deferred[0].1 + delay.max(MAX_DEFERRAL);
+                    overdue_at.min(requested_at + delay).max(postponed_until)
+                });
                 queue.hedge_at = hedge_at.filter(|time| now < *time);
                 if queue.hedge_at.is_none() {
                     return Some(entry);

@@ -4,7 +4,10 @@
 //! - A link owes at most its window. All links together borrow at most one allowance beyond their windows,
 //!   apart from those that are overdue.
 //! - An item is requested from one link, and from a further one when it is overdue. For a block, that is
-//!   after at most `MAX_DEFERRAL`, unless other links deliver the link's blocks at half of its own rate.
+//!   after at most `MAX_DEFERRAL`, unless other links deliver the link's blocks at half of its own rate, or
+//!   the link is slow itself.
+//! - Slow responses cause no copies: a slow link waits for two of its response times, a request is repeated
+//!   only once it is known to be lost, and [`FetchQueue::find_min_hedge_time`] bounds the other duplicates.
 
 mod link;
 #[cfg(test)]
@@ -18,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use link::{Link, OutstandingRequest, OwedItems, RequestToken};
+use link::{Link, OutstandingRequest, OwedItems, Purpose, RequestToken};
 use pawl_certificate::Hash;
 use pawl_chain::HashedShortId;
 use pawl_gadget::{
@@ -39,10 +42,14 @@ const MAX_REQUEST_BYTES: usize = RESPONSE_TARGET_BYTES / 2;
 /// While any link owes a block, one with a queue gets no request for gossip for this long after its last request.
 const MAX_GOSSIP_YIELD: Duration = Duration::from_secs(1);
 const DRAIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The size of a response without any item: a tag and a length.
+const MAX_EMPTY_RESPONSE_BYTES: usize = 5;
 /// Per link.
 const MAX_OUTSTANDING_REQUESTS: usize = 256;
 /// A large response is far more often late than lost.
 const LARGE_RETRANSMIT_DELAY: Duration = Duration::from_secs(10);
+/// The interval of the probes for a late request is at least its age divided by this.
+const LOSS_PROBE_DIVISOR: u32 = 4;
 /// A request for gossip is not repeated. It is abandoned after this long, plus two response times.
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(6);
 /// Per interval, this many requests for less than `MIN_WINDOW_BYTES` of gossip are sent. Fewer and larger
@@ -102,8 +109,8 @@ impl From<HashedShortId> for Entry {
 /// What the queue asks of the node.
 pub(crate) trait FetchHost {
     fn is_trusted(&self, connection: ConnectionId) -> bool;
-    /// Returns when the last frame arrived on `connection`.
-    fn get_receive_time(&self, connection: ConnectionId) -> Duration;
+    /// See [`pawl_peers::Peer::is_vote_link`].
+    fn is_vote_link(&self, connection: ConnectionId) -> bool;
     /// Removes the items that this node has, and keeps the order of the others.
     fn retain_missing(&self, items: &mut Vec<Item>, need: Need);
     /// Returns whether this node can verify more gossip from a link. One that `is_idle` owes nothing.
@@ -116,8 +123,9 @@ pub(crate) struct AnsweredRequest {
     pub need: Need,
     /// The leading items that the response covers. The others are queued again.
     pub items: Vec<Item>,
+    is_duplicate: bool,
     /// The items count as owed until this is dropped.
-    _token: Arc<RequestToken>,
+    token: Arc<RequestToken>,
 }
 
 /// A part of the shared allowance.
@@ -142,6 +150,8 @@ pub(crate) struct FetchQueue {
     small_gossip_interval: Duration,
     /// The end of the current interval, and its small requests for gossip.
     small_gossip_requests: (Duration, usize),
+    /// When the next vote link may send a duplicate request.
+    vote_link_turn_at: Duration,
 }
 
 fn create_request(entries: &[Entry]) -> Request {
@@ -273,6 +283,21 @@ impl FetchQueue {
         let link = self.links.get_mut(&connection)?;
         let mut request = link.requests.remove(&id)?;
         let RequestToken { need, requested_at, .. } = *request.token;
+        for earlier in link.requests.values_mut().filter(|it| it.next_id <= id) {
+            earlier.is_overtaken = true;
+            if earlier.is_late {
+                earlier.deadline = now;
+                self.wakeups.wake_link(connection, Duration::ZERO);
+            }
+        }
+        let is_duplicate = request.purpose == Purpose::Duplicate;
+        if request.purpose == Purpose::LossProbe {
+            let items = Vec::new();
+            return Some(AnsweredRequest { need, items, is_duplicate, token: request.token });
+        }
+        if !request.entries.is_empty() {
+            link.has_delivered = byte_count > MAX_EMPTY_RESPONSE_BYTES;
+        }
         let byte_count = (!request.entries.is_empty()).then_some(byte_count);
         link.window.record_response(
             (requested_at, now),
@@ -296,7 +321,17 @@ impl FetchQueue {
         }
         self.wakeups.wake_link(connection, Duration::ZERO);
         let items = request.entries.iter().map(|entry| entry.item).collect();
-        Some(AnsweredRequest { need, items, _token: request.token })
+        Some(AnsweredRequest { need, items, is_duplicate, token: request.token })
+    }
+
+    /// Records whether this node still lacked the first item of `request` when it handled the response.
+    pub fn record_result(&mut self, request: &AnsweredRequest, was_missing: bool) {
+        let connection = request.token.connection;
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.has_won_duplicate =
+                was_missing && (request.is_duplicate || link.has_won_duplicate);
+            self.wakeups.wake_link(connection, Duration::ZERO);
+        }
     }
 
     /// Sends the requests that are due. Returns the links whose requests for blocks have timed out.
@@ -321,7 +356,7 @@ impl FetchQueue {
             {
                 let probe_at = link.requested_at + DRAIN_PROBE_INTERVAL;
                 if self.wakeups.has_reached(now, connection, probe_at) {
-                    self.send_probe(now, host, connection);
+                    self.send_probe(now, host, connection, Purpose::Original);
                     self.wakeups.wake_link(connection, now + DRAIN_PROBE_INTERVAL);
                 }
             }
@@ -350,30 +385,61 @@ impl FetchQueue {
     ) -> bool {
         let link = self.links.get_mut(&connection).expect("the pass has found the link");
         link.window.advance_time(now);
+        let (next_id, mut needs_probe) = (FIRST_REQUEST_ID | self.request_count, false);
+        let is_expired = |request: &OutstandingRequest| {
+            request.token.need == Need::Gossip
+                || now >= request.token.requested_at + REQUEST_TIMEOUT
+        };
         let abandoned = Vec::from_iter(link.requests.extract_if(.., |id, request| {
-            let RequestToken { need, requested_at, .. } = *request.token;
-            if now < request.deadline
-                || need == Need::Gossip
-                || now >= requested_at + REQUEST_TIMEOUT
-            {
+            if now < request.deadline || is_expired(request) {
                 return now >= request.deadline;
             }
-            // A large response holds up its link's later frames, and a second copy would feed the
-            // congestion that delays it.
-            let (age, is_large) = (now - requested_at, request.byte_count > MIN_WINDOW_BYTES);
-            let is_lost =
-                !is_large || host.get_receive_time(connection) + RETRANSMIT_DELAY * 2 >= now;
-            if is_lost {
+            // A second copy of a late response would feed the congestion that delays it.
+            let age = now - request.token.requested_at;
+            request.is_late = !mem::take(&mut request.is_overtaken);
+            let delay = if request.is_late {
+                needs_probe = true;
+                RETRANSMIT_DELAY.max(age / LOSS_PROBE_DIVISOR)
+            } else {
                 host.send_request(connection, *id, create_request(&request.entries));
-            }
-            let delay = if is_lost { age.min(LARGE_RETRANSMIT_DELAY) } else { RETRANSMIT_DELAY };
-            request.deadline = (now + delay).min(requested_at + REQUEST_TIMEOUT);
+                request.next_id = next_id;
+                age.min(LARGE_RETRANSMIT_DELAY)
+            };
+            request.deadline = (now + delay).min(request.token.requested_at + REQUEST_TIMEOUT);
             false
         }));
         if let Some((_, request)) = abandoned.iter().find(|(_, it)| !it.entries.is_empty()) {
             link.window.record_timeout(now - request.token.requested_at);
         }
+        if needs_probe && link.requests.len() < 2 * MAX_OUTSTANDING_REQUESTS {
+            self.send_probe(now, host, connection, Purpose::LossProbe);
+        }
         abandoned.iter().any(|(_, request)| request.token.need != Need::Gossip)
+    }
+
+    /// Returns whether the duplicate requests of `connection` wait for their turn. A signer that lags may have
+    /// a vote link to every holder of a block, and those that have never won would all send it a copy.
+    fn takes_turns(&self, host: &impl FetchHost, connection: ConnectionId) -> bool {
+        host.is_vote_link(connection) && !self.links[&connection].has_won_duplicate
+    }
+
+    /// Returns the time before which `connection` is asked for no item that another link owes. Of the links that
+    /// take turns, one is asked per `MAX_DEFERRAL`. A link that has stalled must answer first.
+    fn find_min_hedge_time(
+        &self,
+        now: Duration,
+        host: &impl FetchHost,
+        connection: ConnectionId,
+    ) -> Duration {
+        let (link, takes_turns) = (&self.links[&connection], self.takes_turns(host, connection));
+        if link.has_stalled(now) || takes_turns && link.owes_blocks() {
+            // A response wakes the link earlier.
+            now + REQUEST_TIMEOUT
+        } else if takes_turns {
+            self.vote_link_turn_at
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// Requests entries of `need` from `connection`. Returns false if one remains that does not fit.
@@ -384,19 +450,25 @@ impl FetchQueue {
         (connection, need): (ConnectionId, Need),
     ) -> bool {
         let (lane, is_trusted) = (need.get_lane(), host.is_trusted(connection));
-        let create_token = || RequestToken { connection, need, is_trusted, requested_at: now };
+        let link = &self.links[&connection];
+        let is_credible = is_trusted || link.has_delivered && !link.has_stalled(now);
+        let create_token =
+            || RequestToken { connection, need, is_trusted, is_credible, requested_at: now };
         let mut has_borrowed = false;
         self.links.entry(connection).and_modify(|link| link.queues[need as usize].forget_checks());
         let is_complete = loop {
+            let (token, min_hedge_time) =
+                (create_token(), self.find_min_hedge_time(now, host, connection));
             let link = self.links.get_mut(&connection).expect("the pass has found the link");
-            let Some(first) = link.peek_entry(&create_token(), &self.owed_items, host) else {
+            let Some(first) = link.peek_entry((&token, min_hedge_time), &self.owed_items, host)
+            else {
                 break true;
             };
-            let Some(space) = self.find_space(now, host, &create_token(), first) else {
+            let Some(space) = self.find_space(now, host, &token, first) else {
                 break false;
             };
             has_borrowed |= space.is_borrowed;
-            self.request_entries(host, Arc::new(create_token()), space);
+            self.request_entries(host, (Arc::new(token), min_hedge_time), first, space);
         };
         let link = self.links.get_mut(&connection).expect("the pass has found the link");
         link.small_gossip_at.take_if(|_| is_complete && need == Need::Gossip);
@@ -496,18 +568,29 @@ impl FetchQueue {
         Some(Space { byte_count: byte_count.min(request_bytes), is_borrowed })
     }
 
-    /// Sends one request for the link's next entry, and for those of its kind after it that fit `space`.
+    /// Sends one request for the link's next entry `first`, and for those of its kind after it that fit `space`.
     fn request_entries(
         &mut self,
         host: &mut impl FetchHost,
-        token: Arc<RequestToken>,
-        space: Space,
+        (token, mut min_hedge_time): (Arc<RequestToken>, Duration),
+        first: Entry,
+        mut space: Space,
     ) {
-        let RequestToken { connection, need, is_trusted, requested_at: now } = *token;
+        let RequestToken { connection, need, is_trusted, requested_at: now, .. } = *token;
+        let purpose =
+            if self.is_owed(&first.item) { Purpose::Duplicate } else { Purpose::Original };
+        match (self.takes_turns(host, connection), purpose) {
+            (false, _) => {}
+            (true, Purpose::Duplicate) => {
+                self.vote_link_turn_at = self.vote_link_turn_at.max(now + MAX_DEFERRAL);
+                space.byte_count = space.byte_count.min(MIN_WINDOW_BYTES);
+            }
+            (true, _) => min_hedge_time = now + MAX_DEFERRAL,
+        }
         let link = self.links.get_mut(&connection).expect("the pass has found the link");
         let (mut entries, mut byte_count) = (Vec::<Entry>::new(), 0);
         while entries.len() < MAX_MESSAGE_TRANSACTIONS
-            && let Some(entry) = link.peek_entry(&token, &self.owed_items, host)
+            && let Some(entry) = link.peek_entry((&token, min_hedge_time), &self.owed_items, host)
             && entries.first().is_none_or(|first| {
                 mem::discriminant(&first.item) == mem::discriminant(&entry.item)
                     && byte_count + entry.byte_count as usize <= space.byte_count
@@ -520,9 +603,9 @@ impl FetchQueue {
         }
         // A large response cannot tell latency from a low rate, so an empty one precedes it.
         if need != Need::Gossip && link.is_idle() && byte_count > MIN_WINDOW_BYTES {
-            self.send_probe(now, host, connection);
+            self.send_probe(now, host, connection, Purpose::Original);
         }
-        let id = self.send_request(host, token, entries, space.is_borrowed);
+        let id = self.send_request(host, (token, purpose), entries, space.is_borrowed);
         let (lane, expires_at) = (need.get_lane(), now + MAX_DEFERRAL);
         self.loans.extend(space.is_borrowed.then_some(Loan {
             id,
@@ -533,17 +616,28 @@ impl FetchQueue {
         }));
     }
 
-    /// Sends an empty request, which measures the round trip.
-    fn send_probe(&mut self, now: Duration, host: &mut impl FetchHost, connection: ConnectionId) {
-        let token =
-            RequestToken { connection, need: Need::Gossip, is_trusted: false, requested_at: now };
-        self.send_request(host, token.into(), Vec::new(), false);
+    /// Sends an empty request.
+    fn send_probe(
+        &mut self,
+        now: Duration,
+        host: &mut impl FetchHost,
+        connection: ConnectionId,
+        purpose: Purpose,
+    ) {
+        let token = RequestToken {
+            connection,
+            need: Need::Gossip,
+            is_trusted: false,
+            is_credible: false,
+            requested_at: now,
+        };
+        self.send_request(host, (token.into(), purpose), Vec::new(), false);
     }
 
     fn send_request(
         &mut self,
         host: &mut impl FetchHost,
-        token: Arc<RequestToken>,
+        (token, purpose): (Arc<RequestToken>, Purpose),
         entries: Vec<Entry>,
         is_borrowed: bool,
     ) -> RequestId {
@@ -563,9 +657,22 @@ impl FetchQueue {
         host.send_request(connection, id, create_request(&entries));
         link.requests.insert(
             id,
-            OutstandingRequest { token, entries, byte_count, is_borrowed, was_idle, deadline },
+            OutstandingRequest {
+                token,
+                entries,
+                byte_count,
+                is_borrowed,
+                was_idle,
+                purpose,
+                deadline,
+                next_id: FIRST_REQUEST_ID | self.request_count,
+                is_overtaken: false,
+                is_late: false,
+            },
         );
-        link.requested_at = now;
+        if purpose != Purpose::LossProbe {
+            link.requested_at = now;
+        }
         id
     }
 }

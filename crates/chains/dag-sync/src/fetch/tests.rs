@@ -11,6 +11,7 @@ const STEP: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 struct Host {
+    has_vote_links: bool,
     received_items: HashSet<Item>,
     requests: Vec<(ConnectionId, RequestId, Request)>,
 }
@@ -20,8 +21,8 @@ impl FetchHost for Host {
         false
     }
 
-    fn get_receive_time(&self, _: ConnectionId) -> Duration {
-        Duration::ZERO
+    fn is_vote_link(&self, _: ConnectionId) -> bool {
+        self.has_vote_links
     }
 
     fn retain_missing(&self, items: &mut Vec<Item>, _: Need) {
@@ -81,6 +82,19 @@ impl Model {
         entry.item
     }
 
+    /// Runs until all offered items have arrived, and then until the last copy has. Returns the first time.
+    fn run_until_complete(&mut self, timeout: Duration) -> Duration {
+        while self.host.received_items.len() < self.item_count as usize {
+            self.run_step();
+            assert!(self.now < timeout, "{} items have arrived", self.host.received_items.len());
+        }
+        let complete_at = self.now;
+        while !self.responses.is_empty() {
+            self.run_step();
+        }
+        complete_at
+    }
+
     fn get_queue_delay(&self) -> Duration {
         self.idle_at.saturating_sub(self.now)
     }
@@ -92,6 +106,10 @@ impl Model {
         {
             let size = (count, count * self.item_bytes as usize);
             let request = self.queue.accept_response(self.now, (connection, id), size);
+            if let Some(request) = request.as_ref().filter(|it| it.need != Need::Gossip) {
+                let was_missing = !self.host.received_items.contains(&request.items[0]);
+                self.queue.record_result(request, was_missing);
+            }
             self.host.received_items.extend(request.into_iter().flat_map(|it| it.items));
             self.received_count += count;
         }
@@ -186,4 +204,45 @@ fn each_of_four_links_keeps_the_ids_of_a_burst_of_200_000() {
         let gossip = &queue.links[&connection].queues[Need::Gossip as usize];
         assert_eq!(gossip.count_entries(), 200_000);
     }
+}
+
+#[test]
+fn slow_node_gets_few_copies_from_a_hundred_vote_links() {
+    let mut model = Model::new(vec![Some(Duration::from_millis(100)); 100], 40e3, 4000);
+    model.host.has_vote_links = true;
+    (0..600).for_each(|_| _ = model.offer_item(Need::Block));
+    model.run_until_complete(Duration::from_secs(90));
+    assert!(model.received_count < 900, "{} copies of 600 items", model.received_count);
+}
+
+#[test]
+fn slow_links_are_not_asked_for_what_equally_slow_ones_owe() {
+    let mut model = Model::new(vec![Some(Duration::from_secs(10)); 8], 1e8, 1000);
+    for _ in 0..300 {
+        model.offer_item(Need::Block);
+        (0..200).for_each(|_| model.run_step());
+    }
+    model.run_until_complete(Duration::from_secs(330));
+    assert!(model.received_count < 360, "{} copies of 300 items", model.received_count);
+}
+
+#[test]
+fn silent_vote_links_delay_another_by_one_turn_each() {
+    let mut round_trips = vec![None; 20];
+    round_trips.push(Some(Duration::from_millis(100)));
+    let mut model = Model::new(round_trips, 1e8, 100_000);
+    model.host.has_vote_links = true;
+    (0..100).for_each(|_| _ = model.offer_item(Need::Block));
+    model.run_until_complete(23 * MAX_DEFERRAL);
+}
+
+#[test]
+fn lost_request_is_repeated_one_round_trip_after_its_deadline() {
+    let mut model = Model::new(vec![None], 1e8, 200);
+    model.offer_item(Need::Block);
+    model.run_step();
+    model.round_trips[0] = Some(Duration::from_millis(100));
+    let complete_at = model.run_until_complete(REQUEST_TIMEOUT);
+    assert!(complete_at < RETRANSMIT_DELAY + Duration::from_millis(250), "{complete_at:?}");
+    assert_eq!(model.received_count, 1);
 }

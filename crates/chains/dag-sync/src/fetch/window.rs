@@ -23,6 +23,8 @@ const MAX_DRAIN_TIME: Duration = Duration::from_secs(2);
 /// Gossip waits this much longer than a block, so that a saturated peer causes no duplicates.
 const GOSSIP_HEDGE_EXTENSION: Duration = Duration::from_millis(1100);
 const MAX_GOSSIP_HEDGE_DELAY: Duration = Duration::from_secs(6);
+/// Upper bound on [`LinkWindow::get_slow_deferral`].
+const MAX_SLOW_DEFERRAL: Duration = Duration::from_secs(30);
 
 /// The traffic that has a permitted queue delay of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,6 +171,12 @@ impl LinkWindow {
             (Some(_), Lane::Blocks) => delay.min(MAX_DEFERRAL),
             (Some(_), Lane::Gossip) => (delay + GOSSIP_HEDGE_EXTENSION).min(MAX_GOSSIP_HEDGE_DELAY),
         }
+    }
+
+    /// Returns how long this link waits for a credible one, if it is slow itself. It would otherwise request
+    /// copies of what an equally slow link is about to deliver, and those copies slow down every response.
+    pub fn get_slow_deferral(&self) -> Option<Duration> {
+        Some(MAX_SLOW_DEFERRAL.min(2 * self.get_response_time())).filter(|it| *it > MAX_DEFERRAL)
     }
 
     /// Returns by how much one full response of other links postpones this one: twice its own transfer time.
