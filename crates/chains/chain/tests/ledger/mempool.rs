@@ -406,10 +406,11 @@ fn transfers_whose_funds_a_conflicting_one_spent_do_not_keep_the_mempool_full() 
 #[test]
 fn one_block_takes_all_transfers_of_two_accounts_that_fund_each_other() {
     let mut node = Node::new(Limits::default());
-    // Each transfer after the first needs the one before it.
+    // Each transfer after the first needs the one before it. The second account has the worse rank.
+    let accounts = [1, ACCOUNT_COUNT];
     for index in 0..40 {
-        let (sender, amount) = (1 + index % 2, if index == 0 { BALANCE } else { 2 * BALANCE });
-        node.submit(&node.sign_transfer(sender, index / 2, 3 - sender, amount)).unwrap();
+        let (sender, recipient) = (accounts[index % 2], accounts[1 - index % 2]);
+        node.submit(&node.sign_transfer(sender, index as u64 / 2, recipient, BALANCE)).unwrap();
     }
     assert_eq!(node.mine().len(), 40);
 }
