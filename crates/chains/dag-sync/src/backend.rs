@@ -10,7 +10,7 @@ use pawl_chain::{
     dag::{
         BlockStatus, archive_epochs, discard_archived_epochs, is_window_complete, restore_window,
     },
-    ledger::{StateView, restore_ledger},
+    ledger::restore_ledger,
     verifier::VerifiedBody,
 };
 use pawl_finality::{election::Handoff, pivot_time::PivotChain};
@@ -549,7 +549,7 @@ impl ChainBackend for DagBackend {
     }
 
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
-        let stake = self.mirror.state.get().ledger.get_stake(key, StateView::Final)?;
+        let stake = self.mirror.create_final_reader().get_stake(key)?;
         Ok(stake.map_or(StakeStatus::Unstaked, |stake| stake.get_status()))
     }
 

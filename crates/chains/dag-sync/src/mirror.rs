@@ -6,7 +6,7 @@ use pawl_certificate::{BlockId, Hash, Header, SignatureScheme};
 use pawl_chain::{
     Block, Genesis, HashedShortId, Parameters,
     dag::{BlockError, BlockStatus, Dag},
-    ledger::{LATEST_STATE_BYTES, Ledger, LoadedShard, ShardLoader},
+    ledger::{FinalReader, LATEST_STATE_BYTES, Ledger, LoadedShard, ShardLoader},
     mempool::{MEMPOOL_BYTES, Mempool, TransactionIndex},
     verifier::{VerifiedBody, Verifier},
 };
@@ -62,6 +62,11 @@ pub struct Mirror {
 const MIN_HEADER_LIMIT: usize = 256;
 
 impl Mirror {
+    /// Returns a reader of the final state that waits for no job.
+    pub(crate) fn create_final_reader(&self) -> FinalReader {
+        FinalReader::new(self.store.clone())
+    }
+
     /// Returns the limit on the headers of one response. Rule S5.
     pub(crate) fn get_max_header_count(&self) -> usize {
         (self.parameters.max_epoch_blocks as usize).max(MIN_HEADER_LIMIT)

@@ -1,6 +1,6 @@
 //! Reads the final state and its history from a store or a snapshot, on any thread.
 
-use pawl_certificate::{Address, Hash, Receipt};
+use pawl_certificate::{Address, Hash, PublicKey, Receipt};
 use pawl_finality::receipt_tables::{
     FinalPosition, complete_receipts, load_position, load_receipts,
 };
@@ -23,6 +23,10 @@ impl FinalReader {
 
     pub fn get_position(&self, transaction_hash: &Hash) -> StoreResult<Option<FinalPosition>> {
         load_position(&*self.0, transaction_hash)
+    }
+
+    pub fn get_stake(&self, key: &PublicKey) -> StoreResult<Option<Stake>> {
+        self.0.load(Table::Stakes, &key.0)
     }
 
     /// Returns all stakes, in ascending order of `public_key`.

@@ -23,7 +23,8 @@ const MAX_DEBT: Duration = Duration::from_millis(600);
 
 /// After it had learned `root`, this node's key had signed no checkpoint above `height`.
 pub(super) struct Statement {
-    pub collector: PublicKey,
+    /// `None` for the members that are no candidates. They count as one collector, which bounds the total rate.
+    pub collector: Option<PublicKey>,
     pub route: Route,
     pub root: Hash,
     pub height: u64,
@@ -35,7 +36,7 @@ pub(super) struct Attester {
     queue: VecDeque<Statement>,
     outstanding: Option<Statement>,
     /// Each collector has used its signatures until this time.
-    busy_until: BTreeMap<PublicKey, Duration>,
+    busy_until: BTreeMap<Option<PublicKey>, Duration>,
 }
 
 impl Attester {

@@ -27,6 +27,8 @@ const MAX_FAILURE_PENALTY: Duration = Duration::from_secs(600);
 const MAX_PENALIZED_COLLECTORS: usize = 12;
 /// Only this many members take the requests of others.
 const CANDIDATE_COUNT: usize = MAX_PENALIZED_COLLECTORS + 1 + HEDGE_COUNT;
+/// A member signs at their own rates for this many, since its routes may differ from theirs.
+const SERVED_CANDIDATE_COUNT: usize = CANDIDATE_COUNT + 7;
 /// The second serves the members that the first does not answer. A request that is passed on to the
 /// first misses its scheduled round.
 const PREFERRED_COUNT: usize = 2;
@@ -67,6 +69,24 @@ impl CollectorChoice {
         signing: Option<&Signing>,
     ) -> bool {
         self.list_candidates(context, signing).iter().any(|(_, route)| *route == Route::Local)
+    }
+
+    /// Returns whether `member` is among the first `SERVED_CANDIDATE_COUNT`, by rank, of those that have a route.
+    pub fn is_candidate<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        signing: &Signing,
+        member: &PublicKey,
+    ) -> bool {
+        let has_route =
+            |key: &&PublicKey| *key == member || find_route(context, signing, key).is_some();
+        self.prepare_ranking(context, Some(signing)).is_some()
+            && self
+                .ranking
+                .iter()
+                .filter(has_route)
+                .take(SERVED_CANDIDATE_COUNT)
+                .any(|key| key == member)
     }
 
     /// Returns whether this node is among its own first `PREFERRED_COUNT` candidates.

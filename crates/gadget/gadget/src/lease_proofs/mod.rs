@@ -159,6 +159,9 @@ impl LeaseProofs {
                     && let Some(height) = find_attested_height(&signing.voter, &context.checkpoints)
                 {
                     let height = height.max(min_height);
+                    let collector = Some(collector).filter(|key| {
+                        self.requester.collectors.is_candidate(context, signing, key)
+                    });
                     self.attester
                         .push_statement(context.now, Statement { collector, route, root, height });
                 }

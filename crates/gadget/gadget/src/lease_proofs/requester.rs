@@ -67,6 +67,8 @@ struct SentBatch {
     /// When its nonce was created, on the clock of leases.
     created_at: Duration,
     answers: BTreeMap<Route, AnswerState>,
+    /// How long each answer took. It changes no timer until its proof is verified.
+    response_times: BTreeMap<Route, Duration>,
     /// The collector that was asked first.
     collector: Option<(PublicKey, Route)>,
     /// When to ask other collectors, unless the batch is complete.
@@ -274,12 +276,7 @@ impl Requester {
             (*state, self.has_new_answer) = (AnswerState::Pending(answer), true);
             let is_first = sent.collector.is_some_and(|(_, first)| first == route);
             let asked_at = sent.hedged_at.filter(|_| !is_first).unwrap_or(sent.sent_at);
-            self.hedge_timer.record_answer(now - asked_at);
-            // The backoff may have ended.
-            for sent in self.batches.values_mut() {
-                let deadline = self.hedge_timer.compute_deadline(sent.sent_at);
-                sent.hedge_at = sent.hedge_at.map(|time| time.min(deadline));
-            }
+            sent.response_times.insert(route, now - asked_at);
         }
     }
 
@@ -391,6 +388,7 @@ impl Requester {
             batch,
             created_at: *lease_time,
             answers,
+            response_times: BTreeMap::new(),
             collector,
             hedge_at: collector.map(|_| self.hedge_timer.compute_deadline(*now)),
             sent_at: *now,
@@ -484,6 +482,12 @@ impl Requester {
                     }
                     _ => {}
                 }
+            }
+            self.hedge_timer.record_answer(sent.response_times[&route]);
+            // The backoff may have ended.
+            for sent in self.batches.values_mut() {
+                let deadline = self.hedge_timer.compute_deadline(sent.sent_at);
+                sent.hedge_at = sent.hedge_at.map(|time| time.min(deadline));
             }
         }
     }

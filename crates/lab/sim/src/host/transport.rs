@@ -113,6 +113,20 @@ impl<C: SimulatedChain> Simulator<C> {
         self.transport.list_open(|owner| owner == node)
     }
 
+    /// Makes `sender` originate `message` on each of its open connections to `receiver`, as a faulty node may.
+    pub fn originate_message(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        message: &super::Message<C>,
+    ) {
+        for connection in self.list_connections(sender) {
+            if self.transport.get_remote_node(connection) == receiver {
+                self.send_frame(self.now, connection, vec![message.clone()]);
+            }
+        }
+    }
+
     pub(crate) fn schedule_input(&mut self, time: Duration, node: usize, input: super::Input<C>) {
         self.schedule_delivery(time, node, Turn::Input(input));
     }

@@ -7,8 +7,8 @@ use std::{
     time::Duration,
 };
 
-use pawl_certificate::Hash;
-use pawl_engine::{LeaseProofMessage, Message};
+use pawl_certificate::{Hash, Signature, SignerSet};
+use pawl_engine::{LeaseAnswer, LeaseProof, LeaseProofMessage, Message};
 use pawl_sim::{Action, BuiltinChain, Config, NodeConfig, Partition, SimulatedChain, Simulation};
 
 const SIGNER_COUNT: usize = 30;
@@ -242,6 +242,63 @@ fn slow_signatures_do_not_multiply_the_rounds() {
         simulation.run_for(Duration::from_secs(6));
         expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 6);
     }
+}
+
+/// Every third member answers each request for a round at once, with a proof that nobody has signed.
+#[test]
+fn forged_answers_do_not_end_the_backoff_of_slow_signatures() {
+    for seed in 0..4 {
+        let mut simulation = start_wide_simulation(seed, 0);
+        let requests = Arc::new(Mutex::new(Vec::new()));
+        let sent_requests = requests.clone();
+        let hashes = record_hashes(&mut simulation, move |sender, receiver, message| {
+            if let (LeaseProofMessage::Collect { hash }, 0) = (message, receiver % 3) {
+                sent_requests.lock().unwrap().push((sender, receiver, *hash));
+            }
+            let is_share = matches!(message, LeaseProofMessage::Share { .. });
+            Some(Duration::from_secs(3) * u32::from(is_share))
+        });
+        let (signers, signature) = (SignerSet::default(), Signature::ZERO);
+        let proof = LeaseProof { term: 0, height: 0, signers, signature };
+        for _ in 0..300 {
+            simulation.run_for(SAMPLE_INTERVAL);
+            let requests = std::mem::take(&mut *requests.lock().unwrap());
+            for (member, collector, hash) in requests {
+                let answer = LeaseAnswer { hash, path: Vec::new(), proof: proof.clone() };
+                let message = Message::LeaseProof(LeaseProofMessage::Answer(answer.into()));
+                simulation.originate_message(collector, member, &message);
+            }
+        }
+        let round_count = hashes.lock().unwrap().roots.len();
+        // A hedge for each batch would cause about 200.
+        assert!(round_count <= 120, "seed {seed}: {round_count} rounds in 30 s");
+    }
+}
+
+/// 33 of 100 members each ask node 0 for ten signatures a second.
+#[test]
+fn members_that_are_no_candidates_share_one_rate_of_signatures() {
+    let mut config = Config::with_equal_signers(100, Duration::from_secs(180));
+    config.traffic.deposits_per_second = 0.0;
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(20));
+    let share_count = Arc::new(Mutex::new(0));
+    let count = share_count.clone();
+    record_hashes(&mut simulation, move |sender, _, message| {
+        let is_counted = sender == 0 && matches!(message, LeaseProofMessage::Share { .. });
+        *count.lock().unwrap() += u32::from(is_counted);
+        Some(Duration::ZERO)
+    });
+    for step_index in 0..50 {
+        let request = LeaseProofMessage::Sign { root: Hash([step_index; 32]), min_height: 0 };
+        for member in 67..100 {
+            simulation.originate_message(member, 0, &Message::LeaseProof(request.clone()));
+        }
+        simulation.run_for(SAMPLE_INTERVAL);
+    }
+    // About eight of them are among the first 24, and each of those gets 19.
+    let share_count = *share_count.lock().unwrap();
+    assert!((19..300).contains(&share_count), "{share_count} signatures in 5 s");
 }
 
 #[test]

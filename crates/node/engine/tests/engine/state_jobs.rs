@@ -3,7 +3,7 @@
 use pawl_chain::{Transaction, mempool::TransactionState};
 use pawl_engine::*;
 use pawl_finality::WorkChain;
-use pawl_gadget::ChainBackend;
+use pawl_gadget::{ChainBackend, StakeStatus};
 use pawl_signer::SignRequest;
 
 use crate::network::*;
@@ -109,6 +109,21 @@ fn execution_is_deferred_for_one_job_and_then_waits_for_the_next() {
     let backend = engine.get_engine().get_backend_mut();
     assert!(backend.get_revision() > revision);
     assert!(backend.poll_execution(&pivot).unwrap().is_ready());
+}
+
+/// Any peer can cause this lookup, with an address record.
+#[test]
+fn lookup_of_a_stake_does_not_wait_for_the_job() {
+    let mut network = create_network();
+    let block = create_block(network.engines[0].get_dag().get_tip(), &[], Vec::new());
+    network.send_message(0, create_announcement(&block));
+    submit_burst(&mut network);
+    let keys = [0, 1].map(|index| network.derive_key(index).get_public_key());
+    let backend = network.engines[0].get_engine().get_backend_mut();
+    let are_staked =
+        keys.map(|key| backend.get_stake_status(&key).unwrap() != StakeStatus::Unstaked);
+    assert_eq!(are_staked, [true, false]);
+    assert!(backend.poll_execution(&get_block_id(&block).hash).unwrap().is_pending());
 }
 
 /// Promise P5 excludes a block that bypasses the node's checkpoint.
