@@ -549,7 +549,7 @@ impl ChainBackend for DagBackend {
     }
 
     fn get_stake_status(&self, key: &PublicKey) -> StoreResult<StakeStatus> {
-        let stake = self.mirror.create_final_reader().get_stake(key)?;
+        let stake = self.mirror.find_final_stake(key)?;
         Ok(stake.map_or(StakeStatus::Unstaked, |stake| stake.get_status()))
     }
 

@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pawl_certificate::{BlockId, Hash, Header, SignatureScheme};
+use pawl_certificate::{BlockId, Hash, Header, PublicKey, SignatureScheme};
 use pawl_chain::{
     Block, Genesis, HashedShortId, Parameters,
     dag::{BlockError, BlockStatus, Dag},
-    ledger::{FinalReader, LATEST_STATE_BYTES, Ledger, LoadedShard, ShardLoader},
+    ledger::{FinalReader, LATEST_STATE_BYTES, Ledger, LoadedShard, ShardLoader, Stake, StateView},
     mempool::{MEMPOOL_BYTES, Mempool, TransactionIndex},
     verifier::{VerifiedBody, Verifier},
 };
@@ -62,9 +62,12 @@ pub struct Mirror {
 const MIN_HEADER_LIMIT: usize = 256;
 
 impl Mirror {
-    /// Returns a reader of the final state that waits for no job.
-    pub(crate) fn create_final_reader(&self) -> FinalReader {
-        FinalReader::new(self.store.clone())
+    /// Waits for no job, since any peer can cause this lookup.
+    pub(crate) fn find_final_stake(&self, key: &PublicKey) -> StoreResult<Option<Stake>> {
+        match self.state.get_local() {
+            Some(state) => state.ledger.get_stake(key, StateView::Final),
+            None => FinalReader::new(self.store.clone()).get_stake(key),
+        }
     }
 
     /// Returns the limit on the headers of one response. Rule S5.

@@ -34,7 +34,7 @@ impl HedgeTimer {
         self.backoff_count = (self.backoff_count + 1).min(MAX_BACKOFF_COUNT);
     }
 
-    /// Ends the backoff if a collector's valid answer has taken less than `MIN_COLLECTOR_TIMEOUT`.
+    /// Ends the backoff if a collector's answer has taken less than `MIN_COLLECTOR_TIMEOUT`.
     pub fn record_answer(&mut self, duration: Duration) {
         if duration < MIN_COLLECTOR_TIMEOUT {
             self.backoff_count = 0;

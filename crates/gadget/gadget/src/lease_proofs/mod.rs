@@ -135,7 +135,7 @@ impl LeaseProofs {
                 self.requester.receive_request(context, connection, hash, hop_count);
             }
             (LeaseProofMessage::Answer(answer), ..) => {
-                self.requester.receive_answer(context.now, route, answer)
+                self.requester.receive_answer(context.now, (route, member), answer)
             }
             (LeaseProofMessage::Collect { .. }, Route::Link(_), _)
                 if !self.requester.collectors.is_eligible(context, signing) => {}

@@ -67,8 +67,8 @@ struct SentBatch {
     /// When its nonce was created, on the clock of leases.
     created_at: Duration,
     answers: BTreeMap<Route, AnswerState>,
-    /// How long each answer took. It changes no timer until its proof is verified.
-    response_times: BTreeMap<Route, Duration>,
+    /// How long each answer took, and the member that sent it.
+    arrivals: BTreeMap<Route, (Duration, Option<PublicKey>)>,
     /// The collector that was asked first.
     collector: Option<(PublicKey, Route)>,
     /// When to ask other collectors, unless the batch is complete.
@@ -117,6 +117,9 @@ pub(super) struct Requester {
     committees: VecDeque<Arc<Committee>>,
     pub collectors: CollectorChoice,
     hedge_timer: HedgeTimer,
+    /// The members that have sent an invalid or unusable proof in this term. Their answers, like those of other
+    /// peers, change no timer until they are verified.
+    suspects: BTreeSet<PublicKey>,
     /// One round can answer several batches, and its proof is verified once.
     newest_lease: Option<Arc<SignedLease>>,
 }
@@ -138,6 +141,7 @@ impl Requester {
             committees: VecDeque::new(),
             collectors: CollectorChoice::default(),
             hedge_timer: HedgeTimer::default(),
+            suspects: BTreeSet::new(),
             newest_lease: None,
         }
     }
@@ -146,6 +150,7 @@ impl Requester {
         self.committees.truncate(RECENT_TERM_COUNT - 1);
         self.committees.push_front(committee);
         self.collectors = CollectorChoice::default();
+        self.suspects.clear();
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -188,7 +193,12 @@ impl Requester {
             }
             self.eager_until = *now + EAGER_VERIFICATION_DURATION;
         }
-        self.batches.retain(|_, sent| *lease_time <= sent.created_at + LEASE_DURATION);
+        for (_, sent) in
+            self.batches.extract_if(.., |_, it| *lease_time > it.created_at + LEASE_DURATION)
+        {
+            let pending = sent.answers.iter().filter(|it| matches!(it.1, AnswerState::Pending(_)));
+            self.suspects.extend(pending.filter_map(|(route, _)| sent.arrivals[route].1));
+        }
         if peers.iter().next().is_none() {
             return;
         }
@@ -270,13 +280,30 @@ impl Requester {
         demand.sole_source = demand.sole_source.filter(|source| Some(*source) == added.sole_source);
     }
 
-    pub fn receive_answer(&mut self, now: Duration, route: Route, answer: Box<LeaseAnswer>) {
+    pub fn receive_answer(
+        &mut self,
+        now: Duration,
+        (route, member): (Route, Option<PublicKey>),
+        answer: Box<LeaseAnswer>,
+    ) {
         let Some(sent) = self.batches.get_mut(&answer.hash) else { return };
         if let Some(state @ AnswerState::Awaited) = sent.answers.get_mut(&route) {
             (*state, self.has_new_answer) = (AnswerState::Pending(answer), true);
             let is_first = sent.collector.is_some_and(|(_, first)| first == route);
             let asked_at = sent.hedged_at.filter(|_| !is_first).unwrap_or(sent.sent_at);
-            sent.response_times.insert(route, now - asked_at);
+            sent.arrivals.insert(route, (now - asked_at, member));
+            if member.is_some_and(|key| !self.suspects.contains(&key)) {
+                self.record_response_time(now - asked_at);
+            }
+        }
+    }
+
+    fn record_response_time(&mut self, response_time: Duration) {
+        self.hedge_timer.record_answer(response_time);
+        // The backoff may have ended.
+        for sent in self.batches.values_mut() {
+            let deadline = self.hedge_timer.compute_deadline(sent.sent_at);
+            sent.hedge_at = sent.hedge_at.map(|time| time.min(deadline));
         }
     }
 
@@ -388,7 +415,7 @@ impl Requester {
             batch,
             created_at: *lease_time,
             answers,
-            response_times: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
             collector,
             hedge_at: collector.map(|_| self.hedge_timer.compute_deadline(*now)),
             sent_at: *now,
@@ -468,6 +495,7 @@ impl Requester {
             return;
         };
         self.has_new_answer = true;
+        let (response_time, member) = sent.arrivals[&route];
         if lease.verify_proof() {
             outbox.push_answers(sent.batch.iter_answers(&path, &lease.proof));
             if path.len() <= MAX_COMPLETING_PATH_STEPS {
@@ -483,12 +511,11 @@ impl Requester {
                     _ => {}
                 }
             }
-            self.hedge_timer.record_answer(sent.response_times[&route]);
-            // The backoff may have ended.
-            for sent in self.batches.values_mut() {
-                let deadline = self.hedge_timer.compute_deadline(sent.sent_at);
-                sent.hedge_at = sent.hedge_at.map(|time| time.min(deadline));
+            if member.is_none_or(|key| self.suspects.contains(&key)) {
+                self.record_response_time(response_time);
             }
+        } else {
+            self.suspects.extend(member);
         }
     }
 }
