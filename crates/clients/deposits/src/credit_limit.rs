@@ -61,6 +61,10 @@ pub(crate) struct Exposure {
     confirmed: ConfirmedPrefix,
     /// The scanned checkpoints above `confirmed` that may have rows, oldest first.
     entries: Vec<Entry>,
+    /// The last pivot block before the count was raised, until it has that count. Credits that only had the lower
+    /// one have no entry, so the whole limit counts as used.
+    #[serde(default)]
+    uncounted_pivot: Option<BlockId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,8 +92,12 @@ impl ConfirmedPrefix {
 }
 
 impl CreditLimit {
-    /// Stores the options of a start. Without them, the stored choice stays.
-    pub fn apply_options(&mut self, config: &ServiceConfig) -> Result<()> {
+    /// Stores the options of a start. Without them, the stored choice stays. `last_block` is the cursor's pivot.
+    pub fn apply_options(
+        &mut self,
+        config: &ServiceConfig,
+        last_block: Option<BlockId>,
+    ) -> Result<()> {
         let stored = self.get_exposure().cloned();
         let max_amount = match (config.max_unconfirmed_amount, &stored) {
             (Some(MaxUnconfirmedAmount::Amount(amount)), _) => amount,
@@ -113,8 +121,18 @@ impl CreditLimit {
                 "--max-unconfirmed-amount {max_amount} needs a --min-confirmation-count of at least 1"
             );
         };
-        let (confirmed, entries) = stored.map(|it| (it.confirmed, it.entries)).unwrap_or_default();
-        *self = Self::Limited(Exposure { max_amount, min_confirmation_count, confirmed, entries });
+        let (confirmed, entries, mut uncounted_pivot) =
+            stored.map(|it| (it.confirmed, it.entries, it.uncounted_pivot)).unwrap_or_default();
+        if stored_count.is_some_and(|count| count < min_confirmation_count) {
+            uncounted_pivot = last_block;
+        }
+        *self = Self::Limited(Exposure {
+            max_amount,
+            min_confirmation_count,
+            confirmed,
+            entries,
+            uncounted_pivot,
+        });
         Ok(())
     }
 
@@ -169,7 +187,8 @@ impl CreditLimit {
             format!("SELECT checkpoint_height FROM pawl_internal_transfers WHERE id = {id}");
         let height = store.scan_number(&query)?.unwrap_or(0);
         ensure!(
-            !exposure.entries.iter().any(|entry| entry.checkpoint_heights.contains(&height)),
+            exposure.uncounted_pivot.is_none()
+                && !exposure.entries.iter().any(|entry| entry.checkpoint_heights.contains(&height)),
             TemporaryFailure(format!(
                 "the database has {exposure}, and the stock node has yet to confirm checkpoint {height}; \
                  repeat the command afterwards"
@@ -195,14 +214,18 @@ impl fmt::Display for Exposure {
 
 impl Exposure {
     pub fn iter_pivots(&self) -> impl Iterator<Item = BlockId> {
-        self.entries.iter().map(|entry| entry.pivot)
+        self.entries.iter().map(|entry| entry.pivot).chain(self.uncounted_pivot)
     }
 
     /// Returns the sum of the deposits that `confirmed` does not cover.
     pub fn sum_unconfirmed(&self, confirmed: ConfirmedPrefix) -> u64 {
         let height = confirmed.get_height(self.min_confirmation_count);
         let entries = self.entries.iter().filter(|entry| entry.pivot.height > height);
-        entries.map(|entry| entry.amount + entry.merged_amount).sum()
+        let sum: u64 = entries.map(|entry| entry.amount + entry.merged_amount).sum();
+        match self.uncounted_pivot {
+            Some(pivot) if pivot.height > height => sum.max(self.max_amount),
+            _ => sum,
+        }
     }
 
     /// Adds `observed` to the confirmed prefix, and removes the entries that it covers.
@@ -214,6 +237,7 @@ impl Exposure {
             .max(observed.get_height(confirmation_count));
         self.confirmed = ConfirmedPrefix { height, confirmation_count };
         self.entries.retain(|entry| entry.pivot.height > height);
+        self.uncounted_pivot.take_if(|pivot| pivot.height <= height);
     }
 
     /// Records that the unconfirmed checkpoint at `height` has deposits of `amount` in all, unless that
@@ -303,9 +327,14 @@ mod tests {
     #[test]
     fn merged_entries_still_count_and_hide_no_increase() {
         let create_pivot = |height| BlockId { height, hash: Hash::ZERO };
-        let (confirmed, entries) = Default::default();
-        let mut exposure =
-            Exposure { max_amount: 1001, min_confirmation_count: 1, confirmed, entries };
+        let (confirmed, entries, uncounted_pivot) = Default::default();
+        let mut exposure = Exposure {
+            max_amount: 1001,
+            min_confirmation_count: 1,
+            confirmed,
+            entries,
+            uncounted_pivot,
+        };
         assert!((1..=1000).all(|height| exposure.add_checkpoint(height, create_pivot(height), 1)));
         assert_eq!(exposure.entries.len(), MAX_ENTRY_COUNT);
         let oldest = exposure.entries[0].pivot;

@@ -188,7 +188,7 @@ impl Startup<'_> {
         if let Some(delay) = config.min_confirmation_delay {
             state.cursor = state.cursor.apply_min_confirmation_delay(delay);
         }
-        state.credit_limit.apply_options(config)?;
+        state.credit_limit.apply_options(config, state.block_range.last_block)?;
         if let Some(name) = self.network_name.clone().filter(|_| !state.is_network_proven) {
             state.record_network(name);
         }

@@ -292,3 +292,23 @@ fn late_registration_on_a_halted_network_does_not_bypass_the_limit() {
     node.confirm_all_blocks();
     assert_eq!(service.join().unwrap().unwrap(), previous.list_receipts(3));
 }
+
+/// The first two deposits, in the blocks 2 and 4, have the old count of confirmations, but not the new one.
+#[test]
+fn raised_count_admits_no_credit_until_the_earlier_ones_have_it() {
+    let ((setup, receipts), database) =
+        (roles::create_transfers([(9, 1); 3]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    let set_tip_height = |tip_height| {
+        *node.chain.lock().unwrap() = PublicChain { shared_height: 4, tip_height, is_down: false }
+    };
+    set_tip_height(10);
+    let create_config = |height| add_limit(setup.create_config(&database, height), &node, 1500);
+    run_with(create_config(2), |_| {}).unwrap();
+    let config = ServiceConfig { min_confirmation_count: Some(12), ..create_config(3) };
+    let service = thread::spawn(|| run_with(config, |_| {}));
+    thread::sleep(QUIET_PERIOD);
+    assert_eq!(database.read_credits(), receipts[..2]);
+    set_tip_height(15);
+    assert_eq!(service.join().unwrap().unwrap(), receipts[2..]);
+}
