@@ -339,7 +339,7 @@ impl NodeLink {
         let NodeEndpoint { role, ref client, .. } = self.endpoint;
         if role == NodeRole::Enforcing {
             // An empty node has passed this check with block 0, which has only one serialization.
-            check_tip_serialization(client, role).await?;
+            check_tip_serialization(client).await?;
         }
         let connection = self.dial_node().await?;
         let peer = find_own_peer(client, &self.user_agent).await?;

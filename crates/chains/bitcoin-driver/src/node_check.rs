@@ -69,7 +69,7 @@ const REQUIREMENTS: [(&[NodeRole], Severity, Frequency, Check); 14] = {
         (&[Border, FinalOnly], Advisory, Once, |it| check_methods(it).boxed()),
         (ISOLATED_ROLES, EverySession, Once, |it| check_version(it).boxed()),
         (ALL_ROLES, EverySession, Once, |it| check_import(it.client).boxed()),
-        (ALL_ROLES, EverySession, Once, |it| check_tip_serialization(it.client, it.role).boxed()),
+        (ALL_ROLES, EverySession, Once, |it| check_tip_serialization(it.client).boxed()),
         (&[Enforcing], FirstSession, Once, |it| check_pruning(it.client).boxed()),
         (&[Enforcing], FirstSession, Repeated, |it| check_initial_download(it).boxed()),
         (&[Enforcing], FirstSession, Repeated, |it| check_relay(it.client).boxed()),
@@ -265,14 +265,7 @@ async fn check_public_peers(
     })
 }
 
-/// pawl reads no block from a final-only node.
-pub(crate) async fn check_tip_serialization(
-    client: &RpcClient,
-    role: NodeRole,
-) -> Result<(), CallError> {
-    if role == FinalOnly {
-        return Ok(());
-    }
+pub(crate) async fn check_tip_serialization(client: &RpcClient) -> Result<(), CallError> {
     let tip: NodeHash = client.call("getbestblockhash", ()).await?;
     let bytes: HexBytes = client.call("getblock", (tip, 0)).await?;
     check_block_size(client, tip, bytes.0.len()).await

@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use pawl_bitcoin::{
-    Branch, Network, NodeRequest, NodeResponse, RawBlock, RawHeader, RawTransaction, SubmitResult,
-    Template,
+    Branch, Network, NodeRequest, NodeResponse, RawBlock, RawHeader, RawTransaction, Refusal,
+    SubmitResult, Template,
 };
 use pawl_certificate::{BlockId, Hash};
 use serde::{Deserialize, Serialize, Serializer, de::IgnoredAny};
@@ -13,7 +13,10 @@ use serde_json::json;
 use crate::{
     CallError, RpcClient,
     invalidation::invalidate_descendants,
-    mempool::{admit_transactions, list_mempool, verify_submissions},
+    mempool::{
+        admit_transactions, classify_refusal, list_mempool, read_local_transactions,
+        verify_submissions,
+    },
     node_check::check_block_size,
     profile_check::find_template_rules_error,
 };
@@ -160,6 +163,9 @@ pub async fn execute_request(
         NodeRequest::GetTransactions(hashes) => {
             NodeResponse::Transactions(get_mempool_transactions(client, hashes).await?)
         }
+        NodeRequest::GetLocalTransactions(hashes) => {
+            NodeResponse::LocalTransactions(read_local_transactions(client, hashes).await?)
+        }
         NodeRequest::SendTransactions(transactions) => {
             NodeResponse::Sent(send_transactions(client, &transactions).await?)
         }
@@ -188,7 +194,7 @@ async fn confirm_flush(client: &RpcClient) -> Result<(), CallError> {
 async fn send_transactions(
     client: &RpcClient,
     transactions: &[RawTransaction],
-) -> Result<Vec<Option<Hash>>, CallError> {
+) -> Result<Vec<Result<Hash, Refusal>>, CallError> {
     let send_batch = async |max_fee_rate: u32| {
         // With a limit, the node validates a transaction twice.
         let get_rate = |it: &RawTransaction| if it.has_mweb_part() { max_fee_rate } else { 0 };
@@ -201,7 +207,9 @@ async fn send_transactions(
         let retry_results = send_batch(0).await?;
         results = results.into_iter().zip(retry_results).map(|(first, retry)| first.or(retry)).collect();
     }
-    let mut hashes = Vec::from_iter(results.into_iter().map(|result| Some(result.ok()?.0)));
+    let mut hashes = Vec::from_iter(
+        results.into_iter().map(|it| it.map(|hash| hash.0).map_err(classify_refusal)),
+    );
     verify_submissions(client, transactions, &mut hashes).await.map(|()| hashes)
 }
 

@@ -11,7 +11,7 @@ use std::{
 
 use pawl_bitcoin::{ExtendedKeyPrefix, Network};
 use pawl_certificate::Hash;
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
@@ -124,6 +124,38 @@ impl WalletState {
             ),
         }
         Ok(())
+    }
+}
+
+/// Returns those of `hashes` that a loaded wallet has sent, or all if `-rpcwhitelist` hides the wallets.
+pub(crate) async fn select_sent_payments(
+    client: &RpcClient,
+    hashes: Vec<Hash>,
+) -> Result<BTreeSet<Hash>, CallError> {
+    #[derive(Deserialize)]
+    struct WalletTransaction {
+        txid: NodeHash,
+        /// Present only for a payment from the wallet.
+        fee: Option<IgnoredAny>,
+    }
+    let (parameters, mut sent_hashes) =
+        (Vec::from_iter(hashes.iter().map(|hash| (NodeHash(*hash), true))), BTreeSet::new());
+    let search_wallets = async {
+        let names: Vec<String> =
+            if hashes.is_empty() { Vec::new() } else { client.call("listwallets", ()).await? };
+        for name in names {
+            let wallet = client.select_wallet(&name);
+            let found =
+                wallet.call_batch::<WalletTransaction>("gettransaction", &parameters).await?;
+            sent_hashes
+                .extend(found.into_iter().flatten().filter_map(|it| it.fee.map(|_| it.txid.0)));
+        }
+        Ok(())
+    };
+    match search_wallets.await {
+        Ok(()) | Err(CallError::Refused { .. }) => Ok(sent_hashes),
+        Err(CallError::Misconfigured(_)) => Ok(hashes.into_iter().collect()),
+        Err(error) => Err(error),
     }
 }
 

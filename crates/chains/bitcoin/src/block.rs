@@ -269,7 +269,7 @@ impl RawTransaction {
     }
 
     /// Returns a hash of all bytes. Without a witness, it is the transaction's hash.
-    pub(crate) fn compute_digest(&self) -> Hash {
+    pub fn compute_digest(&self) -> Hash {
         convert_hash(sha256d::Hash::hash(&self.0))
     }
 }

@@ -83,6 +83,10 @@ pub enum NodeRequest {
     AdmitTransactions(Vec<RawTransaction>),
     /// `getrawtransaction` for each. Answered by [`NodeResponse::Transactions`].
     GetTransactions(Vec<Hash>),
+    /// Reads from the mempool those that were submitted on this node, or that one of its wallets has sent, with
+    /// their ancestors. So it omits what has returned from disconnected blocks. Answered by
+    /// [`NodeResponse::LocalTransactions`].
+    GetLocalTransactions(Vec<Hash>),
     /// `sendrawtransaction` for each, without a fee limit. Answered by [`NodeResponse::Sent`].
     SendTransactions(Vec<RawTransaction>),
     /// `getblocktemplate`. Answered by [`NodeResponse::Template`].
@@ -125,12 +129,22 @@ pub enum NodeResponse {
     },
     /// One entry per hash: `None` if the transaction is not in the mempool.
     Transactions(Vec<Option<RawTransaction>>),
-    /// One entry per transaction: its hash if it is now in the mempool, or `None` if it was refused.
-    /// The node must also have returned the same bytes for that hash.
-    Sent(Vec<Option<Hash>>),
+    /// Complete copies, parents first.
+    LocalTransactions(Vec<RawTransaction>),
+    /// One entry per transaction: its hash if it is now in the mempool. The node must also have returned the
+    /// same bytes for that hash.
+    Sent(Vec<Result<Hash, Refusal>>),
     /// `None` if the node gives no template at present.
     Template(Option<Template>),
     Flushed,
+}
+
+/// Why a mempool lacks a submitted transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// Neither the mempool nor the active chain has one of its inputs, or that chain has spent it.
+    MissingInput,
+    Other,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

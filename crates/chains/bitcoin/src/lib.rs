@@ -25,7 +25,7 @@ pub use activation::{ActivationSignal, SIGNAL_WINDOW};
 pub use backend::{BitcoinBackend, BitcoinConfig};
 pub use block::{BlockTransaction, RawBlock, RawHeader, RawTransaction};
 pub use driver_interface::{
-    Branch, Lane, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole,
+    Branch, Lane, NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole, Refusal,
     SubmitResult, Template,
 };
 pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};

@@ -128,4 +128,6 @@ define_tables! {
     FinalSpenders,
     /// Transaction hash to the final conflict that has ended its delivery, and its MWEB effect.
     ConflictRecords,
+    /// Transaction hash to a copy from the enforcing node's mempool.
+    MempoolCopies,
 }

@@ -2,8 +2,8 @@
 
 use bitcoin::{Amount, Sequence, Transaction, absolute::LockTime};
 use pawl_bitcoin::{
-    Branch, COINBASE_MATURITY, NodeRequest, NodeResponse, RawBlock, RawTransaction, SubmitResult,
-    convert_hash,
+    Branch, COINBASE_MATURITY, NodeRequest, NodeResponse, RawBlock, RawTransaction, Refusal,
+    SubmitResult, convert_hash,
 };
 use pawl_certificate::{BlockId, Hash};
 
@@ -258,7 +258,12 @@ impl Checker<'_> {
         let [conflict, orphan] = [conflict, orphan].each_ref().map(RawTransaction::encode);
         let sent = vec![raw.clone(), raw.clone(), conflict, orphan, RawTransaction([1; 9].into())];
         let results = (self.execute)(NodeRequest::SendTransactions(sent));
-        assert_eq!(results, NodeResponse::Sent(vec![Some(hash), Some(hash), None, None, None]));
+        let [missing_input, other] = [Refusal::MissingInput, Refusal::Other].map(Err);
+        assert_eq!(
+            results,
+            NodeResponse::Sent(vec![Ok(hash), Ok(hash), other, missing_input, other])
+        );
+        assert_eq!(self.read_local_transactions(hash), std::slice::from_ref(&raw));
         let fork = self.get_tip();
         let NodeResponse::Template(Some(template)) = (self.execute)(NodeRequest::GetTemplate)
         else {
@@ -270,9 +275,10 @@ impl Checker<'_> {
         let (mined, ..) = self.mine_block(builder, &[]);
         self.check_mempool(hash, None, "it is mined");
         let results = (self.execute)(NodeRequest::SendTransactions(vec![raw.clone()]));
-        assert_eq!(results, NodeResponse::Sent(vec![None]));
+        assert_eq!(results, NodeResponse::Sent(vec![missing_input]));
         self.request_tip(NodeRequest::InvalidateBlock(mined.hash));
         self.check_mempool(hash, Some(&raw), "a shallow invalidation returns it");
+        assert_eq!(self.read_local_transactions(hash), [], "it comes from a block");
         self.request_tip(NodeRequest::ReconsiderBlock(mined.hash));
         self.extend_chain(mined, 10);
         assert_eq!(self.request_tip(NodeRequest::InvalidateBlock(mined.hash)), fork);
@@ -285,8 +291,15 @@ impl Checker<'_> {
     fn send_transactions(&mut self, transactions: &[Transaction]) -> Vec<Option<Hash>> {
         let transactions = transactions.iter().map(RawTransaction::encode).collect();
         match (self.execute)(NodeRequest::SendTransactions(transactions)) {
-            NodeResponse::Sent(hashes) => hashes,
+            NodeResponse::Sent(hashes) => hashes.into_iter().map(Result::ok).collect(),
             response => panic!("expected hashes, got {response:?}"),
+        }
+    }
+
+    fn read_local_transactions(&mut self, hash: Hash) -> Vec<RawTransaction> {
+        match (self.execute)(NodeRequest::GetLocalTransactions(vec![UNKNOWN_HASH, hash])) {
+            NodeResponse::LocalTransactions(transactions) => transactions,
+            response => panic!("expected transactions, got {response:?}"),
         }
     }
 
@@ -357,8 +370,9 @@ impl Checker<'_> {
         let chain = Vec::from_iter(chain.take(26));
         self.assert_refusal(&chain[1], "bad-txns-inputs-missingorspent");
         assert!(self.send_transactions(&chain[..24]).iter().all(Option::is_some));
-        let expected = chain[..25].iter().map(RawTransaction::encode).collect();
-        assert_eq!(self.admit_transaction(&chain[24]), Ok(expected));
+        let expected = Vec::from_iter(chain[..25].iter().map(RawTransaction::encode));
+        assert_eq!(self.admit_transaction(&chain[24]).unwrap(), expected);
+        assert_eq!(self.read_local_transactions(compute_hash(&chain[24])), expected);
         self.assert_refusal(&chain[25], "too-long-mempool-chain");
         let NodeResponse::Hashes(mut hashes) = (self.execute)(NodeRequest::ListMempool) else {
             panic!("expected hashes")

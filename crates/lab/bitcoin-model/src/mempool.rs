@@ -13,6 +13,7 @@ use pawl_certificate::Hash;
 pub const FAUCET_AMOUNT: Amount = Amount::from_int_btc(1_000_000);
 /// The default `-limitancestorcount`, which includes the transaction itself.
 const MAX_ANCESTOR_COUNT: usize = 25;
+pub(crate) const MISSING_INPUT_REASON: &str = "bad-txns-inputs-missingorspent";
 
 /// The outputs of the active chain, and the height of its tip.
 type Chain<'a> = (&'a SpendSet, u64);
@@ -23,6 +24,8 @@ pub(crate) struct ModelTransaction {
     pub raw: RawTransaction,
     /// The height of the lowest parent of a block that can have it.
     pub min_tip_height: u64,
+    /// Whether a call has submitted it to the mempool. A block's copy is not local.
+    pub is_local: bool,
     outpoints: Vec<OutPoint>,
     amounts: Arc<[Amount]>,
 }
@@ -40,6 +43,7 @@ impl From<&Transaction> for ModelTransaction {
             hash: convert_hash(transaction.compute_txid()),
             raw: RawTransaction::encode(transaction),
             min_tip_height: min_tip_height.into(),
+            is_local: false,
             outpoints: outpoints.filter(|outpoint| !outpoint.is_null()).collect(),
             amounts: transaction.output.iter().map(|output| output.value).collect(),
         }
@@ -72,7 +76,7 @@ impl SpendSet {
             let amount = earlier.get_amount(outpoint).or_else(|| self.get_amount(outpoint));
             amount.filter(|_| !earlier.spenders.contains_key(outpoint))
         });
-        let amount = amounts.sum::<Option<Amount>>().ok_or("bad-txns-inputs-missingorspent")?;
+        let amount = amounts.sum::<Option<Amount>>().ok_or(MISSING_INPUT_REASON)?;
         amount.checked_sub(transaction.amounts.iter().copied().sum()).ok_or("bad-txns-in-belowout")
     }
 
@@ -126,6 +130,11 @@ pub(crate) struct Mempool {
 impl Mempool {
     pub fn get_transaction(&self, hash: &Hash) -> Option<&ModelTransaction> {
         self.indexes.get(hash).map(|index| &self.transactions[*index])
+    }
+
+    /// Marks the transaction `hash` as local, and returns whether the mempool has it.
+    pub fn mark_local(&mut self, hash: &Hash) -> bool {
+        self.indexes.get(hash).map(|index| self.transactions[*index].is_local = true).is_some()
     }
 
     /// Returns the indexes of the transactions `hashes` and of their ancestors.

@@ -12,14 +12,15 @@ use bitcoin::{
     consensus::{deserialize, deserialize_partial},
 };
 use pawl_bitcoin::{
-    Branch, NodeReport, NodeRequest, NodeResponse, RawBlock, RawTransaction, SubmitResult, Template,
+    Branch, NodeReport, NodeRequest, NodeResponse, RawBlock, RawTransaction, Refusal, SubmitResult,
+    Template,
 };
 use pawl_certificate::{BlockId, Hash};
 
 use crate::{
     BlockBuilder,
     builder::has_model_work,
-    mempool::{Mempool, MempoolPolicy, ModelTransaction, SpendSet},
+    mempool::{MISSING_INPUT_REASON, Mempool, MempoolPolicy, ModelTransaction, SpendSet},
 };
 
 /// Bytes after the transactions are kept as an extension block if they start with this one.
@@ -302,8 +303,15 @@ impl ModelNode {
                 let get_transaction = |hash| Some(self.mempool.get_transaction(hash)?.raw.clone());
                 NodeResponse::Transactions(hashes.iter().map(get_transaction).collect())
             }
+            NodeRequest::GetLocalTransactions(hashes) => {
+                let is_local =
+                    |hash: &Hash| self.mempool.get_transaction(hash).is_some_and(|it| it.is_local);
+                NodeResponse::LocalTransactions(
+                    self.mempool.list_packages(hashes.into_iter().filter(is_local)),
+                )
+            }
             NodeRequest::SendTransactions(transactions) => NodeResponse::Sent(
-                transactions.iter().map(|it| self.send_transaction(it)).collect(),
+                transactions.iter().map(|it| self.submit_transaction(it)).collect(),
             ),
             NodeRequest::GetTemplate => NodeResponse::Template(Some(self.create_template())),
             NodeRequest::Flush => {
@@ -315,8 +323,17 @@ impl ModelNode {
 
     /// Returns the hash of `raw` if the mempool now has those bytes.
     pub fn send_transaction(&mut self, raw: &RawTransaction) -> Option<Hash> {
-        let hash = self.accept_transaction(raw).ok()?;
-        self.mempool.get_transaction(&hash).filter(|it| it.raw == *raw).map(|_| hash)
+        self.submit_transaction(raw).ok()
+    }
+
+    fn submit_transaction(&mut self, raw: &RawTransaction) -> Result<Hash, Refusal> {
+        match self.accept_transaction(raw) {
+            Ok(hash) if self.mempool.get_transaction(&hash).is_some_and(|it| it.raw == *raw) => {
+                Ok(hash)
+            }
+            Err(MISSING_INPUT_REASON) => Err(Refusal::MissingInput),
+            _ => Err(Refusal::Other),
+        }
     }
 
     /// Any witness is accepted for a hash that the mempool has.
@@ -324,8 +341,9 @@ impl ModelNode {
         let transaction = deserialize::<Transaction>(&raw.0).map_err(|_| "TX decode failed")?;
         let transaction = ModelTransaction::from(&transaction);
         let hash = transaction.hash;
-        if !self.has_transaction(&hash) {
+        if !self.mempool.mark_local(&hash) {
             self.mempool.submit_transaction((&self.spends, self.get_tip().height), transaction)?;
+            self.mempool.mark_local(&hash);
             self.unannounced_hashes.push_back(hash);
         }
         Ok(hash)

@@ -64,5 +64,5 @@ async fn transfer_inside_mweb_is_accepted_with_more_than_the_base_fee() {
             false => json!({ "error": { "code": -25, "message": message } }),
         }
     });
-    assert_eq!(response.await, NodeResponse::Sent(vec![Some(Hash::ZERO)]));
+    assert_eq!(response.await, NodeResponse::Sent(vec![Ok(Hash::ZERO)]));
 }

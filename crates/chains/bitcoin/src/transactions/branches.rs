@@ -10,7 +10,10 @@ use super::{
     decoded::list_input_ids,
     outbox::{CopyKind, EXPIRY_TIME, Origin, compute_expiry_time_ms, is_mined},
 };
-use crate::{Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, RawTransaction, mirror::Mirror};
+use crate::{
+    Lane, NodeRequest, NodeResponse, NodeRole, RawBlock, RawTransaction,
+    mirror::{BlockRecord, Mirror, Validity},
+};
 
 /// The tips are listed again after this many final blocks, for the branches that pawl never saw active.
 const LISTING_INTERVAL_BLOCKS: u64 = 64;
@@ -34,6 +37,15 @@ fn store_cursor(
     }
     batch.put(Table::DisplacedBlocks, &id.hash.0, &fork_height);
     mirror.store.write(batch)
+}
+
+/// Returns whether the enforcing node has ever connected `block`, which is in the tree or dead.
+fn is_connected(mirror: &Mirror, block: BlockId) -> StoreResult<bool> {
+    let record: Option<BlockRecord> = match mirror.tree.get_record(&block.hash) {
+        Some(record) => Ok(Some(*record)),
+        None => mirror.store.load(Table::MirrorBlocks, &block.hash.0),
+    }?;
+    Ok(record.is_some_and(|it| it.validity == Validity::Valid))
 }
 
 /// Finds the blocks that one node has off the pivot chain and that the mirror lacks, in one session.
@@ -168,12 +180,15 @@ impl Transactions {
         for (index, (role, origin)) in sources.into_iter().enumerate() {
             if let Some((_, response)) = step.sessions.take_response(role, Lane::Branches) {
                 let fork_height = self.branch_readers[index].fork_height.unwrap_or(0);
-                for (id, block) in
-                    self.branch_readers[index].handle_response(step.mirror, response)?
-                {
+                let blocks = self.branch_readers[index].handle_response(step.mirror, response)?;
+                for (position, (id, block)) in blocks.iter().enumerate() {
                     self.scan.extend_index(step.mirror, fork_height)?;
-                    self.add_displaced_block(step, origin, &block)?;
-                    store_cursor(step.mirror, id, &block, fork_height)?;
+                    if !self.add_displaced_block(step, (origin, CopyKind::Unverified), block)? {
+                        let unread_blocks = blocks[position..].iter().rev().map(|it| it.0);
+                        self.branch_readers[index].path.extend(unread_blocks);
+                        break;
+                    }
+                    store_cursor(step.mirror, *id, block, fork_height)?;
                 }
             }
             // While an origin is full, its blocks wait in the node.
@@ -184,32 +199,43 @@ impl Transactions {
                 step.sessions.send_request(role, Lane::Branches, request);
             }
         }
-        let dead_block = step.mirror.tree.get_oldest_dead_block();
+        // While its origin is full, a block that the node has connected waits in the mirror.
+        let mut dead_block = step.mirror.tree.get_oldest_dead_block();
+        if !self.outbox.has_capacity(Origin::Displaced)
+            && dead_block.map(|it| is_connected(step.mirror, it)).transpose()? == Some(true)
+        {
+            dead_block = None;
+        }
         // Before the node's tip is known, a new pivot block looks like a side block.
         let take_side_block =
             || step.is_synchronized.then(|| step.mirror.tree.take_side_block())?;
         let Some(id) = dead_block.or_else(take_side_block) else { return Ok(false) };
-        let block = step.mirror.load_body(&id.hash)?;
-        self.add_displaced_block(step, Origin::Displaced, &block)?;
-        if dead_block.is_some() {
+        let (block, is_connected) =
+            (step.mirror.load_body(&id.hash)?, is_connected(step.mirror, id)?);
+        let source = match is_connected {
+            true => (Origin::Displaced, CopyKind::Connected),
+            false => (Origin::SideBlock, CopyKind::Unverified),
+        };
+        let is_complete = self.add_displaced_block(step, source, &block)?;
+        if dead_block.is_some() && (is_complete || !is_connected) {
             store_cursor(step.mirror, id, &block, step.mirror.final_chain.anchor.height)?;
             step.mirror.delete_dead_block()?;
         }
         Ok(true)
     }
 
-    /// Adds the transactions of `block` that the pivot chain lacks to the outbox.
+    /// Adds the transactions of `block` that the pivot chain lacks to the outbox. Returns whether all have fit.
     fn add_displaced_block(
         &mut self,
         step: &TransactionStep,
-        origin: Origin,
+        (origin, kind): (Origin, CopyKind),
         block: &RawBlock,
-    ) -> StoreResult<()> {
+    ) -> StoreResult<bool> {
         let terms = (origin, compute_expiry_time_ms(step.context));
         let transactions = block.decode_transactions().unwrap_or_default();
         // The row of a coinbase only fails its descendants, and none is acknowledged on the border's fork.
         if origin == Origin::BorderFork && transactions.iter().skip(1).all(|it| it.is_integration) {
-            return Ok(());
+            return Ok(true);
         }
         // No node has validated a side block. One spender per output keeps its cost linear in its size.
         let mut inputs = BTreeSet::new();
@@ -217,19 +243,28 @@ impl Transactions {
             .iter()
             .filter(|it| list_input_ids(&it.body).into_iter().all(|input| inputs.insert(input)));
         let copies = first_spenders.map(|it| {
-            let kind = if it.is_integration { CopyKind::Integration } else { CopyKind::Unverified };
+            let kind = if it.is_integration { CopyKind::Integration } else { kind };
             (it.hash, Some((kind, RawTransaction::encode(&it.body))))
         });
         let kernels = block.list_kernel_hashes().into_iter().map(|hash| (hash, None));
+        let mut is_complete = true;
         for (hash, copy) in copies.chain(kernels) {
-            let cached = self.mempool.get_copy(&hash).map(|it| (CopyKind::Verified, it.clone()));
-            match cached.or(copy) {
-                _ if is_mined(step.mirror, &hash)? => {}
-                Some((kind, copy)) => self.outbox.add_transaction(terms, kind, copy)?,
-                None => self.outbox.make_due(hash),
+            if !is_mined(step.mirror, &hash)? {
+                match self
+                    .mempool
+                    .copies
+                    .load_copy(&hash)?
+                    .map(|it| (CopyKind::Verified, it))
+                    .or(copy)
+                {
+                    Some((kind, copy)) => {
+                        is_complete &= self.outbox.add_transaction(terms, kind, copy)?
+                    }
+                    None => self.outbox.make_due(hash),
+                }
             }
         }
         self.outbox.request_selection();
-        Ok(())
+        Ok(is_complete)
     }
 }

@@ -1,6 +1,10 @@
 //! Decides the answer to each `pawl_sendTransaction`, and submits the outbox's rows (rules O1 and O4).
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use pawl_certificate::Hash;
 use pawl_gadget::SyncTicket;
@@ -10,9 +14,11 @@ use super::{
     TransactionState, TransactionStep, Transactions,
     conflicts::Outcome,
     decoded::DecodedTransaction,
-    outbox::{ACKNOWLEDGED, CopyKind, Origin, Outbox, is_mined},
+    outbox::{CLIENT_TERMS, CopyKind, Origin, Outbox, is_mined},
 };
-use crate::{Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, mirror::Mirror};
+use crate::{
+    Context, Lane, NodeRequest, NodeResponse, NodeRole, RawTransaction, Refusal, mirror::Mirror,
+};
 
 const ROLE: NodeRole = NodeRole::Enforcing;
 /// Bounds the transactions that wait for the enforcing node. Each counts with [`SUBMISSION_BYTES`].
@@ -112,18 +118,19 @@ impl Transactions {
             self.submissions.waiting.iter().map(|it| SUBMISSION_BYTES + it.transaction.0.len());
         let overload =
             (sizes.sum::<usize>() >= MAX_WAITING_BYTES).then_some(SubmissionResult::Overloaded);
-        match self.decide_locally(mirror, &submission)?.or(overload) {
+        match self.decide_locally(mirror, &submission, false)?.or(overload) {
             Some(result) => self.submissions.add_result(context, id, result),
             None => self.submissions.waiting.push_back(submission),
         }
         Ok(())
     }
 
-    /// Returns the answer if it does not depend on the node.
+    /// Returns the answer if it needs no call to the node. `is_accepted` tells whether that has just returned a copy.
     fn decide_locally(
         &mut self,
         mirror: &Mirror,
         submission: &Submission,
+        is_accepted: bool,
     ) -> StoreResult<Option<SubmissionResult>> {
         let Submission { hash, transaction, .. } = submission;
         let outcome = self.outbox.record_outcome(transaction)?;
@@ -137,10 +144,14 @@ impl Transactions {
                 )),
             }));
         }
-        if outcome.is_some() || self.outbox.is_acknowledged(hash) {
+        // The row may lack a valid copy, so only the node can acknowledge other bytes.
+        let has_row = self.outbox.is_acknowledged(hash);
+        if outcome.is_some()
+            || has_row && (is_accepted || self.outbox.has_valid_copy(hash, transaction)?)
+        {
             return Ok(Some(SubmissionResult::Acknowledged(*hash)));
         }
-        if !self.outbox.has_capacity(Origin::Acknowledged) {
+        if !has_row && !self.outbox.has_capacity(Origin::Client) {
             return Ok(Some(SubmissionResult::Overloaded));
         }
         if mirror.find_mining_block(hash)?.is_none() {
@@ -148,9 +159,12 @@ impl Transactions {
         }
         // No node checks the client's copy of a mined transaction. If its block is displaced, the block's
         // copy joins the stripped one, but a block has no copy of an MWEB part.
-        let (kind, copy) = match (self.mempool.get_copy(hash), transaction.decode_parts()) {
-            (Some(copy), _) => (CopyKind::Verified, copy.clone()),
-            (None, Some((mut body, None))) => {
+        let decoded = DecodedTransaction::decode(transaction);
+        let decoded =
+            decoded.filter(|it| it.mweb_kernels.is_empty() && it.list_peg_in_kernels().is_empty());
+        let (kind, copy) = match (self.mempool.copies.load_copy(hash)?, decoded) {
+            (Some(copy), _) => (CopyKind::Verified, copy),
+            (None, Some(DecodedTransaction { mut body, .. })) => {
                 body.input.iter_mut().for_each(|input| input.witness.clear());
                 (CopyKind::Unverified, RawTransaction::encode(&body))
             }
@@ -159,7 +173,7 @@ impl Transactions {
                 return Ok(Some(SubmissionResult::Unknown(reason)));
             }
         };
-        self.outbox.add_transaction(ACKNOWLEDGED, kind, copy)?;
+        self.outbox.add_transaction(CLIENT_TERMS, kind, copy)?;
         Ok(Some(SubmissionResult::Acknowledged(*hash)))
     }
 
@@ -207,12 +221,21 @@ impl Transactions {
         let TransactionStep { context, mirror, .. } = step;
         match exchange {
             (NodeRequest::SendTransactions(sent), NodeResponse::Sent(results)) => {
-                let rows = self.submissions.sent_rows.drain(..).zip(&results);
-                for (hash, _) in rows.filter(|(_, result)| result.is_none()) {
-                    self.outbox.record_refusal(context.now, hash);
+                let (hashes, tip_height) =
+                    (mem::take(&mut self.submissions.sent_rows), mirror.tree.get_tip().height);
+                for (hash, result) in hashes.into_iter().zip(&results) {
+                    let Err(refusal) = *result else { continue };
+                    let height = (refusal == Refusal::MissingInput).then_some(tip_height);
+                    if self
+                        .outbox
+                        .record_refusal(hash, height)
+                        .is_some_and(|it| self.scan.is_complete(it))
+                    {
+                        self.outbox.remove_orphan(&hash, |it| is_mined(mirror, it))?;
+                    }
                 }
                 let accepted =
-                    results.into_iter().zip(sent).filter_map(|(it, raw)| Some((it?, raw)));
+                    results.into_iter().zip(sent).filter_map(|(it, raw)| Some((it.ok()?, raw)));
                 self.accept_transactions(context, accepted.collect(), true)?;
             }
             (_, NodeResponse::Admitted { refusals, transactions, tip }) => {
@@ -223,14 +246,15 @@ impl Transactions {
                     accepted.extend(
                         DecodedTransaction::decode(&copy).map(|it| (it.hash, copy.clone())),
                     );
-                    self.outbox.add_transaction(ACKNOWLEDGED, CopyKind::Verified, copy)?;
+                    self.outbox.add_transaction(CLIENT_TERMS, CopyKind::Verified, copy)?;
                 }
+                let accepted_hashes = BTreeSet::from_iter(accepted.iter().map(|it| it.0));
                 self.accept_transactions(context, accepted, true)?;
                 for (it, refusal) in mem::take(&mut self.submissions.sent).into_iter().zip(refusals)
                 {
                     let refusal = refusal.filter(|_| tip == mirror.tree.get_tip());
                     match self
-                        .decide_locally(mirror, &it)?
+                        .decide_locally(mirror, &it, accepted_hashes.contains(&it.hash))?
                         .or(refusal.map(SubmissionResult::Refused))
                     {
                         Some(result) => self.submissions.add_result(context, it.id, result),

@@ -15,7 +15,7 @@ use tracing::warn;
 use super::{
     TransactionStep, Transactions,
     mempool::{append_hashes, compute_listing_interval},
-    outbox::{ACKNOWLEDGED, CopyKind, Origin, compute_expiry_time_ms},
+    outbox::{CopyKind, Origin, WALLET_TERMS, compute_expiry_time_ms},
     queue::{Queued, TransactionQueue},
     relay::{BORDER, ReadPurpose, send_reply},
     repair::{LinkRepair, LinkRotation, take_missing_hashes},
@@ -26,8 +26,8 @@ use crate::{
 };
 
 const LANE: Lane = Lane::Transactions;
-/// Bounds the reads for one listing, as while the node loads a saved mempool. Links fetch the others.
-const MAX_READS_PER_LISTING: usize = 1 << 14;
+/// Bounds what one listing relays, as while the node loads a saved mempool. Links fetch the others.
+const MAX_RELAYED_PER_LISTING: usize = 1 << 14;
 /// Bounds the delay of an invalidation, which waits until the mempool's new transactions are cached.
 const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The estimated time in which the node returns one transaction.
@@ -58,7 +58,7 @@ pub(super) struct Exchanges {
     enforcing: EnforcingExchange,
     border: OtherExchange,
     final_only: OtherExchange,
-    /// The inputs of every cached transaction are unspent up to the final block at this height.
+    /// The inputs of what the enforcing node has returned since its last listing are unspent up to the final block at this height.
     pub cache_checked_height: u64,
     repair: LinkRepair,
     /// The members to ask for their templates.
@@ -81,13 +81,19 @@ impl Transactions {
         hashes.retain(|hash| match role {
             NodeRole::Enforcing => self.mempool.add_hash(*hash),
             NodeRole::Border => !self.mempool.hashes.contains(hash),
-            NodeRole::FinalOnly => !self.outbox.is_acknowledged(hash),
+            NodeRole::FinalOnly => self.outbox.get_origin(hash) != Some(Origin::Wallet),
         });
         let has_new_hash = !hashes.is_empty();
         match role {
             NodeRole::Enforcing => self.relay.queue_reads(ReadPurpose::Relay, hashes),
             NodeRole::Border => append_hashes(&mut self.exchanges.border.hashes, hashes),
-            NodeRole::FinalOnly => append_hashes(&mut self.exchanges.final_only.hashes, hashes),
+            // The newest are read first, because a listing may have many that are not local.
+            NodeRole::FinalOnly => {
+                let queue = &mut self.exchanges.final_only.hashes;
+                let old_count = queue.len();
+                append_hashes(queue, hashes);
+                queue.rotate_left(old_count);
+            }
         }
         has_new_hash
     }
@@ -142,9 +148,9 @@ impl Transactions {
         is_relayed: bool,
     ) -> StoreResult<()> {
         for (hash, transaction) in &transactions {
-            self.outbox.record_acceptance(context.now, hash, transaction)?;
-            self.mempool.add_copy(*hash, transaction.clone());
+            self.outbox.record_acceptance(hash, transaction)?;
         }
+        self.mempool.add_copies(self.exchanges.cache_checked_height, &transactions)?;
         let relayed = transactions.into_iter().filter(|_| is_relayed).map(|(_, it)| it);
         self.relay.relay_transactions(context, relayed, false);
         Ok(())
@@ -156,14 +162,32 @@ impl Transactions {
         self.run_final_only_exchange(step)?;
         self.handle_border_response(step);
         self.run_enforcing_exchange(step)?;
-        let can_continue = self.send_border_request(step)?;
+        let can_continue = self.move_lost_copies(step)? | self.send_border_request(step)?;
         // Before the first listing, every transaction of another mempool would count as missing.
         Ok(self.mempool.is_listed()
             && self.exchanges.repair.run_step(step, &self.mempool, &self.relay)?
             || can_continue)
     }
 
-    /// Rule O1. Only the operator's own wallet reaches that node's mempool.
+    /// Rule O5. Returns whether more can follow.
+    fn move_lost_copies(&mut self, step: &TransactionStep) -> StoreResult<bool> {
+        if !self.outbox.has_capacity(Origin::Evicted) {
+            return Ok(false);
+        }
+        let (terms, mut has_moved) =
+            ((Origin::Evicted, compute_expiry_time_ms(step.context)), false);
+        let has_more = self.mempool.copies.move_lost_copies(|checked_height, transaction| {
+            has_moved = true;
+            self.scan.extend_index(step.mirror, checked_height)?;
+            self.outbox.add_transaction(terms, CopyKind::Verified, transaction)
+        })?;
+        if has_moved && !has_more {
+            self.outbox.request_selection();
+        }
+        Ok(has_more)
+    }
+
+    /// Rule O1.
     fn run_final_only_exchange(&mut self, step: &mut TransactionStep) -> StoreResult<()> {
         let TransactionStep { context, mirror, sessions, .. } = step;
         const ROLE: NodeRole = NodeRole::FinalOnly;
@@ -172,15 +196,16 @@ impl Transactions {
                 self.exchanges.final_only.list_at =
                     context.now + compute_listing_interval(hashes.len());
                 if self.handle_announcement(ROLE, hashes)
-                    && !self.outbox.has_capacity(Origin::Acknowledged)
+                    && !self.outbox.has_capacity(Origin::Wallet)
                 {
                     warn!("the outbox is full, so the final-only node's transactions wait");
                     self.exchanges.final_only.hashes.clear();
                 }
             }
-            Some(NodeResponse::Transactions(found)) => {
-                for transaction in found.into_iter().flatten() {
-                    self.outbox.add_transaction(ACKNOWLEDGED, CopyKind::Verified, transaction)?;
+            Some(NodeResponse::LocalTransactions(found)) if !found.is_empty() => {
+                // A later listing finds those that do not fit.
+                for transaction in found {
+                    self.outbox.add_transaction(WALLET_TERMS, CopyKind::Verified, transaction)?;
                 }
                 self.outbox.request_selection();
             }
@@ -190,10 +215,10 @@ impl Transactions {
         // Below the anchor, the node's mempool can have final transactions that no index has.
         let has_anchor = step.final_only_common_height >= Some(mirror.final_chain.anchor.height);
         if has_anchor && sessions.is_idle(ROLE, LANE) {
-            if !exchange.hashes.is_empty() && self.outbox.has_capacity(Origin::Acknowledged) {
+            if !exchange.hashes.is_empty() && self.outbox.has_capacity(Origin::Wallet) {
                 let count = exchange.hashes.len().min(MAX_REQUESTED_TRANSACTIONS);
                 let hashes = exchange.hashes.drain(..count).collect();
-                sessions.send_request(ROLE, LANE, NodeRequest::GetTransactions(hashes));
+                sessions.send_request(ROLE, LANE, NodeRequest::GetLocalTransactions(hashes));
             } else if context.now >= exchange.list_at {
                 sessions.send_request(ROLE, LANE, NodeRequest::ListMempool);
             }
@@ -301,7 +326,8 @@ impl Transactions {
                 )?;
             }
             (NodeRequest::SendTransactions(sent), NodeResponse::Sent(hashes), _) => {
-                let sent = hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash?, it)));
+                let sent =
+                    hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash.ok()?, it)));
                 self.accept_transactions(context, sent.collect(), true)?;
             }
             (_, NodeResponse::Template(template), _) => {
@@ -320,26 +346,22 @@ impl Transactions {
         Ok(())
     }
 
-    fn handle_listing(&mut self, step: &TransactionStep, hashes: Vec<Hash>) -> StoreResult<()> {
+    fn handle_listing(&mut self, step: &mut TransactionStep, hashes: Vec<Hash>) -> StoreResult<()> {
         let TransactionStep { context, mirror, .. } = step;
         let purpose =
             if self.mempool.is_listed() { ReadPurpose::Relay } else { ReadPurpose::Cache };
-        let (mut new_hashes, lost) = self.mempool.set_listing(context.now, mirror, hashes)?;
-        new_hashes.truncate(MAX_READS_PER_LISTING);
+        let mut new_hashes = self.mempool.set_listing(context.now, mirror, hashes)?;
+        let other_hashes = new_hashes.split_off(new_hashes.len().min(MAX_RELAYED_PER_LISTING));
         self.relay.queue_reads(purpose, new_hashes);
-        let height = self.exchanges.cache_checked_height;
+        self.relay.queue_reads(ReadPurpose::Cache, other_hashes);
         if let Some(common_height) = step.enforcing_common_height {
             self.exchanges.cache_checked_height =
                 common_height.min(mirror.tree.get_checkpoint().height);
         }
-        if !lost.is_empty() && self.outbox.has_capacity(Origin::Evicted) {
-            self.scan.extend_index(mirror, height)?;
-            let terms = (Origin::Evicted, compute_expiry_time_ms(context));
-            for transaction in lost {
-                self.outbox.add_transaction(terms, CopyKind::Verified, transaction)?;
-            }
+        if mem::take(&mut self.mempool.copies.needs_sync) {
+            context.persistence.request_sync();
         }
-        self.outbox.record_listing(context.now, |hash| self.mempool.hashes.contains(hash));
+        self.outbox.record_listing(|hash| self.mempool.hashes.contains(hash));
         Ok(())
     }
 
@@ -363,7 +385,8 @@ impl Transactions {
         exchange.is_read_next = !exchange.is_read_next || exchange.invalidation_deadline.is_some();
         for is_read in [exchange.is_read_next, !exchange.is_read_next] {
             let is_needed = |purpose, hash: &Hash| {
-                matches!(purpose, ReadPurpose::Repair(_)) || self.mempool.get_copy(hash).is_none()
+                matches!(purpose, ReadPurpose::Repair(_))
+                    || self.mempool.get_recent_copy(hash).is_none()
             };
             if !is_read {
                 let batch = self.relay.take_batch(context, &self.outbox)?;

@@ -68,6 +68,11 @@ impl FinalScan {
         self.cursors.target_height < self.cursors.indexed_heights.start.min(height + 1)
     }
 
+    /// Returns whether every requested block up to `height` is final and indexed.
+    pub(super) fn is_complete(&self, height: u64) -> bool {
+        height < self.cursors.indexed_heights.end && !self.has_unscanned_block(height)
+    }
+
     /// Precedes the entry of rows whose inputs are known to be unspent only up to the final block at
     /// `checked_height`.
     pub(super) fn extend_index(&mut self, mirror: &Mirror, checked_height: u64) -> StoreResult<()> {

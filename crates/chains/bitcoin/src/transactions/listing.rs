@@ -27,6 +27,6 @@ impl<'a> MempoolView<'a> {
 
     /// Only the newest transactions have a copy.
     pub fn get_copy(self, hash: &Hash) -> Option<&'a RawTransaction> {
-        self.0.mempool.get_copy(hash)
+        self.0.mempool.get_recent_copy(hash)
     }
 }

@@ -1,21 +1,20 @@
-//! A cache of the enforcing node's mempool: its hashes, and copies of its newest transactions (rule O5).
+//! A cache of the enforcing node's mempool: its hashes, and copies of its transactions (rule O5).
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use indexmap::{IndexMap, IndexSet};
 use pawl_certificate::Hash;
-use pawl_store::StoreResult;
+use pawl_store::{Store, StoreResult};
 
-use super::{decoded::DecodedTransaction, outbox::is_mined};
+use super::{
+    copies::{CopyStore, Retention},
+    outbox::is_mined,
+};
 use crate::{RawTransaction, mirror::Mirror};
 
 /// A mempool of the default 300 MB holds about half as many of the smallest transactions.
 const MAX_MEMPOOL_HASHES: usize = 1 << 19;
-/// Each copy counts with its size and [`COPY_BYTES`].
+/// Bounds the copies in memory. Each counts with its size and [`COPY_BYTES`].
 const MAX_CACHED_BYTES: usize = 32 << 20;
 const COPY_BYTES: usize = 96;
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(8);
@@ -36,24 +35,17 @@ pub(super) fn compute_listing_interval(hash_count: usize) -> Duration {
     MIN_LISTING_INTERVAL.max(LISTING_INTERVAL_PER_HASH * hash_count as u32)
 }
 
-/// Removes each of `transactions` that conflicts with a later one, which the node has accepted in its place.
-fn remove_replaced(transactions: Vec<RawTransaction>) -> Vec<RawTransaction> {
-    let (mut inputs, mut kept) = (BTreeSet::new(), Vec::new());
-    for transaction in transactions.into_iter().rev() {
-        let decoded = DecodedTransaction::decode(&transaction);
-        let is_newest =
-            decoded.is_some_and(|it| it.iter_inputs().all(|input| inputs.insert(input)));
-        kept.extend(is_newest.then_some(transaction));
-    }
-    kept.into_iter().rev().collect()
+fn count_bytes(copy: &RawTransaction) -> usize {
+    COPY_BYTES + copy.0.len()
 }
 
-#[derive(Default)]
 pub(super) struct MempoolCache {
     /// Those of the newest listing and those that have been accepted since, parents first.
     pub hashes: IndexSet<Hash>,
-    /// Oldest first. One with an MWEB part stays until it is final, because a block has no copy of it.
-    copies: IndexMap<Hash, RawTransaction>,
+    /// One with an MWEB part stays until it is final, because a block has no copy of it.
+    pub copies: CopyStore,
+    /// The newest of those, oldest first.
+    recent_copies: IndexMap<Hash, RawTransaction>,
     byte_count: usize,
     /// The time of the newest listing of this session.
     listed_at: Option<Duration>,
@@ -63,6 +55,18 @@ pub(super) struct MempoolCache {
 }
 
 impl MempoolCache {
+    pub fn open(store: Arc<dyn Store>) -> StoreResult<Self> {
+        Ok(Self {
+            hashes: IndexSet::new(),
+            copies: CopyStore::open(store)?,
+            recent_copies: IndexMap::new(),
+            byte_count: 0,
+            listed_at: None,
+            may_have_lost: true,
+            may_have_lost_earlier: false,
+        })
+    }
+
     pub fn reset_session(&mut self) {
         (self.hashes, self.listed_at, self.may_have_lost) = (IndexSet::new(), None, true);
     }
@@ -76,13 +80,19 @@ impl MempoolCache {
         self.listed_at.is_some()
     }
 
-    pub fn get_copy(&self, hash: &Hash) -> Option<&RawTransaction> {
-        self.copies.get(hash)
+    pub fn get_recent_copy(&self, hash: &Hash) -> Option<&RawTransaction> {
+        self.recent_copies.get(hash)
     }
 
     /// Yields the oldest first.
-    pub fn iter_copies(&self) -> impl DoubleEndedIterator<Item = &RawTransaction> {
-        self.copies.values()
+    pub fn iter_recent_copies(&self) -> impl DoubleEndedIterator<Item = &RawTransaction> {
+        self.recent_copies.values()
+    }
+
+    /// Returns whether the mempool may have lost `hash`, which then enters the outbox.
+    pub fn may_be_lost(&self, hash: &Hash) -> bool {
+        let entry = self.copies.get_entry(hash);
+        entry.is_some_and(|it| it.is_lost || self.may_have_lost || self.may_have_lost_earlier)
     }
 
     /// Returns whether `hash` is new.
@@ -90,15 +100,23 @@ impl MempoolCache {
         self.hashes.len() < MAX_MEMPOOL_HASHES && self.hashes.insert(hash)
     }
 
-    pub fn add_copy(&mut self, hash: Hash, transaction: RawTransaction) {
-        let count_bytes = |transaction: &RawTransaction| COPY_BYTES + transaction.0.len();
-        self.add_hash(hash);
-        self.byte_count += count_bytes(&transaction);
-        self.byte_count -= self.copies.insert(hash, transaction).as_ref().map_or(0, count_bytes);
-        if self.byte_count > MAX_CACHED_BYTES {
-            let oldest = self.copies.drain(..self.copies.len().div_ceil(4));
+    /// The inputs of `copies` are unspent up to the block at `checked_height`.
+    pub fn add_copies(
+        &mut self,
+        checked_height: u64,
+        copies: &[(Hash, RawTransaction)],
+    ) -> StoreResult<()> {
+        for (hash, transaction) in copies {
+            self.add_hash(*hash);
+            self.byte_count += count_bytes(transaction);
+            let old_copy = self.recent_copies.insert(*hash, transaction.clone());
+            self.byte_count -= old_copy.as_ref().map_or(0, count_bytes);
+        }
+        while self.byte_count > MAX_CACHED_BYTES {
+            let oldest = self.recent_copies.drain(..self.recent_copies.len().div_ceil(4));
             self.byte_count -= oldest.map(|(_, it)| count_bytes(&it)).sum::<usize>();
         }
+        self.copies.add_copies(checked_height, copies)
     }
 
     pub fn is_listing_due(&self, now: Duration, is_urgent: bool) -> bool {
@@ -114,35 +132,37 @@ impl MempoolCache {
         self.may_have_lost_earlier |= mem::take(&mut self.may_have_lost);
     }
 
-    /// Takes a listing. Returns its new hashes, and the unmined copies that a possible loss has removed.
+    /// Takes a listing. Returns its new hashes, and marks the unmined copies that a possible loss has removed.
     pub fn set_listing(
         &mut self,
         now: Duration,
         mirror: &Mirror,
         hashes: Vec<Hash>,
-    ) -> StoreResult<(Vec<Hash>, Vec<RawTransaction>)> {
+    ) -> StoreResult<Vec<Hash>> {
         let hashes = hashes.into_iter().take(MAX_MEMPOOL_HASHES).collect();
         let old_hashes = mem::replace(&mut self.hashes, hashes);
-        let is_new = |it: &&Hash| !old_hashes.contains(*it) && !self.copies.contains_key(*it);
+        let is_new =
+            |it: &&Hash| !old_hashes.contains(*it) && !self.recent_copies.contains_key(*it);
         let new_hashes = self.hashes.iter().filter(is_new).copied().collect();
         let may_have_lost = mem::take(&mut self.may_have_lost_earlier) || self.may_have_lost;
-        let mut lost = Vec::new();
-        (self.listed_at, self.byte_count) = (Some(now), 0);
-        for (hash, copy) in mem::take(&mut self.copies) {
-            let is_listed = self.hashes.contains(&hash);
+        self.copies.apply_listing(|hash, entry| {
             // Its block may be unread, so an MWEB transaction outlasts one listing.
-            let is_mweb_kept = !is_listed
-                && copy.has_mweb_part()
-                && (mirror.find_mining_block(&hash)?.is_some()
-                    || !may_have_lost && old_hashes.contains(&hash));
-            if is_listed || is_mweb_kept {
-                self.byte_count += COPY_BYTES + copy.0.len();
-                self.copies.insert(hash, copy);
-            } else if may_have_lost && !is_mined(mirror, &hash)? {
-                lost.push(copy);
-            }
-        }
-        Ok((new_hashes, remove_replaced(lost)))
+            let is_kept = self.hashes.contains(hash)
+                || entry.has_mweb_part
+                    && (mirror.find_mining_block(hash)?.is_some()
+                        || !may_have_lost && old_hashes.contains(hash));
+            Ok(match is_kept {
+                true => Retention::Kept,
+                false if (may_have_lost || entry.is_lost) && !is_mined(mirror, hash)? => {
+                    Retention::Lost
+                }
+                false => Retention::Deleted,
+            })
+        })?;
+        self.recent_copies.retain(|hash, _| self.hashes.contains(hash));
+        self.byte_count = self.recent_copies.values().map(count_bytes).sum();
+        self.listed_at = Some(now);
+        Ok(new_hashes)
     }
 }
 
@@ -155,6 +175,10 @@ mod tests {
     /// That many of the smallest transactions fill a mempool of the default 300 MB.
     const FULL_MEMPOOL_HASHES: u32 = 270_000;
 
+    fn create_cache() -> MempoolCache {
+        MempoolCache::open(Arc::new(pawl_store::MemoryStore::default())).unwrap()
+    }
+
     fn create_hashes(count: u32) -> Vec<Hash> {
         (0..count).map(|index| hash_value("test", &index)).collect()
     }
@@ -162,7 +186,7 @@ mod tests {
     #[test]
     fn queue_and_cache_hold_every_hash_of_a_full_mempool() {
         let hashes = create_hashes(FULL_MEMPOOL_HASHES);
-        let (mut queue, mut cache) = (VecDeque::new(), MempoolCache::default());
+        let (mut queue, mut cache) = (VecDeque::new(), create_cache());
         append_hashes(&mut queue, hashes.clone());
         assert!(queue == hashes, "the queue has {} hashes", queue.len());
         assert!(hashes.into_iter().all(|hash| cache.add_hash(hash)));
@@ -175,7 +199,7 @@ mod tests {
         {
             let hashes = create_hashes(hash_count).into_iter().collect();
             let listed_at = Some(Duration::ZERO);
-            let cache = MempoolCache { hashes, listed_at, ..MempoolCache::default() };
+            let cache = MempoolCache { hashes, listed_at, may_have_lost: false, ..create_cache() };
             let due_s = (0..).find(|it| cache.is_listing_due(Duration::from_secs(*it), is_urgent));
             assert_eq!(due_s, Some(expected_s), "hash_count {hash_count}, is_urgent {is_urgent}");
         }

@@ -9,7 +9,7 @@ use tracing::info;
 use super::{
     Transactions,
     decoded::DecodedTransaction,
-    outbox::{ACKNOWLEDGED, CopyKind, Origin},
+    outbox::{CLIENT_TERMS, CopyKind, Origin},
 };
 use crate::{RawTransaction, mirror::Mirror};
 
@@ -56,7 +56,7 @@ impl Transactions {
         for (old_origin, expiry_time_s, transaction) in rows {
             let expiry_time_ms = expiry_time_s.saturating_mul(1000);
             let terms = match old_origin {
-                OldOrigin::Client => ACKNOWLEDGED,
+                OldOrigin::Client => CLIENT_TERMS,
                 OldOrigin::DeadBlock => (Origin::Displaced, expiry_time_ms),
                 OldOrigin::Mempool | OldOrigin::OtherNode => (Origin::Evicted, expiry_time_ms),
                 OldOrigin::Peer => continue,
@@ -66,7 +66,7 @@ impl Transactions {
                 true => CopyKind::Verified,
                 false => CopyKind::Unverified,
             };
-            self.outbox.add_transaction(terms, kind, transaction)?;
+            self.outbox.store_transaction(terms, kind, transaction)?;
         }
         BRANCH_KEYS.iter().for_each(|key| batch.delete(Table::Metadata, key));
         mirror.store.write(batch)

@@ -6,6 +6,7 @@
 mod branches;
 mod clients;
 mod conflicts;
+mod copies;
 mod decoded;
 mod exchange;
 mod final_scan;
@@ -57,7 +58,7 @@ pub enum TransactionState {
     /// In the outbox, in a block that is about to enter it, or failed by an unproven record.
     Pending,
     /// A block that has yet to be read may have it: a displaced one of the enforcing node, or one up to
-    /// the anchor.
+    /// the anchor. Or the mempool may have lost it, and it has yet to enter the outbox.
     Undecided,
     /// At most the enforcing node's mempool has it.
     Absent,
@@ -100,7 +101,7 @@ impl Transactions {
             scan: FinalScan::open(mirror)?,
             submissions: Submissions::default(),
             branch_readers: Default::default(),
-            mempool: MempoolCache::default(),
+            mempool: MempoolCache::open(mirror.store.clone())?,
             relay: TransactionRelay::default(),
             exchanges: Exchanges::default(),
             template: TemplateTracker::default(),
@@ -116,7 +117,7 @@ impl Transactions {
 
     /// Yields the transactions that a new block may have, the most likely first. Some come twice.
     pub fn iter_known_transactions(&self) -> impl Iterator<Item = &RawTransaction> {
-        self.template.get_transactions().iter().chain(self.mempool.iter_copies().rev())
+        self.template.get_transactions().iter().chain(self.mempool.iter_recent_copies().rev())
     }
 
     /// Returns the state of a transaction that is neither final nor mined.
@@ -132,7 +133,7 @@ impl Transactions {
             || self.outbox.conflicts.has_unproven_record(hash)?
         {
             TransactionState::Pending
-        } else if self.branch_readers[0].is_reading() {
+        } else if self.branch_readers[0].is_reading() || self.mempool.may_be_lost(hash) {
             TransactionState::Undecided
         } else {
             TransactionState::Absent

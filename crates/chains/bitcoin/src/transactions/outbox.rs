@@ -1,8 +1,10 @@
 //! The transactions that this node delivers until they are final or have failed (rules O1, O3 and O4).
 //!
-//! No answer of a node removes a row. It only decides when the row is submitted next.
+//! No answer of a node removes an acknowledged row. It only decides when the row is submitted next.
 
-use std::{cmp::Reverse, collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
+mod submission;
+
+use std::{cmp::min_by_key, collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use indexmap::IndexMap;
@@ -10,12 +12,11 @@ use pawl_certificate::Hash;
 use pawl_finality::receipt_tables::load_position;
 use pawl_status::OutboxEntry;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table, decode_value};
-use tracing::warn;
+use submission::{Schedule, Selection, State};
 
 use super::{
     conflicts::{ConflictIndex, ConflictRecord, Outcome},
     decoded::{DecodedTransaction, OutputId},
-    queue::{Queued, TransactionQueue},
 };
 use crate::{Context, RawTransaction, mirror::Mirror};
 
@@ -31,45 +32,75 @@ const MAX_CLIENT_RECORD_BYTES: u64 = 32 << 20;
 const CLIENT_RECORD_BYTES_KEY: &[u8] = b"bitcoin/client-record-bytes";
 /// Bounds the store reads of one slice.
 const MAX_READS_PER_STEP: usize = 256;
-const SELECTION_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_SELECTED_COUNT: usize = 1 << 14;
-/// The interval between attempts is at most the age of a row's state divided by this.
-const BACKOFF_DIVISOR: u64 = 4;
-const MAX_ACKNOWLEDGED_INTERVAL_S: u64 = 8;
-const MAX_INTERVAL_S: u64 = 512;
 
-/// In descending order of priority. Each origin has its own capacity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+/// Each origin has its own capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Origin {
-    /// From a client or the final-only node, or an ancestor of such a transaction. It never expires.
-    Acknowledged,
-    /// From a block of the enforcing node that is not on the pivot chain.
+    /// From `pawl_sendTransaction`, or an ancestor of such a transaction.
+    Client,
+    /// From a block that has left the enforcing node's active chain, or that only this node has.
     Displaced,
-    /// From such a block of the border node.
+    /// From a block of the border node that is not on the pivot chain.
     BorderFork,
     /// The enforcing node's mempool has lost it in an invalidation, a reorg or a restart.
     Evicted,
+    /// Submitted on the final-only node, or an ancestor of such a transaction.
+    Wallet,
+    /// From a block of the mirror that the enforcing node has never connected, so it may be invalid.
+    SideBlock,
 }
 
-/// The origin and the expiry time of an acknowledged row.
-pub(super) const ACKNOWLEDGED: (Origin, u64) = (Origin::Acknowledged, u64::MAX);
+impl Origin {
+    /// The least is submitted first, and replaces any other origin of a row.
+    fn get_priority(self) -> u8 {
+        match self {
+            Self::Wallet => 0,
+            Self::Client => 1,
+            Self::Displaced => 2,
+            Self::BorderFork => 3,
+            Self::Evicted => 4,
+            Self::SideBlock => 5,
+        }
+    }
 
-/// Where the bytes of a row come from, in descending order of precedence. The hash covers neither a witness
-/// nor an MWEB part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+    fn is_acknowledged(self) -> bool {
+        matches!(self, Self::Wallet | Self::Client)
+    }
+}
+
+/// The origins and expiry times of acknowledged rows.
+pub(super) const CLIENT_TERMS: (Origin, u64) = (Origin::Client, u64::MAX);
+pub(super) const WALLET_TERMS: (Origin, u64) = (Origin::Wallet, u64::MAX);
+
+/// Where a copy comes from. The hash covers neither a witness nor an MWEB part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum CopyKind {
-    /// The mempool of the enforcing or the final-only node has returned them, so they are valid.
+    /// The mempool of the enforcing or the final-only node has returned it.
     Verified,
-    /// They have no MWEB part. Any such copy may be the only valid one, so only a verified one replaces it.
+    /// It has no MWEB part. Any such copy may be the only valid one, so only a verified one replaces it.
     Unverified,
     /// As [`Self::Unverified`], for the transaction that integrates an extension block. No mempool takes it.
     Integration,
+    /// As [`Self::Unverified`], from a block that the enforcing node has connected. So its witnesses are valid.
+    Connected,
 }
 
-/// A row is this and the transaction's copies: a verified one, or else each distinct one.
+impl CopyKind {
+    /// A row has the kind with the least value among its copies.
+    fn get_precedence(self) -> u8 {
+        match self {
+            Self::Verified => 0,
+            Self::Connected => 1,
+            Self::Unverified => 2,
+            Self::Integration => 3,
+        }
+    }
+}
+
+/// A row is this and the transaction's distinct copies: the verified ones, or else all. The best is first.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Header {
-    /// The origin, and the order of entry into it. The least is submitted first, so usually a parent.
+    /// The origin, and the order of entry into it. So a parent is usually submitted first.
     rank: (Origin, u64),
     /// A certified time, so that a wrong local clock expires nothing.
     expiry_time_ms: u64,
@@ -77,47 +108,10 @@ struct Header {
     kind: CopyKind,
 }
 
-/// What is known of a row at the enforcing node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum State {
-    /// The next listing of the mempool decides.
-    Unlisted,
-    Missing,
-    Accepted,
-    Refused,
-    /// The reading of its block makes it [`Self::Missing`] if that leaves the pivot chain.
-    Mined,
-}
-
 struct Entry {
     header: Header,
     byte_count: usize,
-    state: State,
-    /// In seconds, like `retry_time_s`.
-    change_time_s: u64,
-    retry_time_s: u64,
-    /// The copy with which the next attempt starts, if the last one did not fit all into its batch.
-    next_copy_index: usize,
-}
-
-impl Entry {
-    fn set_state(&mut self, now: Duration, state: State) {
-        if self.state != state {
-            (self.state, self.change_time_s) = (state, now.as_secs());
-            self.retry_time_s = now.as_secs() + u64::from(state == State::Refused);
-        }
-    }
-
-    /// Attempts are at multiples of a power of two, so a child's coincide with those of its parent.
-    fn record_attempt(&mut self, now: Duration) {
-        let max_interval_s = match self.header.rank.0 {
-            Origin::Acknowledged => MAX_ACKNOWLEDGED_INTERVAL_S,
-            _ => MAX_INTERVAL_S,
-        };
-        let interval_s = (now.as_secs() - self.change_time_s) / BACKOFF_DIVISOR;
-        let interval_s = 1 << interval_s.clamp(1, max_interval_s).ilog2();
-        self.retry_time_s = (now.as_secs() + 1).next_multiple_of(interval_s);
-    }
+    schedule: Schedule,
 }
 
 pub(crate) struct Outbox {
@@ -125,22 +119,36 @@ pub(crate) struct Outbox {
     pub(super) conflicts: ConflictIndex,
     entries: BTreeMap<Hash, Entry>,
     /// By [`Origin`].
-    used_bytes: [usize; 4],
+    used_bytes: [usize; 6],
     next_sequence: u64,
-    /// The rows that were due at the last selection, the next one last.
-    due_hashes: Vec<Hash>,
-    select_at: Duration,
+    selection: Selection,
 }
 
 fn count_copy_bytes(copies: &[RawTransaction]) -> usize {
     copies.iter().map(|it| it.0.len()).sum()
 }
 
-/// Removes the largest of `copies` until they fit [`MAX_COPIES_BYTES`], or one is left.
-fn limit_copies(copies: &mut Vec<RawTransaction>) {
+/// Adds `copy` to the `copies` of a row of `row_kind`. Beyond [`MAX_COPIES_BYTES`] the largest are discarded,
+/// except for a first one that is known to be valid.
+fn add_copy(
+    (row_kind, copies): (CopyKind, &mut Vec<RawTransaction>),
+    (kind, copy): (CopyKind, RawTransaction),
+) {
+    let is_better = kind.get_precedence() < row_kind.get_precedence();
+    if row_kind == CopyKind::Verified && kind != row_kind || !is_better && copies.contains(&copy) {
+        return;
+    }
+    copies.retain(|it| *it != copy && !(is_better && kind == CopyKind::Verified));
+    copies.insert(if is_better { 0 } else { copies.len() }, copy);
+    if kind == CopyKind::Verified {
+        // Anyone can extend an MWEB part, and release 0.4.0 has stored copies without theirs.
+        copies.sort_by_key(|it| (!it.has_mweb_part(), it.0.len()));
+    }
+    let has_valid_copy =
+        [row_kind, kind].iter().any(|it| matches!(it, CopyKind::Verified | CopyKind::Connected));
     while copies.len() > 1 && count_copy_bytes(copies) > MAX_COPIES_BYTES {
-        let largest_index = (0..copies.len()).max_by_key(|index| copies[*index].0.len());
-        copies.remove(largest_index.expect("copies is not empty"));
+        let indexes = usize::from(has_valid_copy)..copies.len();
+        copies.remove(indexes.max_by_key(|index| copies[*index].0.len()).expect("there are two"));
     }
 }
 
@@ -161,10 +169,9 @@ impl Outbox {
             conflicts: ConflictIndex::new(store.clone(), has_mweb),
             store,
             entries: BTreeMap::new(),
-            used_bytes: [0; 4],
+            used_bytes: [0; 6],
             next_sequence: 0,
-            due_hashes: Vec::new(),
-            select_at: Duration::ZERO,
+            selection: Selection::default(),
         };
         let mut start = Vec::new();
         while let rows @ [.., (last_key, _)] =
@@ -172,7 +179,11 @@ impl Outbox {
         {
             for (key, value) in rows {
                 let row = decode_value(Table::Outbox, key, value)?;
-                outbox.insert_entry(decode_value(Table::Outbox, key, key)?, row, State::Unlisted);
+                outbox.insert_entry(
+                    decode_value(Table::Outbox, key, key)?,
+                    row,
+                    Schedule::default(),
+                );
             }
             start = [last_key, &[0][..]].concat();
         }
@@ -183,8 +194,13 @@ impl Outbox {
         self.entries.len()
     }
 
+    /// Returns the size of the fuller origin of acknowledged rows.
+    fn get_acknowledged_bytes(&self) -> usize {
+        self.used_bytes[Origin::Client as usize].max(self.used_bytes[Origin::Wallet as usize])
+    }
+
     pub fn get_used_percent(&self) -> u64 {
-        (100 * self.used_bytes[Origin::Acknowledged as usize] / CAPACITY_BYTES) as u64
+        (100 * self.get_acknowledged_bytes() / CAPACITY_BYTES) as u64
     }
 
     /// Yields the rows in ascending order of their hashes.
@@ -192,8 +208,8 @@ impl Outbox {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         self.entries.range((start, Bound::Unbounded)).map(|(hash, entry)| OutboxEntry {
             transaction_hash: *hash,
-            is_acknowledged: entry.header.rank.0 == Origin::Acknowledged,
-            is_refused: entry.state == State::Refused,
+            is_acknowledged: entry.header.rank.0.is_acknowledged(),
+            is_refused: entry.schedule.state == State::Refused,
         })
     }
 
@@ -202,10 +218,21 @@ impl Outbox {
     }
 
     pub fn is_acknowledged(&self, hash: &Hash) -> bool {
-        self.entries.get(hash).is_some_and(|entry| entry.header.rank.0 == Origin::Acknowledged)
+        self.get_origin(hash).is_some_and(Origin::is_acknowledged)
     }
 
-    /// The caller checks this before it adds rows. Nothing is ever evicted.
+    pub(super) fn get_origin(&self, hash: &Hash) -> Option<Origin> {
+        self.entries.get(hash).map(|entry| entry.header.rank.0)
+    }
+
+    /// Returns whether the row of `hash` has `copy`, and that is known to be valid.
+    pub(super) fn has_valid_copy(&self, hash: &Hash, copy: &RawTransaction) -> StoreResult<bool> {
+        Ok(match self.entries.get(hash).map(|entry| entry.header.kind) {
+            Some(CopyKind::Verified) => self.load_row(hash)?.0.contains(copy),
+            _ => false,
+        })
+    }
+
     pub(super) fn has_capacity(&self, origin: Origin) -> bool {
         self.used_bytes[origin as usize] < CAPACITY_BYTES
     }
@@ -230,23 +257,13 @@ impl Outbox {
         &mut self,
         hash: Hash,
         (header, copies): (Header, Vec<RawTransaction>),
-        state: State,
+        schedule: Schedule,
     ) {
         let byte_count = ROW_BYTES + count_copy_bytes(&copies);
         self.used_bytes[header.rank.0 as usize] += byte_count;
         self.next_sequence = self.next_sequence.max(header.rank.1 + 1);
         self.remove_entry(&hash);
-        self.entries.insert(
-            hash,
-            Entry {
-                header,
-                byte_count,
-                state,
-                change_time_s: 0,
-                retry_time_s: 0,
-                next_copy_index: 0,
-            },
-        );
+        self.entries.insert(hash, Entry { header, byte_count, schedule });
     }
 
     fn remove_entry(&mut self, hash: &Hash) {
@@ -275,36 +292,59 @@ impl Outbox {
         Ok(())
     }
 
-    /// Stores `transaction` and makes it due, unless it has an [`Outcome`]. An existing row keeps the
-    /// origin with the higher priority, and loses a copy only to its first verified one or to [`limit_copies`].
+    /// As [`Self::store_transaction`], unless that needs space in a full origin. Then it returns false, and
+    /// the source keeps the transaction. Nothing is ever evicted.
     pub(super) fn add_transaction(
+        &mut self,
+        terms @ (origin, _): (Origin, u64),
+        kind: CopyKind,
+        transaction: RawTransaction,
+    ) -> StoreResult<bool> {
+        let hash = DecodedTransaction::decode(&transaction).map(|it| it.hash);
+        let row_origin = hash.and_then(|it| self.get_origin(&it));
+        let is_stored = match row_origin.filter(|it| it.get_priority() <= origin.get_priority()) {
+            // Each further copy counts against the row's origin, and is bounded by `MAX_COPIES_BYTES`.
+            Some(row_origin) if kind == CopyKind::Unverified && !self.has_capacity(row_origin) => {
+                hash.into_iter().for_each(|it| self.make_due(it));
+                return Ok(true);
+            }
+            Some(_) => true,
+            None => self.has_capacity(origin),
+        };
+        if is_stored {
+            self.store_transaction(terms, kind, transaction)?;
+        }
+        Ok(is_stored)
+    }
+
+    /// Stores `transaction` and makes it due, unless it has an [`Outcome`]. An existing row keeps the origin with
+    /// the higher priority. Only a migration may call this from outside, because it ignores the capacities.
+    pub(super) fn store_transaction(
         &mut self,
         (origin, expiry_time_ms): (Origin, u64),
         kind: CopyKind,
         transaction: RawTransaction,
     ) -> StoreResult<()> {
         let Some(mut decoded) = DecodedTransaction::decode(&transaction) else { return Ok(()) };
-        let hash = decoded.hash;
-        let (rank, mut batch) = ((origin, self.next_sequence), Batch::default());
-        let (mut header, mut copies) =
-            (Header { rank, expiry_time_ms, min_tip_height: u64::MAX, kind }, vec![transaction]);
+        let (hash, rank, mut batch) =
+            (decoded.hash, (origin, self.next_sequence), Batch::default());
+        let mut header = Header { rank, expiry_time_ms, min_tip_height: u64::MAX, kind };
+        let mut copies = vec![transaction.clone()];
         if let Some(&Entry { header: old, .. }) = self.entries.get(&hash) {
-            let (mut old_copies, old_decoded) = self.load_row(&hash)?;
-            self.index_inputs(&old_decoded, false, &mut batch)?;
-            header.kind = old.kind.min(kind);
-            if header.kind != CopyKind::Verified && !old_copies.contains(&copies[0]) {
-                old_copies.append(&mut copies);
-                limit_copies(&mut old_copies);
+            (copies, decoded) = self.load_row(&hash)?;
+            self.index_inputs(&decoded, false, &mut batch)?;
+            add_copy((old.kind, &mut copies), (kind, transaction));
+            decoded = DecodedTransaction::decode(&copies[0]).expect("it was decoded before");
+            header.kind = min_by_key(old.kind, kind, |it| it.get_precedence());
+            header.rank = min_by_key(old.rank, rank, |(origin, _)| origin.get_priority());
+            // The order of acknowledgement decides among conflicts.
+            if old.rank.0.is_acknowledged() {
+                header.rank.1 = old.rank.1;
             }
-            if old.kind == CopyKind::Verified || kind != CopyKind::Verified {
-                (copies, decoded) = (old_copies, old_decoded);
-            }
-            (header.rank, header.expiry_time_ms) =
-                (old.rank.min(rank), old.expiry_time_ms.max(expiry_time_ms));
+            header.expiry_time_ms = old.expiry_time_ms.max(expiry_time_ms);
         }
-        if let Some(outcome) =
-            self.conflicts.find_outcome(&decoded, header.kind == CopyKind::Verified)?
-        {
+        let is_verified = header.kind == CopyKind::Verified;
+        if let Some(outcome) = self.conflicts.find_outcome(&decoded, is_verified)? {
             return self.apply_outcome(&decoded, outcome);
         }
         if header.kind != CopyKind::Integration {
@@ -313,7 +353,7 @@ impl Outbox {
         // The last write of a key wins.
         self.index_inputs(&decoded, true, &mut batch)?;
         batch.put(Table::Outbox, &hash.0, &(header, &copies));
-        self.insert_entry(hash, (header, copies), State::Missing);
+        self.insert_entry(hash, (header, copies), Schedule::create_due());
         self.store.write(batch)
     }
 
@@ -434,149 +474,6 @@ impl Outbox {
             self.remove_row(&hash, batch)?;
         }
         Ok(())
-    }
-
-    /// Returns whether `transaction` waits for an acknowledged conflict that has priority (rule O4).
-    pub fn is_withheld(&self, transaction: &RawTransaction) -> StoreResult<bool> {
-        let has_acknowledged_rows = self.used_bytes[Origin::Acknowledged as usize] > 0;
-        let decoded = has_acknowledged_rows.then(|| DecodedTransaction::decode(transaction));
-        let Some(decoded) = decoded.flatten() else { return Ok(false) };
-        let own_rank = self.entries.get(&decoded.hash).map(|entry| entry.header.rank);
-        let has_priority = |other: &Entry| match (other.header.rank, own_rank) {
-            ((Origin::Acknowledged, sequence), Some((origin, own_sequence))) => {
-                other.state != State::Refused
-                    && (origin != Origin::Acknowledged || own_sequence < sequence)
-            }
-            // Once the mempool has that conflict, the node decides whether a relayed one replaces it.
-            ((Origin::Acknowledged, _), None) => {
-                matches!(other.state, State::Unlisted | State::Missing)
-            }
-            _ => false,
-        };
-        for input in decoded.iter_inputs() {
-            let spenders = self.load_spenders(&input)?;
-            if spenders.iter().filter_map(|it| self.entries.get(it)).any(has_priority) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Records that the enforcing node's mempool has returned `transaction` for `hash`.
-    pub fn record_acceptance(
-        &mut self,
-        now: Duration,
-        hash: &Hash,
-        transaction: &RawTransaction,
-    ) -> StoreResult<()> {
-        if let Some(entry) =
-            self.entries.get(hash).filter(|entry| entry.header.kind != CopyKind::Verified)
-        {
-            let terms = (entry.header.rank.0, entry.header.expiry_time_ms);
-            self.add_transaction(terms, CopyKind::Verified, transaction.clone())?;
-        }
-        self.entries.entry(*hash).and_modify(|entry| entry.set_state(now, State::Accepted));
-        Ok(())
-    }
-
-    /// Has the row of `hash` submitted without a wait for its backoff, unless it is mined.
-    pub fn make_due(&mut self, hash: Hash) {
-        self.entries.entry(hash).and_modify(|it| (it.state, it.retry_time_s) = (State::Missing, 0));
-    }
-
-    pub fn record_refusal(&mut self, now: Duration, hash: Hash) {
-        self.entries.entry(hash).and_modify(|entry| entry.set_state(now, State::Refused));
-    }
-
-    /// The mempool may have lost any row, or a conflict that has kept an acknowledged one out.
-    pub fn record_mempool_loss(&mut self) {
-        for entry in self.entries.values_mut() {
-            if let (State::Accepted, _) | (State::Refused, Origin::Acknowledged) =
-                (entry.state, entry.header.rank.0)
-            {
-                entry.state = State::Unlisted;
-            }
-        }
-    }
-
-    pub fn record_listing(&mut self, now: Duration, is_listed: impl Fn(&Hash) -> bool) {
-        for (hash, entry) in &mut self.entries {
-            match (entry.state, is_listed(hash)) {
-                (_, true) => entry.set_state(now, State::Accepted),
-                (State::Unlisted | State::Accepted, _) => entry.set_state(now, State::Missing),
-                _ => {}
-            }
-        }
-        self.request_selection();
-    }
-
-    /// Has the rows that have become due submitted without a wait for [`SELECTION_INTERVAL`].
-    pub fn request_selection(&mut self) {
-        self.select_at = Duration::ZERO;
-    }
-
-    pub fn has_due_rows(&self) -> bool {
-        !self.due_hashes.is_empty()
-    }
-
-    fn select_due_rows(&mut self, now: Duration, time_ms: u64, tip_height: u64) {
-        let due = self.entries.iter().filter(|(_, entry)| {
-            matches!(entry.state, State::Missing | State::Refused)
-                && now.as_secs() >= entry.retry_time_s
-                && (tip_height >= entry.header.min_tip_height
-                    || time_ms >= entry.header.expiry_time_ms)
-        });
-        let mut due = Vec::from_iter(due.map(|(hash, entry)| (entry.header.rank, *hash)));
-        if due.len() > MAX_SELECTED_COUNT {
-            due.select_nth_unstable(MAX_SELECTED_COUNT);
-            due.truncate(MAX_SELECTED_COUNT);
-        }
-        due.sort_unstable_by_key(|(rank, _)| Reverse(*rank));
-        self.due_hashes = due.into_iter().map(|(_, hash)| hash).collect();
-        self.select_at = now + SELECTION_INTERVAL;
-    }
-
-    /// Returns the next copies to submit, each with its hash, and removes those that have expired at the certified `time_ms`.
-    pub fn take_due_rows(
-        &mut self,
-        (now, time_ms): (Duration, u64),
-        tip_height: u64,
-        is_mined: impl Fn(&Hash) -> StoreResult<bool>,
-    ) -> StoreResult<(Vec<Hash>, Vec<RawTransaction>)> {
-        if now >= self.select_at {
-            self.select_due_rows(now, time_ms, tip_height);
-        }
-        let (mut hashes, mut batch) = (Vec::new(), TransactionQueue::default());
-        for _ in 0..MAX_READS_PER_STEP {
-            let Some(hash) = self.due_hashes.pop_if(|_| !batch.has_full_batch()) else { break };
-            let entry = self.entries.get_mut(&hash).filter(|it| it.state != State::Accepted);
-            let Some(entry) = entry else { continue };
-            entry.record_attempt(now);
-            if is_mined(&hash)? {
-                entry.set_state(now, State::Mined);
-                continue;
-            }
-            let header = entry.header;
-            let Some((copies, decoded)) = self.check_row(&hash)? else { continue };
-            // Children expire first, so no ancestor of an acknowledged row does.
-            if time_ms >= header.expiry_time_ms
-                && self.list_spenders(decoded.iter_outputs())?.is_empty()
-            {
-                warn!(%hash, origin = ?header.rank.0, "an unmined transaction of the outbox has expired");
-                self.remove_row(&hash, Batch::default())?;
-            } else if !self.is_withheld(&copies[0])? {
-                let index = &mut self.entries.get_mut(&hash).expect("it is due").next_copy_index;
-                for _ in 0..copies.len() {
-                    hashes.push(hash);
-                    batch.extend([Queued::new(copies[*index].clone())]);
-                    *index = (*index + 1) % copies.len();
-                    if batch.has_full_batch() {
-                        break;
-                    }
-                }
-            }
-        }
-        Ok((hashes, batch.into_transactions()))
     }
 }
 

@@ -519,9 +519,7 @@ fn side_block_adds_one_spender_of_each_output() {
 }
 
 #[test]
-#[ignore = "no index has the transactions up to the anchor, and a node does not validate a side block"]
-#[should_panic(expected = "a payment from before the anchor is pending")]
-fn open_defect_side_block_leaves_no_payment_from_before_the_anchor_pending() {
+fn side_block_leaves_no_payment_from_before_the_anchor_pending() {
     let mut network = Network::with_history_payments(1);
     let (_, history) = network.read_history(1);
     network.mine_side_block(history.clone());
@@ -694,6 +692,71 @@ fn unannounced_payments_that_an_invalidation_evicts_become_final() {
     assert!(!network.is_in_mempool(PAYER, &payments[0]));
     network.finalize_mempool(15);
     assert!(payments.iter().all(|it| network.get_answer(it) == Answer::Final));
+}
+
+/// Returns a network and a payment that only the payer's enforcing node has accepted.
+fn create_unshared_payment() -> (Network, Transaction) {
+    let mut network = Network::new();
+    network.set_policy(FULL_MEMPOOL);
+    let policy = MempoolPolicy::default();
+    network.simulation.apply_action(BitcoinAction::SetMempoolPolicy { machine: PAYER, policy });
+    let payment = network.create_payment();
+    network.send_to_node(PAYER, NodeRole::Enforcing, &payment);
+    (network, payment)
+}
+
+#[test]
+fn payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool() {
+    let ((mut network, payment), role) = (create_unshared_payment(), NodeRole::Enforcing);
+    for _ in 0..12 {
+        let large_payment = network.create_large_payment();
+        network.send_to_node(PAYER, role, &large_payment);
+        network.run_for(1);
+    }
+    network.simulation.apply_action(BitcoinAction::KillNode { machine: PAYER, role });
+    network.simulation.apply_action(BitcoinAction::StartNode {
+        machine: PAYER,
+        role,
+        disk: NodeDisk::Flushed,
+    });
+    network.run_for(10);
+    assert!(network.is_in_mempool(PAYER, &payment));
+}
+
+#[test]
+fn relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes() {
+    let (mut network, payment) = create_unshared_payment();
+    network.run_for(10);
+    network.cut_power(PAYER);
+    network.run_for(10);
+    assert!(network.is_in_mempool(PAYER, &payment));
+}
+
+#[test]
+fn clients_that_fill_the_outbox_leave_space_for_the_final_only_wallet() {
+    let mut network = Network::new();
+    for _ in 0..86 {
+        let payment = network.create_large_payment();
+        network.acknowledge(&payment);
+    }
+    let payment = network.create_payment();
+    assert_eq!(network.submit_transaction(&payment), SubmissionResult::Overloaded);
+    network.send_to_node(PAYER, NodeRole::FinalOnly, &payment);
+    network.run_for(2);
+    assert!(network.is_in_mempool(PAYER, &payment));
+}
+
+#[test]
+fn acknowledged_coinbase_leaves_no_row() {
+    let mut network = Network::new();
+    let block = network.mine_block(Vec::new());
+    network.run_for(20);
+    let coinbase = network.simulation.list_transactions(&block.hash).remove(0).body;
+    network.acknowledge(&coinbase);
+    assert_eq!(
+        network.simulation.get_gadget(PAYER).unwrap().get_backend().list_outbox(None, 1),
+        []
+    );
 }
 
 #[test]

@@ -6,10 +6,12 @@ use pawl_api::{
     ErrorCode, TransactionStatus,
     work_chain::{ForgetTransaction, GetOutbox, SendRawTransaction},
 };
+use pawl_bitcoin::NodeRequest;
+use pawl_bitcoin_driver::execute_request;
 use pawl_testnet::{process::stop_processes, work_chain::ensure_wallet};
 use serde_json::{Value, json};
 
-use super::{cluster::*, fixture::*, retention::*};
+use super::{cluster::*, enforcement::copy_blocks, fixture::*, retention::*};
 use crate::support::*;
 
 /// Acknowledges a replaceable payment on a node with `arguments`. Returns its hash, and the answer to a
@@ -165,4 +167,61 @@ fn submission_that_a_shutdown_interrupts_has_an_unknown_outcome() {
     stop_processes(vec![signer]);
     let error = call.join().unwrap().unwrap_err();
     assert!(error.has_code(ErrorCode::UnknownOutcome), "{error}");
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn node_that_strips_a_payment_supplies_no_copy_and_gets_no_final_block() {
+    let settings = [("-rpcserialversion=0", "bech32"), ("-rpcserialversion=1", "mweb")];
+    for (setting, address_type) in settings.into_iter().take(1 + usize::from(is_litecoin())) {
+        let cluster = Cluster::create_files();
+        let nodes @ [_, payer] =
+            [cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node];
+        let [_process, payer_process] = nodes.map(|it| cluster.start_node(it));
+        stop_processes(vec![payer_process]);
+        let _payer = start_work_node(&cluster.launcher, payer, &[setting]);
+        create_funded_wallet(payer);
+        let hash = send_balance(payer, address_type).as_str().unwrap().parse().unwrap();
+        let request = NodeRequest::GetLocalTransactions(vec![hash]);
+        let network = cluster.launcher.chain.get_network();
+        let result = RUNTIME
+            .block_on(async { execute_request(&payer.create_client(), network, request).await });
+        assert!(result.unwrap_err().to_string().contains("-rpcserialversion"), "{setting}");
+        let _signer = cluster.start_pawl(0);
+        wait_for_line(&cluster.get_log_path(0), "incomplete blocks; remove -rpcserialversion");
+    }
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn block_that_leaves_the_final_only_node_adds_nothing_to_the_outbox() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, payer] =
+        [cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node];
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    RUNTIME.block_on(async { ensure_wallet(&payer.create_client(), None).await }).unwrap();
+    call_node(node, "generatetoaddress", json!([1, create_address(payer, "bech32")]));
+    create_funded_wallet(node);
+    let signer = cluster.start_pawl(0);
+    wait_until("the payer has the coin", || get_tip_hash(payer) == get_tip_hash(node));
+    stop_processes(vec![signer]);
+    let foreign_hash = send_balance(node, "bech32");
+    let block_hash = mine_blocks(node, 1);
+    copy_blocks(node, payer, call_node(node, "getblockcount", json!([])).as_u64().unwrap());
+    call_node(payer, "invalidateblock", json!([block_hash]));
+    call_node(node, "invalidateblock", json!([block_hash]));
+    assert!(is_in_mempool(payer, &foreign_hash));
+
+    // One listing has both payments.
+    let hash = send_balance(payer, "bech32");
+    let _signer = cluster.start_pawl(0);
+    let mut hashes = Vec::new();
+    wait_until("the outbox has the wallet's payment", || {
+        let entries = call_pawl(cluster.get_rpc_url(0), GetOutbox { after: None, limit: None });
+        let entries = entries.into_iter().flatten().filter(|it| it.is_acknowledged);
+        hashes =
+            entries.map(|it| json!(pawl_bitcoin_driver::NodeHash(it.transaction_hash))).collect();
+        hashes.contains(&hash)
+    });
+    assert_eq!(hashes, [hash]);
 }

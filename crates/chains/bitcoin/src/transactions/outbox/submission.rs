@@ -1,0 +1,317 @@
+//! Decides when each row is submitted (rule O4).
+
+use std::{cmp::Reverse, time::Duration};
+
+use pawl_certificate::Hash;
+use pawl_store::{Batch, StoreResult};
+use tracing::warn;
+
+use super::{CAPACITY_BYTES, CopyKind, Entry, MAX_READS_PER_STEP, Origin, Outbox};
+use crate::{
+    RawTransaction,
+    transactions::{
+        decoded::DecodedTransaction,
+        queue::{Queued, TransactionQueue},
+    },
+};
+
+const SELECTION_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SELECTED_COUNT: usize = 1 << 14;
+/// The retries of all rows in one second, without the accepted ones. A row counts once more per
+/// [`RETRY_UNIT_BYTES`].
+pub(super) const RETRIES_PER_SECOND: usize = 512;
+const RETRY_UNIT_BYTES: usize = 4 << 10;
+/// The interval between attempts is at most the time since the first divided by this.
+const BACKOFF_DIVISOR: u64 = 4;
+pub(super) const MAX_ACKNOWLEDGED_INTERVAL_S: u64 = 8;
+pub(super) const MAX_INTERVAL_S: u64 = 512;
+
+/// What is known of a row at the enforcing node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum State {
+    /// The next listing of the mempool decides.
+    #[default]
+    Unlisted,
+    Missing,
+    Accepted,
+    Refused,
+    /// The reading of its block makes it [`Self::Missing`] if that leaves the pivot chain.
+    Mined,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Schedule {
+    pub state: State,
+    /// Whether it has entered since the start of the process, and has never been submitted.
+    is_new: bool,
+    /// The times in seconds of the first and the last attempt since the mempool had it.
+    attempt_times_s: Option<(u64, u64)>,
+    retry_time_s: u64,
+    /// The copy with which the next attempt starts, if the last one did not fit all into its batch.
+    next_copy_index: usize,
+    /// The tip's height at the first of the consecutive refusals for missing inputs.
+    missing_input_height: Option<u64>,
+}
+
+/// The rows to submit next.
+#[derive(Default)]
+pub(super) struct Selection {
+    /// The next one is last.
+    hashes: Vec<Hash>,
+    select_at: Duration,
+    /// What remains of [`RETRIES_PER_SECOND`] in the second `budget_time_s`.
+    retry_budget: usize,
+    budget_time_s: Option<u64>,
+}
+
+impl Schedule {
+    pub fn create_due() -> Self {
+        Self { state: State::Missing, is_new: true, ..Self::default() }
+    }
+
+    fn make_due(&mut self) {
+        *self = Self { state: State::Missing, is_new: self.is_new, ..Self::default() };
+    }
+
+    /// Attempts are at multiples of a power of two, so a child's coincide with those of its parent.
+    fn record_attempt(&mut self, now_s: u64, origin: Origin) {
+        let first_time_s = self.attempt_times_s.map_or(now_s, |(time_s, _)| time_s);
+        let max_interval_s =
+            if origin.is_acknowledged() { MAX_ACKNOWLEDGED_INTERVAL_S } else { MAX_INTERVAL_S };
+        let interval_s =
+            1 << ((now_s - first_time_s) / BACKOFF_DIVISOR).clamp(1, max_interval_s).ilog2();
+        self.retry_time_s = (now_s + 1).next_multiple_of(interval_s);
+        (self.attempt_times_s, self.is_new) = (Some((first_time_s, now_s)), false);
+    }
+
+    /// Returns the wait since the last attempt, relative to the time for which the attempts have failed. So an
+    /// old backlog delays no recent row, and every row gets its turn. `None` if no retry is due.
+    fn compute_retry_urgency(&self, now_s: u64) -> Option<u64> {
+        let (first_time_s, last_time_s) = self.attempt_times_s?;
+        Some(((now_s - last_time_s + 1) << 24) / (last_time_s - first_time_s + 1))
+    }
+}
+
+impl Entry {
+    fn count_retry_units(&self) -> usize {
+        self.schedule.attempt_times_s.map_or(0, |_| 1 + self.byte_count / RETRY_UNIT_BYTES)
+    }
+}
+
+/// Keeps the `count` least of `items`, in any order.
+fn keep_least<T: Ord>(items: &mut Vec<T>, count: usize) {
+    if items.len() > count {
+        items.select_nth_unstable(count);
+        items.truncate(count);
+    }
+}
+
+impl Outbox {
+    /// Returns whether `transaction` waits for an acknowledged conflict that has priority (rule O4).
+    pub fn is_withheld(&self, transaction: &RawTransaction) -> StoreResult<bool> {
+        let has_acknowledged_rows = self.get_acknowledged_bytes() > 0;
+        let decoded = has_acknowledged_rows.then(|| DecodedTransaction::decode(transaction));
+        let Some(decoded) = decoded.flatten() else { return Ok(false) };
+        let own_rank = self.entries.get(&decoded.hash).map(|entry| entry.header.rank);
+        let has_priority = |other: &Entry| match (other.header.rank, own_rank) {
+            ((origin, _), _) if !origin.is_acknowledged() => false,
+            ((_, sequence), Some((origin, own_sequence))) => {
+                other.schedule.state != State::Refused
+                    && (!origin.is_acknowledged() || own_sequence < sequence)
+            }
+            // Once the mempool has that conflict, the node decides whether a relayed one replaces it.
+            (_, None) => matches!(other.schedule.state, State::Unlisted | State::Missing),
+        };
+        for input in decoded.iter_inputs() {
+            let spenders = self.load_spenders(&input)?;
+            if spenders.iter().filter_map(|it| self.entries.get(it)).any(has_priority) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Records that the enforcing node's mempool has returned `transaction` for `hash`.
+    pub fn record_acceptance(
+        &mut self,
+        hash: &Hash,
+        transaction: &RawTransaction,
+    ) -> StoreResult<()> {
+        let Some(entry) = self.entries.get(hash) else { return Ok(()) };
+        let (header, was_refused) = (entry.header, entry.schedule.state == State::Refused);
+        if was_refused {
+            self.selection.retry_budget += entry.count_retry_units();
+            self.request_selection();
+            // Its children were refused with it.
+            for child in self.list_spenders(self.load_row(hash)?.1.iter_outputs())? {
+                let entry =
+                    self.entries.get_mut(&child).filter(|it| it.schedule.state == State::Refused);
+                entry.into_iter().for_each(|it| it.schedule.make_due());
+            }
+        }
+        if header.kind != CopyKind::Verified {
+            let terms = (header.rank.0, header.expiry_time_ms);
+            self.store_transaction(terms, CopyKind::Verified, transaction.clone())?;
+        }
+        let schedule = Schedule { state: State::Accepted, ..Schedule::default() };
+        self.entries.entry(*hash).and_modify(|entry| entry.schedule = schedule);
+        Ok(())
+    }
+
+    /// Has the row of `hash` submitted without a wait for its backoff, unless it is mined.
+    pub fn make_due(&mut self, hash: Hash) {
+        self.entries.entry(hash).and_modify(|entry| entry.schedule.make_due());
+    }
+
+    /// `missing_input_height` is the tip's height if the node lacks an input. Returns the height since which it has.
+    pub fn record_refusal(&mut self, hash: Hash, missing_input_height: Option<u64>) -> Option<u64> {
+        let schedule = &mut self.entries.get_mut(&hash)?.schedule;
+        schedule.state = State::Refused;
+        schedule.missing_input_height =
+            missing_input_height.map(|height| schedule.missing_input_height.unwrap_or(height));
+        schedule.missing_input_height
+    }
+
+    /// Removes the row of `hash` if only unchecked blocks have supplied it, and all its parents are unknown. The
+    /// node lacks one of its inputs, which no final block in the index has spent. So those blocks are invalid:
+    /// they spend an output that never existed, or was spent before the anchor.
+    pub fn remove_orphan(
+        &mut self,
+        hash: &Hash,
+        is_mined: impl Fn(&Hash) -> StoreResult<bool>,
+    ) -> StoreResult<()> {
+        let is_unchecked =
+            self.entries.get(hash).is_some_and(|it| it.header.kind == CopyKind::Unverified);
+        if !is_unchecked || self.is_acknowledged(hash) {
+            return Ok(());
+        }
+        let Some((_, decoded)) = self.check_row(hash)? else { return Ok(()) };
+        for parent in decoded.iter_parent_hashes() {
+            if self.contains(&parent) || is_mined(&parent)? {
+                return Ok(());
+            }
+        }
+        self.remove_row(hash, Batch::default())
+    }
+
+    /// The mempool may have lost any row, or a conflict that has kept an acknowledged one out.
+    pub fn record_mempool_loss(&mut self) {
+        for Entry { schedule, header, .. } in self.entries.values_mut() {
+            if let (State::Accepted, _) | (State::Refused, true) =
+                (schedule.state, header.rank.0.is_acknowledged())
+            {
+                (schedule.state, schedule.retry_time_s) = (State::Unlisted, 0);
+            }
+        }
+    }
+
+    pub fn record_listing(&mut self, is_listed: impl Fn(&Hash) -> bool) {
+        for (hash, Entry { schedule, .. }) in &mut self.entries {
+            match (schedule.state, is_listed(hash)) {
+                (_, true) => *schedule = Schedule { state: State::Accepted, ..Schedule::default() },
+                (State::Unlisted | State::Accepted, _) => schedule.state = State::Missing,
+                _ => {}
+            }
+        }
+        self.selection.select_at = Duration::ZERO;
+    }
+
+    /// Has the rows that have become due submitted without a wait for [`SELECTION_INTERVAL`]. A selection reads
+    /// every entry, so an unfinished one is not repeated.
+    pub fn request_selection(&mut self) {
+        if !self.has_due_rows() {
+            self.selection.select_at = Duration::ZERO;
+        }
+    }
+
+    pub fn has_due_rows(&self) -> bool {
+        !self.selection.hashes.is_empty()
+    }
+
+    /// A displaced row stays while it takes nobody's space. Any other is a cache of a mempool, or unvalidated.
+    fn is_expired(&self, entry: &Entry, time_ms: u64) -> bool {
+        let origin = entry.header.rank.0;
+        let is_kept = matches!(origin, Origin::Displaced | Origin::BorderFork)
+            && self.used_bytes[origin as usize] < CAPACITY_BYTES / 2;
+        time_ms >= entry.header.expiry_time_ms && !is_kept
+    }
+
+    fn select_due_rows(&mut self, now: Duration, time_ms: u64, tip_height: u64) {
+        let (now_s, mut first_attempts, mut retries) = (now.as_secs(), Vec::new(), Vec::new());
+        for (hash, entry @ Entry { schedule, header, .. }) in &self.entries {
+            let is_due = matches!(schedule.state, State::Missing | State::Refused)
+                && now_s >= schedule.retry_time_s
+                && (tip_height >= header.min_tip_height || self.is_expired(entry, time_ms));
+            let (origin, sequence) = header.rank;
+            let rank = (origin.get_priority(), sequence);
+            match schedule.compute_retry_urgency(now_s) {
+                _ if !is_due => {}
+                None => {
+                    first_attempts.push((!origin.is_acknowledged(), !schedule.is_new, rank, *hash))
+                }
+                Some(urgency) => retries.push((Reverse(urgency), rank, *hash)),
+            }
+        }
+        keep_least(&mut first_attempts, MAX_SELECTED_COUNT);
+        first_attempts.sort_unstable();
+        keep_least(&mut retries, self.selection.retry_budget);
+        retries.sort_unstable_by_key(|(_, rank, _)| *rank);
+        let hashes =
+            first_attempts.into_iter().map(|it| it.3).chain(retries.into_iter().map(|it| it.2));
+        self.selection.hashes = hashes.rev().collect();
+        self.selection.select_at = now + SELECTION_INTERVAL;
+    }
+
+    /// Returns the next copies to submit, each with its hash, and removes those that have expired at the certified `time_ms`.
+    pub fn take_due_rows(
+        &mut self,
+        (now, time_ms): (Duration, u64),
+        tip_height: u64,
+        is_mined: impl Fn(&Hash) -> StoreResult<bool>,
+    ) -> StoreResult<(Vec<Hash>, Vec<RawTransaction>)> {
+        if self.selection.budget_time_s.replace(now.as_secs()) != Some(now.as_secs()) {
+            self.selection.retry_budget = RETRIES_PER_SECOND;
+        }
+        if now >= self.selection.select_at {
+            self.select_due_rows(now, time_ms, tip_height);
+        }
+        let (mut hashes, mut batch) = (Vec::new(), TransactionQueue::default());
+        for _ in 0..MAX_READS_PER_STEP {
+            let Some(hash) = self.selection.hashes.pop_if(|_| !batch.has_full_batch()) else {
+                break;
+            };
+            let (entry, budget) = (self.entries.get_mut(&hash), &mut self.selection.retry_budget);
+            let entry = entry.filter(|it| {
+                it.schedule.state != State::Accepted && (*budget > 0 || it.count_retry_units() == 0)
+            });
+            let Some(entry) = entry else { continue };
+            *budget = budget.saturating_sub(entry.count_retry_units());
+            entry.schedule.record_attempt(now.as_secs(), entry.header.rank.0);
+            if is_mined(&hash)? {
+                entry.schedule.state = State::Mined;
+                continue;
+            }
+            let Some((copies, decoded)) = self.check_row(&hash)? else { continue };
+            // Children expire first, so no ancestor of an acknowledged row does.
+            if self.is_expired(&self.entries[&hash], time_ms)
+                && self.list_spenders(decoded.iter_outputs())?.is_empty()
+            {
+                let origin = self.entries[&hash].header.rank.0;
+                warn!(%hash, ?origin, "an unmined transaction of the outbox has expired");
+                self.remove_row(&hash, Batch::default())?;
+            } else if !self.is_withheld(&copies[0])? {
+                let index =
+                    &mut self.entries.get_mut(&hash).expect("it is due").schedule.next_copy_index;
+                for _ in 0..copies.len() {
+                    hashes.push(hash);
+                    batch.extend([Queued::new(copies[*index].clone())]);
+                    *index = (*index + 1) % copies.len();
+                    if batch.has_full_batch() {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok((hashes, batch.into_transactions()))
+    }
+}

@@ -1,0 +1,11 @@
+# N65, K34: an invalidation evicted a deposit that pawl had no copy of
+
+**Found by** the developers of 0.4.0 by reading, and shown by an independent tester (a model) with 38 MB of later payments.
+
+**Cause.** The cache held 32 MiB in memory, a listing read 16,384 transactions, and lost ones were dropped while their origin was full.
+
+**Fix.** Every transaction of the mempool has a copy on disk, synced at the next listing, so it also survives a kill of both processes. Lost copies move into the outbox 256 per step, and wait while it is full. In between, their status is 1015 and not 1004.
+
+**Cost.** One write and one deletion per relayed transaction, and disk space for one mempool. An invalidation still waits up to 2 s for unread transactions. Without that wait, a start on a fork would lose all that arrived while pawl was down; without its limit, a flood could delay enforcement. What is unread after it can still be lost.
+
+**Tests.** `payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool`, `relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes`.
