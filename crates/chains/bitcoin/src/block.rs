@@ -112,7 +112,7 @@ impl RawBlock {
 
     /// Returns the hashes by which a node knows the transactions that exist only in the extension block.
     /// They are in no receipt, so an extension block that cannot be decoded only lacks them.
-    pub(crate) fn list_kernel_hashes(&self) -> Vec<Hash> {
+    pub fn list_kernel_hashes(&self) -> Vec<Hash> {
         self.find_extension_block().and_then(list_kernel_hashes).unwrap_or_default()
     }
 

@@ -13,6 +13,8 @@ use bitcoin::{
 use pawl_bitcoin::{RawBlock, RawHeader, to_node_hash};
 use pawl_certificate::{BlockId, Hash};
 
+use crate::mweb::{MwebPart, create_integration, encode_block};
+
 const OPEN_REDEEM_SCRIPT: [u8; 1] = [OP_PUSHNUM_1.to_u8()];
 /// The difficulty of regtest, which about every second nonce meets.
 const REGTEST_BITS: u32 = 0x207f_ffff;
@@ -52,13 +54,22 @@ pub struct BlockBuilder {
     pub coinbase_flags: Vec<u8>,
     pub reward: TxOut,
     pub transactions: Vec<Transaction>,
+    /// The merged MWEB parts. A peg-in is the first output of its transaction.
+    pub extension: Option<MwebPart>,
 }
 
 impl BlockBuilder {
     /// Starts an empty block that pays one coin to [`create_open_script`].
     pub fn new(parent: BlockId, tag: u32) -> Self {
         let reward = TxOut { value: Amount::ONE_BTC, script_pubkey: create_open_script() };
-        Self { parent, tag, coinbase_flags: Vec::new(), reward, transactions: Vec::new() }
+        Self {
+            parent,
+            tag,
+            coinbase_flags: Vec::new(),
+            reward,
+            transactions: Vec::new(),
+            extension: None,
+        }
     }
 
     /// Makes the block one that a node stores, and refuses to connect.
@@ -84,10 +95,15 @@ impl BlockBuilder {
         };
         let mut block =
             Block { header, txdata: [coinbase].into_iter().chain(self.transactions).collect() };
+        block.txdata.extend(self.extension.as_ref().map(|_| create_integration(&block.txdata)));
         block.header.merkle_root = block.compute_merkle_root().expect("the block has a coinbase");
         (0..).map(move |nonce| {
             block.header.nonce = nonce;
-            let raw = RawBlock(serialize(&block).into());
+            let bytes = self
+                .extension
+                .as_ref()
+                .map_or_else(|| serialize(&block), |it| encode_block(&block, it));
+            let raw = RawBlock(bytes.into());
             (BlockId { height, hash: raw.compute_hash().expect("the block has a header") }, raw)
         })
     }

@@ -5,9 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use bitcoin::{Amount, OutPoint, Transaction, absolute::LockTime};
-use pawl_bitcoin::{RawTransaction, convert_hash};
+use bitcoin::{Amount, OutPoint, Transaction, absolute::LockTime, consensus::deserialize};
+use pawl_bitcoin::{RawTransaction, convert_hash, to_node_hash};
 use pawl_certificate::Hash;
+
+use crate::mweb::{MwebPart, has_peg_in};
 
 /// The amount of each output index that a coinbase lacks. So one coinbase can fund any number of payments.
 pub const FAUCET_AMOUNT: Amount = Amount::from_int_btc(1_000_000);
@@ -26,8 +28,45 @@ pub(crate) struct ModelTransaction {
     pub min_tip_height: u64,
     /// Whether a call has submitted it to the mempool. A block's copy is not local.
     pub is_local: bool,
+    /// In a block, the integrating transaction has the whole extension.
+    pub mweb_part: Option<Arc<MwebPart>>,
+    has_peg_in: bool,
+    /// An MWEB output has its id in place of a transaction's hash, the index 0 and no amount.
     outpoints: Vec<OutPoint>,
+    mweb_outputs: Vec<Hash>,
     amounts: Arc<[Amount]>,
+}
+
+impl ModelTransaction {
+    pub fn decode(raw: &RawTransaction) -> Option<Self> {
+        if !raw.has_mweb_part() {
+            return Some(Self::from(&deserialize::<Transaction>(&raw.0).ok()?));
+        }
+        let (body, part) = raw.decode_parts()?;
+        let (mut transaction, part) =
+            (Self::from(&body), MwebPart::decode_from_transaction(part?)?);
+        if body.input.is_empty() {
+            transaction.hash = *part.list_kernel_hashes().first()?;
+        }
+        transaction.raw = raw.clone();
+        transaction.set_mweb_part(part);
+        Some(transaction)
+    }
+
+    pub fn set_mweb_part(&mut self, part: MwebPart) {
+        self.mweb_outputs = part.list_output_ids();
+        // An extension block can spend its own outputs.
+        let (own_inputs, inputs): (Vec<Hash>, _) =
+            part.inputs.iter().partition(|it| self.mweb_outputs.contains(it));
+        self.mweb_outputs.retain(|it| !own_inputs.contains(it));
+        self.outpoints.extend(inputs.into_iter().map(|id| OutPoint::new(to_node_hash(id), 0)));
+        self.mweb_part = Some(part.into());
+    }
+
+    /// Returns the fields outside MWEB, unless it has no input there.
+    pub fn decode_body(&self) -> Option<Transaction> {
+        Some(self.raw.decode_parts()?.0).filter(|body| !body.input.is_empty())
+    }
 }
 
 impl From<&Transaction> for ModelTransaction {
@@ -44,6 +83,9 @@ impl From<&Transaction> for ModelTransaction {
             raw: RawTransaction::encode(transaction),
             min_tip_height: min_tip_height.into(),
             is_local: false,
+            mweb_part: None,
+            has_peg_in: has_peg_in(transaction),
+            mweb_outputs: Vec::new(),
             outpoints: outpoints.filter(|outpoint| !outpoint.is_null()).collect(),
             amounts: transaction.output.iter().map(|output| output.value).collect(),
         }
@@ -92,6 +134,13 @@ impl SpendSet {
     ) -> Result<(), &'static str> {
         self.compute_fee(earlier, transaction)?;
         self.list_conflicts(transaction).is_empty().then_some(()).ok_or("txn-mempool-conflict")?;
+        let is_known = |id| earlier.outputs.contains_key(id) || self.outputs.contains_key(id);
+        (!transaction.mweb_outputs.iter().any(is_known))
+            .then_some(())
+            .ok_or("txn-already-known")?;
+        self.outputs.extend(
+            transaction.mweb_outputs.iter().map(|id| (*id, ([Amount::ZERO].into(), false))),
+        );
         let outputs = (transaction.amounts.clone(), transaction.outpoints.is_empty());
         self.outputs.insert(transaction.hash, outputs);
         self.spenders.extend(transaction.outpoints.iter().map(|it| (*it, transaction.hash)));
@@ -99,7 +148,11 @@ impl SpendSet {
     }
 
     pub fn remove_transaction(&mut self, transaction: &ModelTransaction) {
-        self.outputs.remove(&transaction.hash);
+        transaction
+            .mweb_outputs
+            .iter()
+            .chain([&transaction.hash])
+            .for_each(|it| _ = self.outputs.remove(it));
         transaction.outpoints.iter().for_each(|outpoint| _ = self.spenders.remove(outpoint));
     }
 }
@@ -123,6 +176,7 @@ pub(crate) struct Mempool {
     pub policy: MempoolPolicy,
     /// In order of arrival.
     pub transactions: Vec<ModelTransaction>,
+    /// By the hash of a transaction, and by the id of each of its MWEB outputs.
     indexes: HashMap<Hash, usize>,
     spends: SpendSet,
 }
@@ -166,10 +220,14 @@ impl Mempool {
     ) -> Result<Amount, &'static str> {
         let require = |is_true: bool, reason| is_true.then_some(()).ok_or(reason);
         require(!transaction.outpoints.is_empty(), "coinbase")?;
+        require(!transaction.has_peg_in || transaction.mweb_part.is_some(), "kernel-mismatch")?;
         require(transaction.min_tip_height <= height, "non-final")?;
         let fee = self.spends.compute_fee(chain, transaction)?;
         let min_fee = self.policy.min_fee_rate * transaction.raw.0.len() as u64;
-        require(fee.to_sat() >= min_fee, "min relay fee not met")?;
+        // A kernel pays the default rate.
+        let kernel_fee =
+            transaction.mweb_part.as_ref().map_or(0, |_| transaction.raw.0.len() as u64);
+        require(fee.to_sat() + kernel_fee >= min_fee, "min relay fee not met")?;
         let parents = transaction.outpoints.iter().map(|it| convert_hash(it.txid));
         require(self.list_ancestors(parents).len() < MAX_ANCESTOR_COUNT, "too-long-mempool-chain")?;
         Ok(fee)
@@ -182,7 +240,8 @@ impl Mempool {
     ) -> Result<(), &'static str> {
         self.check_policy(chain, &transaction)?;
         self.spends.add_transaction(chain.0, &transaction)?;
-        self.indexes.insert(transaction.hash, self.transactions.len());
+        let keys = transaction.mweb_outputs.iter().chain([&transaction.hash]);
+        self.indexes.extend(keys.map(|key| (*key, self.transactions.len())));
         self.transactions.push(transaction);
         Ok(())
     }

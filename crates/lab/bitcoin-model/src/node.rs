@@ -7,10 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use bitcoin::{
-    Amount, Block, Transaction,
-    consensus::{deserialize, deserialize_partial},
-};
+use bitcoin::{Amount, Block, Transaction, consensus::deserialize_partial};
 use pawl_bitcoin::{
     Branch, NodeReport, NodeRequest, NodeResponse, RawBlock, RawTransaction, Refusal, SubmitResult,
     Template,
@@ -21,6 +18,7 @@ use crate::{
     BlockBuilder,
     builder::has_model_work,
     mempool::{MISSING_INPUT_REASON, Mempool, MempoolPolicy, ModelTransaction, SpendSet},
+    mweb::{MwebPart, read_extension},
 };
 
 /// Bytes after the transactions are kept as an extension block if they start with this one.
@@ -109,6 +107,8 @@ pub struct ModelNode {
     active: Vec<Arc<StoredBlock>>,
     spends: SpendSet,
     mempool: Mempool,
+    /// The MWEB transactions that the mempool has had, in that order. No block can restore one.
+    mweb_cache: Vec<(Hash, ModelTransaction)>,
     deprioritized_hashes: Vec<Hash>,
     tip_changes: Vec<TipChange>,
     reports: Vec<NodeReport>,
@@ -144,6 +144,7 @@ impl ModelNode {
             active: Vec::from_iter(genesis),
             spends: SpendSet::default(),
             mempool: Mempool::default(),
+            mweb_cache: Vec::new(),
             deprioritized_hashes: Vec::new(),
             tip_changes: Vec::new(),
             reports: Vec::new(),
@@ -187,10 +188,30 @@ impl ModelNode {
         self.mempool.get_transaction(hash).is_some()
     }
 
-    /// Returns up to `limit` transactions of the mempool, oldest first.
+    /// Returns what a block has of up to `limit` transactions of the mempool, oldest first, outside MWEB.
     pub fn list_transactions(&self, limit: usize) -> Vec<Transaction> {
-        let transactions = self.mempool.transactions.iter().take(limit);
-        transactions.map(|it| deserialize(&it.raw.0).expect("it was decoded before")).collect()
+        self.mempool
+            .transactions
+            .iter()
+            .take(limit)
+            .filter_map(ModelTransaction::decode_body)
+            .collect()
+    }
+
+    /// Returns the extension block for [`Self::list_transactions`], if they need one.
+    pub fn create_extension(&self, limit: usize) -> Option<MwebPart> {
+        let mut extension = None::<MwebPart>;
+        for part in self.mempool.transactions.iter().take(limit).flat_map(|it| &it.mweb_part) {
+            extension.get_or_insert_default().extend(part);
+        }
+        extension
+    }
+
+    /// Returns whether the active chain has the MWEB output `id`, spent or not.
+    pub fn has_mweb_output(&self, id: &Hash) -> bool {
+        let parts =
+            self.active.iter().filter_map(|block| block.transactions.last()?.mweb_part.as_ref());
+        parts.flat_map(|it| it.list_output_ids()).any(|it| it == *id)
     }
 
     /// Puts the transaction `hash` last in templates, as the lowest fee would.
@@ -203,7 +224,11 @@ impl ModelNode {
         transactions
             .sort_by_key(|it| self.deprioritized_hashes.iter().rposition(|hash| *hash == it.hash));
         let mut byte_count = 0;
-        let transactions = transactions.iter().map(|it| it.raw.clone()).take_while(|raw| {
+        let strip_mweb_part = |it: &&ModelTransaction| match it.mweb_part {
+            Some(_) => it.decode_body().as_ref().map(RawTransaction::encode),
+            None => Some(it.raw.clone()),
+        };
+        let transactions = transactions.iter().filter_map(strip_mweb_part).take_while(|raw| {
             byte_count += raw.0.len();
             byte_count <= MAX_TEMPLATE_BYTES
         });
@@ -338,11 +363,13 @@ impl ModelNode {
 
     /// Any witness is accepted for a hash that the mempool has.
     fn accept_transaction(&mut self, raw: &RawTransaction) -> Result<Hash, &'static str> {
-        let transaction = deserialize::<Transaction>(&raw.0).map_err(|_| "TX decode failed")?;
-        let transaction = ModelTransaction::from(&transaction);
+        let transaction = ModelTransaction::decode(raw).ok_or("TX decode failed")?;
         let hash = transaction.hash;
         if !self.mempool.mark_local(&hash) {
+            let kernel_hash = transaction.mweb_part.as_ref().map(|it| it.list_kernel_hashes()[0]);
+            let cache_entry = kernel_hash.map(|it| (it, transaction.clone()));
             self.mempool.submit_transaction((&self.spends, self.get_tip().height), transaction)?;
+            self.mweb_cache.extend(cache_entry);
             self.mempool.mark_local(&hash);
             self.unannounced_hashes.push_back(hash);
         }
@@ -360,8 +387,13 @@ impl ModelNode {
     }
 
     fn store_block(&mut self, raw: &RawBlock) -> Result<Hash, &'static str> {
-        let (block, length) =
-            deserialize_partial::<Block>(&raw.0).map_err(|_| "Block decode failed")?;
+        let (block, length, extension) = match deserialize_partial::<Block>(&raw.0) {
+            Ok((block, length)) => (block, length, None),
+            Err(_) => {
+                let (block, extension) = read_extension(raw).ok_or("Block decode failed")?;
+                (block, raw.0.len(), Some(extension))
+            }
+        };
         let header = raw.get_header().expect("a decoded block has a header");
         let (hash, parent_hash, index) =
             (header.compute_hash(), header.get_parent_hash(), &mut self.index);
@@ -372,7 +404,12 @@ impl ModelNode {
         block.check_merkle_root().then_some(()).ok_or("bad-txnmrklroot")?;
         let parent = index.blocks.get(&parent_hash).ok_or("prev-blk-not-found")?;
         (!index.is_invalid(&parent_hash)).then_some(()).ok_or("bad-prevblk")?;
-        let transactions = Vec::from_iter(block.txdata.iter().map(ModelTransaction::from));
+        let mut transactions = Vec::from_iter(block.txdata.iter().map(ModelTransaction::from));
+        transactions
+            .last_mut()
+            .zip(extension)
+            .into_iter()
+            .for_each(|(it, part)| it.set_mweb_part(part));
         let is_final = transactions.iter().all(|it| it.min_tip_height <= parent.id.height);
         is_final.then_some(()).ok_or("bad-txns-nonfinal")?;
         let block = StoredBlock {
@@ -502,8 +539,16 @@ impl ModelNode {
 
     /// Updates the mempool for the new tip. `disconnected` is newest first.
     fn return_transactions(&mut self, disconnected: &[Arc<StoredBlock>]) {
-        let returned =
-            disconnected.iter().rev().flat_map(|block| block.transactions.iter().cloned());
-        self.mempool.rebuild((&self.spends, self.get_tip().height), returned);
+        let mut returned = Vec::new();
+        for transaction in disconnected.iter().rev().flat_map(|block| &block.transactions) {
+            match transaction.mweb_part.as_ref().map(|it| it.list_kernel_hashes()) {
+                Some(hashes) => {
+                    let cached = self.mweb_cache.iter().filter(|(hash, _)| hashes.contains(hash));
+                    returned.extend(cached.map(|(_, it)| it.clone()));
+                }
+                None => returned.push(transaction.clone()),
+            }
+        }
+        self.mempool.rebuild((&self.spends, self.get_tip().height), returned.into_iter());
     }
 }

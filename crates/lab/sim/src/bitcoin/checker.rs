@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use pawl_bitcoin::{BlockTransaction, COINBASE_MATURITY, NodeRole, RawBlock, map_script};
-use pawl_bitcoin_model::TipChange;
+use pawl_bitcoin_model::{TipChange, has_peg_in};
 use pawl_certificate::{BlockId, Certificate, Checkpoint, Hash, ProtocolVersion};
 use pawl_finality::receipt_tables::load_receipts;
 use pawl_gadget::Event;
@@ -227,9 +227,10 @@ impl BitcoinSimulation {
                 matured.into_iter().chain(payments.map(|it| (*block, it)))
             {
                 let has_block = ProtocolVersion(genesis.version).has_receipt_blocks();
-                let outputs = (0..)
-                    .zip(&transaction.body.output)
-                    .filter(|(_, it)| !it.script_pubkey.is_op_return());
+                let outputs = (0..).zip(&transaction.body.output).filter(|(index, it)| {
+                    let is_peg_in = *index == 0 && has_peg_in(&transaction.body);
+                    !it.script_pubkey.is_op_return() && !is_peg_in
+                });
                 expected.extend(outputs.map(|(index, it)| {
                     (
                         transaction.hash,

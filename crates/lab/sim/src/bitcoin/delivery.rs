@@ -10,6 +10,7 @@ use bitcoin::Transaction;
 use pawl_bitcoin::{
     NodeRequest, NodeResponse, NodeRole, SubmissionResult, TransactionState, convert_hash,
 };
+use pawl_bitcoin_model::has_peg_in;
 use pawl_certificate::Hash;
 use pawl_finality::receipt_tables::load_position;
 use pawl_gadget::Protocol;
@@ -171,8 +172,11 @@ impl BitcoinSimulation {
                     tips.flat_map(|it| self.chain.checker.list_displaced_blocks(it)),
                 );
                 for block in blocks {
+                    // A block has no copy of an MWEB part.
+                    let transactions =
+                        self.chain.checker.list_transactions(&block.hash).into_iter().skip(1);
                     for transaction in
-                        self.chain.checker.list_transactions(&block.hash).into_iter().skip(1)
+                        transactions.filter(|it| !it.is_integration && !has_peg_in(&it.body))
                     {
                         self.outcome.coverage.increment("transactions_displaced");
                         self.chain.delivery.record_transaction(&transaction.body);
@@ -189,8 +193,10 @@ impl BitcoinSimulation {
             self.chain.delivery.transactions.values().map(|it| it.lock_time.to_consensus_u32());
         let lock_height = lock_times.max().unwrap_or(0).into();
         while self.outcome.errors.is_empty()
-            && let Some(message) =
-                self.find_undelivered_transaction().or_else(|| self.find_changed_outcome())
+            && let Some(message) = self
+                .find_undelivered_transaction()
+                .or_else(|| self.find_open_mweb_payment())
+                .or_else(|| self.find_changed_outcome())
         {
             if self.now > start + self.config.heal_timeout {
                 self.report_violation("Delivery", message);

@@ -146,6 +146,7 @@ impl BitcoinSimulation {
             self.nodes[machine].disk.lock_state().replace_tables(is_backup);
             self.chain.checker.forget_reports(machine);
             self.chain.delivery.forget_machine(machine);
+            self.chain.mweb.forget_machine(machine);
         }
         if self.start_process(machine) {
             for role in Vec::from_iter(self.chain.machines[machine].nodes.keys().copied()) {

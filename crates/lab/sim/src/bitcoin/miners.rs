@@ -141,6 +141,7 @@ impl BitcoinSimulation {
             return;
         }
         let is_censor = matches!(kind, MachineKind::Censor | MachineKind::RacingCensor);
+        let extension = node.model.create_extension(MAX_BLOCK_TRANSACTIONS).filter(|_| !is_censor);
         if is_censor {
             let context = gadget.get_checkpoints().get_election().get_context();
             let required =
@@ -154,7 +155,8 @@ impl BitcoinSimulation {
         }
         let coinbase_flags = grant.and_then(|it| it.signal).map(ActivationSignal::to_script);
         let coinbase_flags = coinbase_flags.unwrap_or_default();
-        let builder = BlockBuilder { transactions, coinbase_flags, ..self.start_block(parent) };
+        let builder =
+            BlockBuilder { transactions, extension, coinbase_flags, ..self.start_block(parent) };
         let (id, block) = self.finish_block(builder, true);
         if !is_censor {
             self.outcome.coverage.increment("honest_blocks");

@@ -10,6 +10,7 @@ mod driver;
 mod gateway;
 mod hosting;
 mod miners;
+mod mweb;
 mod payments;
 mod scenario;
 mod setup;
@@ -183,6 +184,7 @@ pub struct BitcoinChain {
     miners: miners::Miners,
     wallets: wallets::Wallets,
     payments: payments::Payments,
+    mweb: mweb::MwebPayments,
     checker: Checker,
     delivery: delivery::DeliveryChecker,
 }

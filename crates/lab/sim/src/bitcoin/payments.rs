@@ -70,9 +70,19 @@ impl BitcoinSimulation {
 
     /// Calls `pawl_sendTransaction` on `machine`, and returns the id for [`Self::get_submission_result`].
     pub fn submit_transaction(&mut self, machine: usize, transaction: &Transaction) -> usize {
-        let id = self.chain.payments.calls.len();
         let hash = self.chain.delivery.record_transaction(transaction);
-        self.chain.payments.calls.push((RawTransaction::encode(transaction), hash));
+        self.submit_raw_transaction(machine, RawTransaction::encode(transaction), hash)
+    }
+
+    /// As [`Self::submit_transaction`], for bytes that have `hash`.
+    pub fn submit_raw_transaction(
+        &mut self,
+        machine: usize,
+        raw: RawTransaction,
+        hash: Hash,
+    ) -> usize {
+        let id = self.chain.payments.calls.len();
+        self.chain.payments.calls.push((raw, hash));
         self.chain.payments.results.push(None);
         if self.nodes[machine].is_responsive() {
             self.request_turn(machine, Turn::Submissions(vec![id]));
@@ -101,7 +111,9 @@ impl BitcoinSimulation {
             if matches!(result, SubmissionResult::Acknowledged(_)) {
                 self.nodes[machine].disk.lock_state().count_trigger(Trigger::Acceptance);
             }
-            self.check_submission(machine, hash, &result);
+            if !self.chain.mweb.record_submission(machine, hash, &result) {
+                self.check_submission(machine, hash, &result);
+            }
             if self.chain.payments.results[id as usize].replace(result).is_some() {
                 self.report_violation(
                     "Delivery",
@@ -124,9 +136,13 @@ impl BitcoinSimulation {
             && self.chain.machines[machine].config.kind == MachineKind::Honest
         {
             self.start_payment(machine);
+            if self.chain.genesis.work_chain.get_profile().has_mweb {
+                self.start_mweb_payment(machine);
+            }
         }
         self.broadcast_wallet_payments();
         self.check_answers();
+        self.check_mweb_answers();
         let time = self.now + self.draw_interval(self.chain.payments_per_second);
         self.schedule_task(time, Task::SendPayment);
     }

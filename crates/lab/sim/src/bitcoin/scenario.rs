@@ -66,6 +66,7 @@ fn draw_config(seed: u64, rng: &mut ChaCha8Rng) -> BitcoinConfig {
     config.machines[signer_count + 2].kind = MachineKind::Nonenforcing;
     config.machines[signer_count + 3].kind = MachineKind::Censor;
     config.genesis_time = Duration::from_secs(if seed % 5 == 2 { 35 } else { 0 });
+    config.has_mweb = matches!(seed % 7, 0 | 5 | 6);
     config.machines[1].bypasses_gateway = seed.is_multiple_of(3);
     config.machines[0].lock_end = rng.random_bool(0.3).then_some(Duration::from_secs(100));
     config

@@ -13,6 +13,7 @@ use super::{
     BitcoinChain, BitcoinSimulation, Machine, START_TIME, Task,
     checker::Checker,
     driver::NodeProcess,
+    mweb::MWEB_NETWORK,
     payments::create_faucet_payment,
     wallets::{Wallets, create_owner},
 };
@@ -62,6 +63,8 @@ pub struct BitcoinConfig {
     pub genesis_time: Duration,
     /// Attempts to pay through `pawl_sendTransaction` or a final-only node, besides the deposits.
     pub payments_per_second: f64,
+    /// Whether the chain has extension blocks. Each of those attempts then comes with an MWEB payment.
+    pub has_mweb: bool,
 }
 
 impl From<Config> for BitcoinConfig {
@@ -73,6 +76,7 @@ impl From<Config> for BitcoinConfig {
             history_payment_count: 0,
             genesis_time: Duration::ZERO,
             payments_per_second: 0.0,
+            has_mweb: false,
         }
     }
 }
@@ -126,7 +130,7 @@ fn create_chain(config: &BitcoinConfig, nodes: &[Node<BitcoinChain>]) -> Bitcoin
     let genesis = BitcoinGenesis {
         version: config.base.genesis_version,
         name: format!("simulation {}", config.base.seed),
-        work_chain: WorkChain::BitcoinRegtest,
+        work_chain: if config.has_mweb { *MWEB_NETWORK } else { WorkChain::BitcoinRegtest },
         anchor,
         time_ms: (START_TIME + config.genesis_time).as_millis() as u64,
         parameters: config.base.parameters,
@@ -142,6 +146,7 @@ fn create_chain(config: &BitcoinConfig, nodes: &[Node<BitcoinChain>]) -> Bitcoin
         miners: Default::default(),
         wallets,
         payments: Default::default(),
+        mweb: Default::default(),
         delivery: Default::default(),
         checker: Checker::new(&history, nodes.len()),
     }

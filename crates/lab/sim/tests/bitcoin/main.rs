@@ -59,6 +59,9 @@ fn random_faults_break_no_promise() {
         "payments_acknowledged",
         "transactions_displaced",
         "transactions_failed",
+        "mweb_payments_final",
+        "mweb_payments_final_by_kernels",
+        "mweb_payments_failed",
     ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
     }

@@ -1,9 +1,10 @@
 //! Different transactions can have one MWEB part. The oracle is the balance of its recipient.
 
-use bitcoin::{Amount, Transaction, TxOut, consensus::serialize};
+use bitcoin::{Amount, Transaction};
 use pawl_api::{ErrorCode, TransactionStatus, methods::GetDepositProof};
-use pawl_bitcoin::{RawBlock, RawTransaction, convert_hash};
-use pawl_bitcoin_model::{create_open_script, create_payment};
+use pawl_bitcoin::{RawBlock, RawTransaction};
+use pawl_bitcoin_driver::execute_request;
+use pawl_bitcoin_model::{MwebPayments, check_mweb_contract, create_funding, create_open_script};
 use pawl_testnet::{
     process::Process,
     work_chain::{WorkNode, ensure_wallet},
@@ -27,6 +28,10 @@ fn decode_hex(digits: &Value) -> Vec<u8> {
     const_hex::decode(digits.as_str().unwrap()).unwrap()
 }
 
+fn decode_transaction(digits: &str) -> RawTransaction {
+    RawTransaction(const_hex::decode(digits).unwrap().into())
+}
+
 fn get_balance(node: &WorkNode) -> f64 {
     call_node(node, "getbalance", json!([])).as_f64().unwrap()
 }
@@ -40,17 +45,7 @@ fn create_mweb_payment(node: &WorkNode, recipient: &WorkNode, amount: f64) -> St
 
 /// Returns a spend of `coinbase` with `fee`, and with the MWEB part of `payment` if there is one.
 fn create_spend(coinbase: &Transaction, fee: Amount, payment: Option<&str>) -> String {
-    let raw = payment.map(|it| RawTransaction(const_hex::decode(it).unwrap().into()));
-    let (body, mweb_part) = raw.as_ref().map(|it| it.decode_parts().unwrap()).unzip();
-    let mut outputs = Vec::from_iter(body.into_iter().flat_map(|it| it.output));
-    let value = coinbase.output[0].value - fee - outputs.iter().map(|it| it.value).sum();
-    outputs.push(TxOut { value, script_pubkey: create_open_script() });
-    let bytes = serialize(&create_payment((convert_hash(coinbase.compute_txid()), 0), outputs));
-    let (version, fields) = bytes[..bytes.len() - 4].split_at(4);
-    const_hex::encode(match mweb_part.flatten() {
-        Some(part) => [version, &[0, 8], fields, &[1], part, &[0; 4]].concat(),
-        None => bytes,
-    })
+    const_hex::encode(create_funding(coinbase, fee, payment.map(decode_transaction).as_ref()).1.0)
 }
 
 impl Network {
@@ -190,4 +185,35 @@ fn withdrawal_whose_parent_has_a_final_conflict_is_paid_once_that_parent_is_fund
     mine_until_final(&network.cluster, &hashes[1..]);
     copy_blocks(network.get_nodes()[0], recipient, network.cluster.work_chain.anchor_height + 1);
     wait_until("the recipient is paid", || get_balance(recipient) == 0.001);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn real_node_keeps_the_mweb_contract() {
+    if !is_litecoin() {
+        return;
+    }
+    let network = Network::new();
+    // The recipient's own node is under test, so its balance follows each block.
+    let [.., payer, node] = network.get_nodes();
+    let payments = MwebPayments {
+        coinbases: network.coinbases.clone().try_into().unwrap(),
+        deposit: decode_transaction(&create_mweb_payment(payer, payer, 0.005)),
+        withdrawal: decode_transaction(&create_mweb_payment(payer, node, 0.001)),
+    };
+    let chain = network.cluster.launcher.chain.get_network();
+    check_mweb_contract(
+        &payments,
+        |it| {
+            RUNTIME
+                .block_on(async { execute_request(&node.create_client(), chain, it).await })
+                .unwrap()
+        },
+        || {
+            RawBlock(
+                decode_hex(&call_node(node, "getblock", json!([mine_blocks(node, 1), 0]))).into(),
+            )
+        },
+        || get_balance(node) == 0.001,
+    );
 }
