@@ -25,3 +25,7 @@
 **Records of 0.4.0** have only two hashes, so a true one looks like a false one. Counting the records per conflict would identify most plain payments, but not a peg-in from a block. With MWEB they all yield `pending` until the payment is sent again; without it they stay valid.
 
 **Cost.** 64 bytes and the store's overhead for each final input, and one more decoding of each final block. The first start reads all final blocks from the node, in the background. A peg-in without MWEB inputs, and a spender of a failed parent's MWEB output, never fail.
+
+**Two faults of the first version,** which I found by reading it. Rows that never fail let any client fill the outbox for good, with one conflict of their common ancestor. They now leave an outbox that is half full, and stay `pending`. And a client was acknowledged when the node had its hash with an added input, whose owner could then invalidate the only stored copy. That answer is now 1015. The tests are in `crates/lab/sim/tests/bitcoin/outbox/mweb.rs`.
+
+**The model.** It has MWEB in the real serialization, without amounts or keys, and `check_mweb_contract` runs against it and Litecoin Core 0.21.2. Three seeds in seven have MWEB payments. Their rivals bump or refund a peg-in, spend its inputs, or create its change again. The checker reads only which outputs the final blocks have created. It does not cover peg-outs, merged kernels, or MWEB blocks on private forks.

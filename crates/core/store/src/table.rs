@@ -110,7 +110,8 @@ define_tables! {
     Outbox,
     /// Output id to the hashes of the outbox's transactions that spend it.
     OutboxSpenders,
-    /// What schema version 2 has in place of [`Self::ConflictRecords`]. It is only read.
+    /// Transaction hash to a final conflict of it or of an ancestor, which proves nothing if the chain has MWEB.
+    /// Schema version 2 has it in place of [`Self::ConflictRecords`].
     FailedTransactions,
     /// Hash of a branch's newest block whose transactions have entered the outbox, to its fork's height.
     DisplacedBlocks,

@@ -1,7 +1,7 @@
 //! Decides the answer to each `pawl_sendTransaction`, and submits the outbox's rows (rules O1 and O4).
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     mem,
     time::Duration,
 };
@@ -100,6 +100,16 @@ impl Submissions {
     }
 }
 
+/// Returns the answer once the outbox has `copy`. Anyone can extend an MWEB part with an input, and then spend
+/// that, so another part does not deliver the client's.
+fn acknowledge_copy(submission: &Submission, copy: &RawTransaction) -> SubmissionResult {
+    let [own_part, stored_part] = [&submission.transaction, copy].map(|it| it.decode_parts()?.1);
+    match own_part.is_none() || own_part == stored_part {
+        true => SubmissionResult::Acknowledged(submission.hash),
+        false => SubmissionResult::Unknown("the enforcing node has it with another MWEB part"),
+    }
+}
+
 impl Transactions {
     pub fn submit_transaction(
         &mut self,
@@ -118,19 +128,19 @@ impl Transactions {
             self.submissions.waiting.iter().map(|it| SUBMISSION_BYTES + it.transaction.0.len());
         let overload =
             (sizes.sum::<usize>() >= MAX_WAITING_BYTES).then_some(SubmissionResult::Overloaded);
-        match self.decide_locally(mirror, &submission, false)?.or(overload) {
+        match self.decide_locally(mirror, &submission, None)?.or(overload) {
             Some(result) => self.submissions.add_result(context, id, result),
             None => self.submissions.waiting.push_back(submission),
         }
         Ok(())
     }
 
-    /// Returns the answer if it needs no call to the node. `is_accepted` tells whether that has just returned a copy.
+    /// Returns the answer if it needs no call to the node. `accepted_copy` is what that has just returned.
     fn decide_locally(
         &mut self,
         mirror: &Mirror,
         submission: &Submission,
-        is_accepted: bool,
+        accepted_copy: Option<&RawTransaction>,
     ) -> StoreResult<Option<SubmissionResult>> {
         let Submission { hash, transaction, .. } = submission;
         let outcome = self.outbox.record_outcome(transaction)?;
@@ -146,10 +156,11 @@ impl Transactions {
         }
         // The row may lack a valid copy, so only the node can acknowledge other bytes.
         let has_row = self.outbox.is_acknowledged(hash);
-        if outcome.is_some()
-            || has_row && (is_accepted || self.outbox.has_valid_copy(hash, transaction)?)
-        {
+        if outcome.is_some() || has_row && self.outbox.has_valid_copy(hash, transaction)? {
             return Ok(Some(SubmissionResult::Acknowledged(*hash)));
+        }
+        if let Some(copy) = accepted_copy.filter(|_| has_row) {
+            return Ok(Some(acknowledge_copy(submission, copy)));
         }
         if !has_row && !self.outbox.has_capacity(Origin::Client) {
             return Ok(Some(SubmissionResult::Overloaded));
@@ -173,8 +184,8 @@ impl Transactions {
                 return Ok(Some(SubmissionResult::Unknown(reason)));
             }
         };
-        self.outbox.add_transaction(CLIENT_TERMS, kind, copy)?;
-        Ok(Some(SubmissionResult::Acknowledged(*hash)))
+        let result = acknowledge_copy(submission, &copy);
+        self.outbox.add_transaction(CLIENT_TERMS, kind, copy).map(|_| Some(result))
     }
 
     /// Returns whether more rows can be checked without a response.
@@ -248,13 +259,13 @@ impl Transactions {
                     );
                     self.outbox.add_transaction(CLIENT_TERMS, CopyKind::Verified, copy)?;
                 }
-                let accepted_hashes = BTreeSet::from_iter(accepted.iter().map(|it| it.0));
+                let copies = BTreeMap::from_iter(accepted.iter().cloned());
                 self.accept_transactions(context, accepted, true)?;
                 for (it, refusal) in mem::take(&mut self.submissions.sent).into_iter().zip(refusals)
                 {
                     let refusal = refusal.filter(|_| tip == mirror.tree.get_tip());
                     match self
-                        .decide_locally(mirror, &it, accepted_hashes.contains(&it.hash))?
+                        .decide_locally(mirror, &it, copies.get(&it.hash))?
                         .or(refusal.map(SubmissionResult::Refused))
                     {
                         Some(result) => self.submissions.add_result(context, it.id, result),

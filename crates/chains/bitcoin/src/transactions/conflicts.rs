@@ -81,9 +81,30 @@ impl ConflictIndex {
         }
     }
 
-    /// Returns whether schema version 2 has reported `hash` as failed. With MWEB, that proves nothing.
-    pub fn has_unproven_record(&self, hash: &Hash) -> StoreResult<bool> {
-        Ok(self.store.get(Table::FailedTransactions, &hash.0)?.is_some())
+    /// Returns a conflict that does not prove the failure of `hash`: one of a parent inside MWEB, or one by which
+    /// schema version 2 has failed it.
+    pub fn load_unproven_conflict(&self, hash: &Hash) -> StoreResult<Option<Hash>> {
+        self.store.load(Table::FailedTransactions, &hash.0)
+    }
+
+    pub fn add_unproven_conflict(&self, hashes: &[Hash], conflict: Hash) -> StoreResult<()> {
+        let mut batch = Batch::default();
+        for hash in hashes.iter().filter(|_| self.has_mweb) {
+            batch.put(Table::FailedTransactions, &hash.0, &conflict);
+        }
+        if batch.writes.is_empty() { Ok(()) } else { self.store.write(batch) }
+    }
+
+    /// Returns a final conflict that has spent an MWEB input of `transaction`, or invalidated a parent's copy.
+    pub fn find_unproven_conflict(
+        &self,
+        transaction: &DecodedTransaction,
+    ) -> StoreResult<Option<Hash>> {
+        let spenders = transaction.mweb_inputs.iter().map(|input| self.load_spender(input));
+        spenders
+            .chain([self.load_unproven_conflict(&transaction.hash)])
+            .find_map(Result::transpose)
+            .transpose()
     }
 
     /// `is_verified` tells whether a mempool has returned this copy. Any other may have a forged MWEB part.

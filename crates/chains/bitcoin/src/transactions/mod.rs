@@ -55,7 +55,7 @@ pub enum TransactionState {
     Failed(Hash),
     /// As [`Self::Failed`], but another transaction can have, or has had, its MWEB part.
     Conflicted(Hash),
-    /// In the outbox, in a block that is about to enter it, or failed by an unproven record.
+    /// In the outbox, in a block that is about to enter it, or with a conflict that proves nothing.
     Pending,
     /// A block that has yet to be read may have it: a displaced one of the enforcing node, or one up to
     /// the anchor. Or the mempool may have lost it, and it has yet to enter the outbox.
@@ -130,7 +130,7 @@ impl Transactions {
                 && self.scan.has_unscanned_block(mirror.final_chain.anchor.height);
             if may_be_final { TransactionState::Undecided } else { TransactionState::Pending }
         } else if !mirror.load_containing_hashes(hash)?.is_empty()
-            || self.outbox.conflicts.has_unproven_record(hash)?
+            || self.outbox.conflicts.load_unproven_conflict(hash)?.is_some()
         {
             TransactionState::Pending
         } else if self.branch_readers[0].is_reading() || self.mempool.may_be_lost(hash) {

@@ -1,6 +1,6 @@
 //! The transactions that this node delivers until they are final or have failed (rules O1, O3 and O4).
 //!
-//! No answer of a node removes an acknowledged row. It only decides when the row is submitted next.
+//! No answer of a node removes a row by itself. It decides when the row is submitted next.
 
 mod submission;
 
@@ -452,7 +452,11 @@ impl Outbox {
     ) -> StoreResult<()> {
         let conflict = record.as_ref().map(|it| it.conflict);
         let list_children = |parent: &DecodedTransaction| match conflict {
-            Some(_) => self.list_spenders(parent.iter_outpoints()),
+            Some(conflict) => {
+                let mweb_children = self.list_spenders(parent.mweb_outputs.iter().copied())?;
+                self.conflicts.add_unproven_conflict(&mweb_children, conflict)?;
+                self.list_spenders(parent.iter_outpoints())
+            }
             None => self.list_spenders(parent.iter_outputs()),
         };
         let (mut records, mut hashes) =

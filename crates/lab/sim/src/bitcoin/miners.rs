@@ -7,7 +7,7 @@ use std::{
 
 use bitcoin::Transaction;
 use pawl_bitcoin::{ActivationSignal, BitcoinMessage, MinedBlockResult, NodeRole, RawBlock};
-use pawl_bitcoin_model::{BlockBuilder, EXTENSION_MARKER};
+use pawl_bitcoin_model::{BlockBuilder, EXTENSION_MARKER, MwebPart};
 use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::Input;
 use rand::RngExt;
@@ -94,6 +94,18 @@ impl BitcoinSimulation {
     ) -> (BlockId, RawBlock) {
         let builder = BlockBuilder { transactions, ..self.start_block(parent) };
         self.finish_block(builder, true)
+    }
+
+    /// As [`Self::create_block`], with an `extension`.
+    pub fn create_mweb_block(
+        &mut self,
+        parent: BlockId,
+        transactions: Vec<Transaction>,
+        extension: MwebPart,
+    ) -> RawBlock {
+        let builder =
+            BlockBuilder { transactions, extension: Some(extension), ..self.start_block(parent) };
+        self.finish_block(builder, true).1
     }
 
     /// Mines a valid child of `parent` on the node of `machine`. Unlike a pushed block, it may have any size.

@@ -71,21 +71,14 @@ impl MwebPayments {
         self.open.retain(|(other, _), _| *other != machine);
     }
 
-    /// Returns whether `hash` is an MWEB payment.
-    pub fn record_submission(
-        &mut self,
-        machine: usize,
-        hash: Hash,
-        result: &SubmissionResult,
-    ) -> bool {
-        let is_known = self.indexes.contains_key(&hash);
-        if is_known {
+    /// Ignores the payments that a test has built itself.
+    pub fn record_submission(&mut self, machine: usize, hash: Hash, result: &SubmissionResult) {
+        if self.indexes.contains_key(&hash) {
             *self.open.entry((machine, hash)).or_default() |=
                 matches!(result, SubmissionResult::Acknowledged(_));
             self.failed_hashes
                 .extend(matches!(result, SubmissionResult::Failed(_)).then_some(hash));
         }
-        is_known
     }
 
     fn get_payment(&self, hash: &Hash) -> &Payment {

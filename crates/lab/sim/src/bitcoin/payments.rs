@@ -107,12 +107,13 @@ impl BitcoinSimulation {
             && let ticket = gadget.get_persistence().get_durable_ticket()
             && let Some((id, result)) = gadget.get_backend_mut().poll_submission(ticket)
         {
-            let (_, hash) = self.chain.payments.calls[id as usize];
+            let (raw, hash) = self.chain.payments.calls[id as usize].clone();
             if matches!(result, SubmissionResult::Acknowledged(_)) {
                 self.nodes[machine].disk.lock_state().count_trigger(Trigger::Acceptance);
             }
-            if !self.chain.mweb.record_submission(machine, hash, &result) {
-                self.check_submission(machine, hash, &result);
+            match raw.has_mweb_part() {
+                true => self.chain.mweb.record_submission(machine, hash, &result),
+                false => self.check_submission(machine, hash, &result),
             }
             if self.chain.payments.results[id as usize].replace(result).is_some() {
                 self.report_violation(

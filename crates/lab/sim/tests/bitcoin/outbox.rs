@@ -1,5 +1,7 @@
 //! The delivery of transactions (rules O1 to O6). Only a test mines blocks here.
 
+mod mweb;
+
 use std::time::Duration;
 
 use bitcoin::{ScriptBuf, Transaction, Witness};
@@ -11,7 +13,10 @@ use pawl_bitcoin_model::MempoolPolicy;
 use pawl_certificate::{BlockId, Hash};
 use pawl_sim::{
     Medium,
-    bitcoin::{Answer, BitcoinAction, BitcoinSimulation, NodeDisk, create_child, create_conflict},
+    bitcoin::{
+        Answer, BitcoinAction, BitcoinConfig, BitcoinSimulation, NodeDisk, create_child,
+        create_conflict,
+    },
 };
 
 use crate::{create_config, get_status, seconds};
@@ -42,9 +47,15 @@ impl Network {
     }
 
     fn with_history_payments(payment_count: u64) -> Self {
+        Self::with_config(|config| {
+            config.history_payment_count = payment_count;
+            config.anchor_height += payment_count;
+        })
+    }
+
+    fn with_config(edit_config: impl FnOnce(&mut BitcoinConfig)) -> Self {
         let mut config = create_config(seconds(10), 1);
-        config.history_payment_count = payment_count;
-        config.anchor_height += payment_count;
+        edit_config(&mut config);
         config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
         config.base.traffic.deposits_per_second = 0.0;
         config.base.hardware.sync_latency = Duration::from_millis(50);
@@ -78,6 +89,10 @@ impl Network {
 
     fn submit_transaction(&mut self, transaction: &Transaction) -> SubmissionResult {
         let id = self.simulation.submit_transaction(PAYER, transaction);
+        self.wait_for_result(id)
+    }
+
+    fn wait_for_result(&mut self, id: usize) -> SubmissionResult {
         let deadline = self.simulation.get_time() + seconds(10);
         while self.simulation.get_submission_result(id).is_none() {
             assert!(self.simulation.get_time() < deadline, "pawl_sendTransaction has no answer");

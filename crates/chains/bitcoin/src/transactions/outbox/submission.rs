@@ -6,7 +6,7 @@ use pawl_certificate::Hash;
 use pawl_store::{Batch, StoreResult};
 use tracing::warn;
 
-use super::{CAPACITY_BYTES, CopyKind, Entry, MAX_READS_PER_STEP, Origin, Outbox};
+use super::{CAPACITY_BYTES, CopyKind, Entry, Header, MAX_READS_PER_STEP, Origin, Outbox};
 use crate::{
     RawTransaction,
     transactions::{
@@ -172,20 +172,30 @@ impl Outbox {
         schedule.missing_input_height
     }
 
-    /// Removes the row of `hash` if only unchecked blocks have supplied it, and all its parents are unknown. The
-    /// node lacks one of its inputs, which no final block in the index has spent. So those blocks are invalid:
-    /// they spend an output that never existed, or was spent before the anchor.
+    /// Handles a row one of whose inputs the node has lacked since a block that is now final and indexed.
+    ///
+    /// If only unchecked blocks have supplied it, and all its parents are unknown, those blocks are invalid: they
+    /// spend an output that never existed, or was spent before the anchor. If it has an unproven conflict, it
+    /// may never end, and any client can create such rows for one fee. So they cannot fill their origin.
     pub fn remove_orphan(
         &mut self,
         hash: &Hash,
         is_mined: impl Fn(&Hash) -> StoreResult<bool>,
     ) -> StoreResult<()> {
-        let is_unchecked =
-            self.entries.get(hash).is_some_and(|it| it.header.kind == CopyKind::Unverified);
-        if !is_unchecked || self.is_acknowledged(hash) {
+        let Some((_, decoded)) = self.check_row(hash)? else { return Ok(()) };
+        let Header { rank: (origin, _), kind, .. } = self.entries[hash].header;
+        if origin == Origin::Client
+            && self.is_half_full(origin)
+            && let Some(conflict) = self.conflicts.find_unproven_conflict(&decoded)?
+        {
+            let hashes = [self.list_spenders(decoded.iter_outputs())?, vec![*hash]].concat();
+            self.conflicts.add_unproven_conflict(&hashes, conflict)?;
+            warn!(%hash, %conflict, "the outbox is half full, so an MWEB payment without its input is no longer submitted");
+            return self.remove_row(hash, Batch::default());
+        }
+        if kind != CopyKind::Unverified || origin.is_acknowledged() {
             return Ok(());
         }
-        let Some((_, decoded)) = self.check_row(hash)? else { return Ok(()) };
         for parent in decoded.iter_parent_hashes() {
             if self.contains(&parent) || is_mined(&parent)? {
                 return Ok(());
@@ -228,11 +238,15 @@ impl Outbox {
         !self.selection.hashes.is_empty()
     }
 
+    fn is_half_full(&self, origin: Origin) -> bool {
+        self.used_bytes[origin as usize] >= CAPACITY_BYTES / 2
+    }
+
     /// A displaced row stays while it takes nobody's space. Any other is a cache of a mempool, or unvalidated.
     fn is_expired(&self, entry: &Entry, time_ms: u64) -> bool {
         let origin = entry.header.rank.0;
-        let is_kept = matches!(origin, Origin::Displaced | Origin::BorderFork)
-            && self.used_bytes[origin as usize] < CAPACITY_BYTES / 2;
+        let is_kept =
+            matches!(origin, Origin::Displaced | Origin::BorderFork) && !self.is_half_full(origin);
         time_ms >= entry.header.expiry_time_ms && !is_kept
     }
 
