@@ -6,6 +6,8 @@
 
 **Fix.** Every transaction of the mempool has a copy on disk, synced at the next listing, so it also survives a kill of both processes. Lost copies move into the outbox 256 per step, and wait while it is full. In between, their status is 1015 and not 1004.
 
+**What failed.** The first version restored every stored copy after a start of pawl. `replacement_during_a_restart_of_the_miners_pawl_is_mined` then paid an abandoned payment that the running node had expired. Such copies now count only if the node's `uptime` shows a restart.
+
 **Cost.** One write and one deletion per relayed transaction, and disk space for one mempool. An invalidation still waits up to 2 s for unread transactions. Without that wait, a start on a fork would lose all that arrived while pawl was down; without its limit, a flood could delay enforcement. What is unread after it can still be lost.
 
 **Tests.** `payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool`, `relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes`.

@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     mem,
     sync::Arc,
+    time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +18,8 @@ use super::decoded::{DecodedTransaction, OutputId};
 use crate::RawTransaction;
 
 const TABLE: Table = Table::MempoolCopies;
+/// The Unix time of the newest listing that has left a copy, in milliseconds.
+const LISTING_TIME_KEY: &[u8] = b"bitcoin/mempool-listing-time";
 /// Bounds the lost copies that wait for space in the outbox. The node's `-maxmempool` bounds the others.
 const MAX_LOST_BYTES: usize = 1 << 30;
 /// Each lost copy counts with its size and this.
@@ -37,6 +40,9 @@ pub(super) struct CopyEntry {
     byte_count: u32,
     pub has_mweb_part: bool,
     pub is_lost: bool,
+    /// An earlier process has stored it, and the node has not restarted since. So if the next listing lacks it,
+    /// the node has replaced or expired it, and its wallet may have abandoned it.
+    pub is_inherited: bool,
 }
 
 /// What a listing of the mempool means for a copy.
@@ -52,8 +58,10 @@ pub(super) struct CopyStore {
     /// Oldest first. The entry of a deleted copy is `None` until the next listing.
     entries: IndexMap<Hash, Option<CopyEntry>>,
     next_sequence: u64,
-    /// Whether a copy has been written since the last request for a sync.
+    /// Whether a copy has been written or deleted since the last request for a sync.
     pub needs_sync: bool,
+    /// Whether [`Self::record_start_time`] must precede the first listing.
+    pub needs_start_time: bool,
     /// The lost copies that have yet to be compared with the newer ones, oldest first.
     uncompared_hashes: Vec<Hash>,
     /// The other lost copies, oldest first, and their inputs.
@@ -67,6 +75,7 @@ impl CopyEntry {
             byte_count: transaction.0.len() as u32,
             has_mweb_part: transaction.has_mweb_part(),
             is_lost: false,
+            is_inherited: false,
         }
     }
 }
@@ -88,6 +97,7 @@ impl CopyStore {
         entries.sort_unstable_by_key(|(sequence, ..)| *sequence);
         Ok(Self {
             store,
+            needs_start_time: !entries.is_empty(),
             next_sequence: entries.last().map_or(0, |(sequence, ..)| sequence + 1),
             entries: entries.into_iter().map(|(_, hash, entry)| (hash, Some(entry))).collect(),
             needs_sync: false,
@@ -95,6 +105,17 @@ impl CopyStore {
             lost_hashes: VecDeque::new(),
             lost_inputs: BTreeSet::new(),
         })
+    }
+
+    /// Takes the Unix time at which the enforcing node has started, if that is known.
+    pub fn record_start_time(&mut self, start_time: Option<Duration>) -> StoreResult<()> {
+        let listing_time =
+            self.store.load(Table::Metadata, LISTING_TIME_KEY)?.map(Duration::from_millis);
+        let has_restarted =
+            start_time.zip(listing_time).is_some_and(|(start, listing)| start > listing);
+        self.entries.values_mut().flatten().for_each(|entry| entry.is_inherited = !has_restarted);
+        self.needs_start_time = false;
+        Ok(())
     }
 
     pub fn get_entry(&self, hash: &Hash) -> Option<CopyEntry> {
@@ -134,6 +155,7 @@ impl CopyStore {
 
     pub fn apply_listing(
         &mut self,
+        unix_time: Duration,
         mut decide_retention: impl FnMut(&Hash, CopyEntry) -> StoreResult<Retention>,
     ) -> StoreResult<()> {
         let (mut batch, mut lost_bytes) = (Batch::default(), 0);
@@ -151,10 +173,16 @@ impl CopyStore {
             self.uncompared_hashes.extend((is_lost == Some(true)).then_some(hash));
             match is_lost {
                 Some(is_lost) => {
-                    _ = self.entries.insert(hash, Some(CopyEntry { is_lost, ..entry }))
+                    _ = self
+                        .entries
+                        .insert(hash, Some(CopyEntry { is_lost, is_inherited: false, ..entry }))
                 }
                 None => batch.delete(TABLE, &hash.0),
             }
+        }
+        self.needs_sync |= !batch.writes.is_empty();
+        if !self.entries.is_empty() {
+            batch.put(Table::Metadata, LISTING_TIME_KEY, &(unix_time.as_millis() as u64));
         }
         if lost_bytes > MAX_LOST_BYTES {
             warn!(

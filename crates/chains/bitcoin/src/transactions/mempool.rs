@@ -10,7 +10,7 @@ use super::{
     copies::{CopyStore, Retention},
     outbox::is_mined,
 };
-use crate::{RawTransaction, mirror::Mirror};
+use crate::{Context, RawTransaction, mirror::Mirror};
 
 /// A mempool of the default 300 MB holds about half as many of the smallest transactions.
 const MAX_MEMPOOL_HASHES: usize = 1 << 19;
@@ -135,7 +135,7 @@ impl MempoolCache {
     /// Takes a listing. Returns its new hashes, and marks the unmined copies that a possible loss has removed.
     pub fn set_listing(
         &mut self,
-        now: Duration,
+        context: &Context,
         mirror: &Mirror,
         hashes: Vec<Hash>,
     ) -> StoreResult<Vec<Hash>> {
@@ -145,7 +145,7 @@ impl MempoolCache {
             |it: &&Hash| !old_hashes.contains(*it) && !self.recent_copies.contains_key(*it);
         let new_hashes = self.hashes.iter().filter(is_new).copied().collect();
         let may_have_lost = mem::take(&mut self.may_have_lost_earlier) || self.may_have_lost;
-        self.copies.apply_listing(|hash, entry| {
+        self.copies.apply_listing(context.get_unix_time(), |hash, entry| {
             // Its block may be unread, so an MWEB transaction outlasts one listing.
             let is_kept = self.hashes.contains(hash)
                 || entry.has_mweb_part
@@ -153,6 +153,7 @@ impl MempoolCache {
                         || !may_have_lost && old_hashes.contains(hash));
             Ok(match is_kept {
                 true => Retention::Kept,
+                false if entry.is_inherited => Retention::Deleted,
                 false if (may_have_lost || entry.is_lost) && !is_mined(mirror, hash)? => {
                     Retention::Lost
                 }
@@ -161,7 +162,7 @@ impl MempoolCache {
         })?;
         self.recent_copies.retain(|hash, _| self.hashes.contains(hash));
         self.byte_count = self.recent_copies.values().map(count_bytes).sum();
-        self.listed_at = Some(now);
+        self.listed_at = Some(context.now);
         Ok(new_hashes)
     }
 }

@@ -748,6 +748,21 @@ fn relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes() {
 }
 
 #[test]
+fn payment_that_a_running_node_has_dropped_is_not_restored_after_a_restart_of_pawl() {
+    let (mut network, payment) = create_unshared_payment();
+    network.run_for(10);
+    network.stop_pawl(PAYER);
+    network.set_policy(FULL_MEMPOOL);
+    network.set_policy(MempoolPolicy::default());
+    network.start_pawl(PAYER);
+    network.run_for(10);
+    assert_eq!(
+        (network.get_answer(&payment), network.is_in_mempool(PAYER, &payment)),
+        (ABSENT, false)
+    );
+}
+
+#[test]
 fn clients_that_fill_the_outbox_leave_space_for_the_final_only_wallet() {
     let mut network = Network::new();
     for _ in 0..86 {
