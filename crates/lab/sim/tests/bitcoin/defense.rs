@@ -367,7 +367,7 @@ fn announced_tip_delays_the_execution_of_checkpoints() {
 /// and machine 2 is down with the only copy of the required block.
 #[test]
 fn finality_resumes_without_a_required_block_and_its_holder_follows() {
-    (0..8).into_par_iter().for_each(|seed| {
+    let checked_seeds = (0..10).into_par_iter().filter(|&seed| {
         let mut config = create_config(seconds(18), 1);
         set_miners(&mut config, Duration::from_millis(500), 0.7);
         (config.base.seed, config.base.nodes[0].stake) = (seed, 10_000);
@@ -377,6 +377,10 @@ fn finality_resumes_without_a_required_block_and_its_holder_follows() {
         let role = NodeRole::Enforcing;
         simulation.apply_action(BitcoinAction::KillNode { machine: 1, role });
         simulation.run_for(seconds(12));
+        // A censor that loses the race for the first checkpoints never starts a defense.
+        if !get_status(&simulation, 0).is_defending {
+            return false;
+        }
         for machine in 0..5 {
             simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
         }
@@ -400,5 +404,7 @@ fn finality_resumes_without_a_required_block_and_its_holder_follows() {
         simulation.apply_action(BitcoinAction::Start { machine: 2, disk: Medium::Intact });
         simulation.run_for(seconds(60));
         assert!(get_status(&simulation, 2).finalized_height > final_height, "seed {seed}");
+        true
     });
+    assert!(checked_seeds.count() >= 8, "fewer than 8 seeds have started a defense");
 }
