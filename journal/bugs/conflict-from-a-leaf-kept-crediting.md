@@ -4,10 +4,10 @@
 
 **Cause.** Such evidence is the node's last certificate and the other history's handoff. They are several heights apart, so they prove nothing alone, and the stream ignored them.
 
-**Fix.** The handoff is still a valid certificate of a trusted committee. The stream asks every node for its own certificate of that height, and a different one is an ordinary proof. If the handoff is ahead of the cursor, the stream delivers nothing and `/ready` fails, until that proof arrives or parent hashes link the handoff to the cursor. A lying node can only offer a real certificate, which any current node links within one check.
+**Fix.** The handoff is still a valid certificate of a trusted committee. The stream asks every node for its own certificate of that height, and a different one is an ordinary proof. If the handoff is ahead of the cursor, the stream delivers nothing and `/ready` fails, until that proof arrives or parent hashes link the handoff to the cursor. A lying node can only offer a real certificate, which any current node links within one check. The TypeScript feed has the same rule.
 
 **Rejected.** Exporting the leaf and its path: it needs a new stored format in the node, and a second verifier in each client. Stopping on the node's word: one node could then halt an exchange.
 
-**Cost.** A node that repeats a false claim adds up to one download of a term's certificates a second, and delays deliveries by that download. **What remains:** if a peer hides the conflict, the node finds it in a snapshot, and its evidence has that snapshot's certificate. If the other history has elected another committee by then, no client can verify it, and it is only logged. The TypeScript feed does not have the new rule.
+**Cost.** A node that repeats a false claim adds up to one download of a term's certificates a second, and delays deliveries by that download. **What remains:** if a peer hides the conflict, the node finds it in a snapshot, and its evidence has that snapshot's certificate. If the other history has elected another committee by then, no client can verify it, and it is only logged.
 
 **Test.** `certificate_that_no_node_links_to_the_cursor_suspends_the_stream_until_it_is_decided` and `conflict_from_a_leaf_stops_a_stream_that_has_passed_its_certificate`.

@@ -2,10 +2,10 @@
 import { setTimeout } from "node:timers/promises";
 import { stringify } from "lossless-json";
 import { createVectorCodec } from "./codec.js";
-import type { Committee } from "./committee.js";
+import { Committee } from "./committee.js";
 import { type ConflictClaim, ConflictEvidence, type Position, TrustedTerms, verifyEvidence } from "./conflict-proof.js";
 import { ConflictError, InvalidError } from "./errors.js";
-import { Certificate, type Checkpoint, CommitteeRecord } from "./formats.js";
+import { Certificate, type Checkpoint, CommitteeRecord, hashCheckpoint } from "./formats.js";
 import { redactUrl } from "./url.js";
 
 const CHECK_INTERVAL_MS = 1000;
@@ -13,6 +13,7 @@ const CHECK_INTERVAL_MS = 1000;
 const ANSWER_TIMEOUT_MS = 1500;
 /** How long it waits in total while the ancestors that decide a claim keep arriving. */
 const MAX_INITIAL_WAIT_MS = 30_000;
+const DISPUTE_POLL_INTERVAL_MS = 100;
 const MAX_PAGE_CERTIFICATES = 1000n;
 
 const CertificateList = createVectorCodec(Certificate);
@@ -24,6 +25,8 @@ export class ConflictMonitor {
   readonly #terms: TrustedTerms;
   /** The newest evidence for each pair of the nodes that supplied its certificates, and its claim if it is valid. */
   readonly #claims = new Map<string, { text?: string; url: string; claim?: ConflictClaim }>();
+  /** For each node, its evidence if the certificates are several heights apart, and the later one is not refuted. */
+  readonly #disputes = new Map<string, ConflictEvidence>();
   /** When the checks started, or last verified an ancestor. */
   #progressTime = performance.now();
 
@@ -74,6 +77,12 @@ export class ConflictMonitor {
       claim ? [this.#downloadAncestors(url, claim)] : [],
     );
     await Promise.race([Promise.allSettled(downloads), setTimeout(ANSWER_TIMEOUT_MS, undefined, { ref: false })]);
+  }
+
+  /** Waits while a node disputes a valid certificate of the current term that the feed has not reached. */
+  async waitForDisputes(signal: AbortSignal): Promise<void> {
+    while (!signal.aborted && [...this.#disputes.values()].some((dispute) => this.#isAhead(dispute)))
+      await setTimeout(DISPUTE_POLL_INTERVAL_MS);
   }
 
   /** `position` follows the verified `checkpoint`. */
@@ -131,8 +140,53 @@ export class ConflictMonitor {
   }
 
   async #checkEvidence(url: string): Promise<void> {
-    const result = await this.callNode(url, "pawl_getConflict", {});
-    if (result) await this.#addEvidence(url, url, ConflictEvidence.decode(result, "result"));
+    try {
+      const result = await this.callNode(url, "pawl_getConflict", {});
+      if (!result) return;
+      const evidence = ConflictEvidence.decode(result, "result");
+      if (evidence.other.checkpoint.height > evidence.own.checkpoint.height + 1n) this.#addDispute(url, evidence);
+      else await this.#addEvidence(url, url, evidence);
+    } finally {
+      const dispute = this.#disputes.get(url);
+      if (dispute) {
+        const checks = this.urls.map((source) => this.#decideDispute(url, source, dispute));
+        await Promise.race([Promise.allSettled(checks), setTimeout(ANSWER_TIMEOUT_MS, undefined, { ref: false })]);
+      }
+    }
+  }
+
+  #isAhead({ other: { checkpoint } }: ConflictEvidence): boolean {
+    const { committee_hash, next_height } = this.#position;
+    return checkpoint.committee_hash === committee_hash && checkpoint.height >= next_height;
+  }
+
+  /** One that suspends the feed is not replaced, so that a node cannot keep it ahead of the other nodes. */
+  #addDispute(url: string, evidence: ConflictEvidence): void {
+    const [previous, { other }] = [this.#disputes.get(url), evidence];
+    if (previous && (this.#isAhead(previous) || previous.other.checkpoint_hash === other.checkpoint_hash)) return;
+    new Committee(evidence.committee, null).verifyCertificate(other);
+    this.#disputes.set(url, evidence);
+    this.reportError(url, new InvalidError(`it claims a conflict with certificate ${other.checkpoint.height}`));
+  }
+
+  /** Another certificate of the disputed height from `source` proves a conflict. Parent hashes refute the dispute. */
+  async #decideDispute(url: string, source: string, dispute: ConflictEvidence): Promise<void> {
+    let oldest = dispute.other.checkpoint;
+    const own = await this.#getCertificate(source, oldest.height).catch(() => undefined);
+    if (own?.checkpoint.height === oldest.height && own.checkpoint_hash !== dispute.other.checkpoint_hash)
+      return this.#addEvidence(source, url, { ...dispute, own });
+    if (!this.#isAhead(dispute)) return;
+    const { next_height, parent_hash } = this.#position;
+    while (oldest.height > next_height) {
+      const [endHeight, remainingCount] = [oldest.height, oldest.height - next_height];
+      const limit = remainingCount < MAX_PAGE_CERTIFICATES ? remainingCount : MAX_PAGE_CERTIFICATES;
+      const result = await this.callNode(source, "pawl_getCertificates", { height: endHeight - limit, limit });
+      for (const { checkpoint } of CertificateList.decode(result, "result").reverse())
+        if (oldest.height > next_height && hashCheckpoint(checkpoint) === oldest.parent_hash) oldest = checkpoint;
+      if (oldest.height === endHeight) return;
+    }
+    const isLinked = parent_hash === null || parent_hash === oldest.parent_hash;
+    if (isLinked && this.#disputes.get(url) === dispute) this.#disputes.delete(url);
   }
 
   /** Detects nodes that follow different chains and have no link to each other, unless `url` has reached `expected`. */

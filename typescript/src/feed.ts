@@ -220,7 +220,8 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
       if (entry === page.checkpoints[0]) await monitor.decideClaims(url, checkpoint);
       // The monitor's requests need turns of the event loop, also within a long page.
       await setImmediate();
-      controller.signal.throwIfAborted();
+      await monitor.waitForDisputes(endSignal);
+      endSignal.throwIfAborted();
       const trusting_period_ms = getTrustingPeriod(committee.record);
       const nextCursor = advanceCursor(
         { ...policy.applyAnchorTime(cursor), trusting_period_ms, min_confirmation_delay_ms },

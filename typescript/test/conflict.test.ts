@@ -1,6 +1,7 @@
 /** The feed against mock nodes that claim a conflict, are not current, or have a secret in their URL. */
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import { stringify } from "lossless-json";
 import {
@@ -142,5 +143,31 @@ test("a conflict before the trusted record stops the feed at its term", async (c
     for (let height = 1n; height <= 2 * term; height++)
       assert.equal((await feed.next()).value?.checkpointHeight, height);
     await assert.rejects(feed.next(), ConflictError);
+  }
+});
+
+test("a certificate that no node links to the position suspends the feed until it is decided", async (context) => {
+  const terms = Array<TermOptions>(3).fill({ timeMs: Date.now() });
+  const chain = new MockChain(terms);
+  const fork = new MockChain(terms.map((options, index) => ({ ...options, round: Number(index === 1) })));
+  for (const source of [fork, chain]) {
+    // The claimant's peers have pruned checkpoint 3. The other node serves it, but no later one at first.
+    const evidence = { own: chain.certificates[1], other: source.certificates[3], committee: chain.getRecord(1) };
+    const laterCertificates = chain.certificates.splice(3);
+    let isLinked = false;
+    const pawl_getCertificates = () => (isLinked ? chain.certificates.slice(2, 3) : undefined);
+    const claimant = await startNode(context, { pawl_getConflict: () => evidence, pawl_getCertificates });
+    const feed = streamDeposits({
+      trustedRecord: chain.getRecord(0),
+      urls: [await chain.startNode(context), claimant],
+    });
+    context.after(() => feed.return());
+    for (const height of [1n, 2n]) assert.equal((await feed.next()).value?.checkpointHeight, height);
+    const next = feed.next();
+    assert.equal(await Promise.race([next, setTimeout(2000, "suspended")]), "suspended");
+    chain.certificates.push(...laterCertificates);
+    isLinked = true;
+    if (source === fork) await assert.rejects(next, ConflictError);
+    else assert.equal((await next).value?.checkpointHeight, 3n);
   }
 });
