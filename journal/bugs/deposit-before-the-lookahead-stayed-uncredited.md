@@ -1,4 +1,4 @@
-# A deposit stayed uncredited after its address was watched (N23, K2)
+# A deposit stayed uncredited after its address was watched (N23, N118, K2)
 
 **Found by** an independent tester (a model). Index 10,100 was paid, and then index 200, which made the service watch the first. Its later deposits were credited, and its first one never.
 
