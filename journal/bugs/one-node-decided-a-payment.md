@@ -11,6 +11,8 @@
 
 **Invariant.** An outcome rests on a proof, or on the same report from every listed node. `compare_reports` is the one place that compares them, for payments and stake transactions alike. The depth of a block comes from one answer of `pawl_getDag`.
 
+A later tester showed N57 on one node, after a reorg that moved the block to a later epoch (N136). The same answer covers it.
+
 **Rejected.** A majority of the answering nodes still lets a liar decide with two listed. A record that the listed nodes agree on would give a proof without `--committee`, but needs them all to answer first, so it gains nothing when one is down.
 
 **Cost.** Without `--committee`, a listed node that is down keeps the command from succeeding: it exits 1 after 30 s, and the payment is still made. A listed node that has pruned the payment gives 7.

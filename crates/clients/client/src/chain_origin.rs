@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use borsh::BorshDeserialize;
 use pawl_api::{PreimagePage, methods::GetChainIdPreimage};
+use pawl_bitcoin_types::NetworkStart;
 use pawl_certificate::{Hash, RecoveryPoint};
 use sha2::{Digest, Sha256};
 
@@ -19,17 +20,20 @@ pub struct ChainOrigin {
     pub recovery_point: Option<RecoveryPoint>,
     /// The confirmation delay of a genesis of protocol version 1, whose records have none.
     pub version_1_delay: Option<Duration>,
+    /// Beside a Bitcoin-family chain.
+    pub network_start: Option<NetworkStart>,
 }
 
-/// Returns the first [`PREFIX_BYTES`] of the preimage of `chain_id`, once it has verified all of it.
-async fn download_prefix(client: &Client, chain_id: Hash) -> Result<Vec<u8>> {
-    let (mut hasher, mut prefix) = (Sha256::new(), Vec::new());
+/// Returns the first [`PREFIX_BYTES`] of the preimage of `chain_id` and its length, once it has verified all of it.
+async fn download_prefix(client: &Client, chain_id: Hash) -> Result<(Vec<u8>, u64)> {
+    let (mut hasher, mut prefix, mut length) = (Sha256::new(), Vec::new(), 0);
     for page_index in 0..u32::MAX {
         let query = GetChainIdPreimage { page_index: Some(page_index) };
         let PreimagePage { data, page_count } = client.call(query).await?;
         let bytes = const_hex::decode(data)?;
         ensure!(!bytes.is_empty(), "page {page_index} of the chain id's preimage is empty");
         hasher.update(&bytes);
+        length += bytes.len() as u64;
         prefix.extend(bytes.iter().take(PREFIX_BYTES - prefix.len()));
         if page_index + 1 >= page_count {
             break;
@@ -37,13 +41,15 @@ async fn download_prefix(client: &Client, chain_id: Hash) -> Result<Vec<u8>> {
     }
     let actual = Hash(hasher.finalize().into());
     ensure!(actual == chain_id, "its genesis hashes to chain {actual}, expected {chain_id}");
-    Ok(prefix)
+    Ok((prefix, length))
 }
 
 impl ChainOrigin {
     /// Downloads the preimage of the trusted `chain_id` from one node, in constant memory, and verifies it.
     pub async fn fetch(client: &Client, chain_id: Hash) -> Result<Self> {
-        Ok(Self::parse_prefix(&mut &download_prefix(client, chain_id).await?[..])?)
+        let (prefix, length) = download_prefix(client, chain_id).await?;
+        let network_start = NetworkStart::from_chain_id_preimage(&prefix, length);
+        Ok(Self { network_start, ..Self::parse_prefix(&mut &prefix[..])? })
     }
 
     fn parse_prefix(bytes: &mut &[u8]) -> std::io::Result<Self> {
@@ -71,5 +77,5 @@ pub async fn fetch_chain_origin(clients: &[Client], chain_id: Hash) -> ChainOrig
 /// and its network. Waits as [`fetch_chain_origin`] does.
 pub async fn fetch_preimage_prefix(clients: &[Client], chain_id: Hash) -> Vec<u8> {
     let fetch_prefix = |client| download_prefix(client, chain_id);
-    fetch_from_any_node(clients, "the network of the chain", fetch_prefix).await
+    fetch_from_any_node(clients, "the network of the chain", fetch_prefix).await.0
 }

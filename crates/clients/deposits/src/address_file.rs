@@ -5,7 +5,7 @@
 
 use std::{
     fs,
-    io::Read,
+    io::{self, Read},
     mem,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -39,7 +39,7 @@ use crate::{
 
 /// Two writes within this time may leave a file with the same timestamps.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
-/// How long a file is not read after the nodes have failed to confirm its network.
+/// How long a file is not read after a failed read, or after the nodes have failed to confirm its network.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger file of deposit addresses is registered beside crediting.
 const MAX_FOREGROUND_BYTES: u64 = 1 << 20;
@@ -297,11 +297,14 @@ impl AddressFile {
         }
         self.unchanged_record = self.get_record();
         let is_due = |time: Instant| time.elapsed() >= RETRY_INTERVAL;
-        let is_unconfirmed = self.error.as_ref().is_some_and(|it| it.is::<UnconfirmedNetwork>());
+        // Neither depends on the file's contents, so either can end without a new version.
+        let is_temporary =
+            |it: &anyhow::Error| it.is::<UnconfirmedNetwork>() || it.is::<io::Error>();
+        let should_retry = self.error.as_ref().is_some_and(is_temporary);
         self.get_record().is_some_and(|record| !state.file_records.contains(&record))
             || (!self.is_version_read && self.version_time.elapsed() > TIMESTAMP_RESOLUTION)
             || matches!(self.status, Status::Unread)
-            || matches!(self.status, Status::Invalid(time) if is_unconfirmed && is_due(time))
+            || matches!(self.status, Status::Invalid(time) if should_retry && is_due(time))
     }
 
     /// Starts a thread that returns the rows of the file that neither `state` nor `extra_records` covers.

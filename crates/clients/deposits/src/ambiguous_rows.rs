@@ -77,3 +77,17 @@ pub(crate) fn check_output_columns(
     );
     Ok(())
 }
+
+/// Fails if a row of a table without a header has a second address, whose column the first row left empty.
+pub(crate) fn check_single_address(record: &ByteRecord, address_index: usize) -> Result<()> {
+    let has_address = |(index, field): (usize, &[u8])| {
+        index != address_index
+            && field.len() >= *BASE58_LENGTHS.start()
+            && parse_field(field).is_some()
+    };
+    ensure!(
+        record.len() == 1 || !record.iter().enumerate().any(has_address),
+        "several columns could be `address`; give exactly one of them that name in a header"
+    );
+    Ok(())
+}

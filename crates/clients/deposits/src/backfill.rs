@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     ServiceConfig,
+    cursor_ancestry::CursorAncestry,
     live_stream::{
         check_cursor, create_batch, create_batch_from_entries, create_stream, receive_checkpoints,
         select_anchor,
@@ -223,12 +224,17 @@ impl Task {
         // The stored cursor has accepted the delays of these terms.
         let cursor = cursor.apply_min_confirmation_delay(Duration::ZERO);
         let mut stream = create_stream(&self.config, cursor, &state, Duration::ZERO)?;
+        let (mut ancestry, mut has_delivered) = (CursorAncestry::new(state.cursor), false);
         while self.is_pending(range, stream.get_cursor().checkpoint_height + 1) {
             let receive = receive_checkpoints(&mut stream, Some(range.end.height - 1));
             if let Ok(result) = timeout(RETRY_INTERVAL, receive).await {
                 let checkpoints: Vec<VerifiedCheckpoint> = result?;
                 check_cursor(&state.cursor, &checkpoints)?;
+                if !ancestry.verify_checkpoints(&self.nodes.clients, &checkpoints).await? {
+                    break;
+                }
                 self.deliver_batch(create_batch(checkpoints)).await;
+                has_delivered = true;
                 continue;
             }
             let health = stream.get_health();
@@ -240,6 +246,6 @@ impl Task {
                 break;
             }
         }
-        Ok(stream.get_cursor().checkpoint_height >= height)
+        Ok(has_delivered)
     }
 }

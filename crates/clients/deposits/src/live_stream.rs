@@ -154,6 +154,15 @@ impl LiveStream {
                      add --recovery-history to credit its deposits too, or --start-height 1 to skip them",
                     point.chain_id
                 ),
+                Some(ChainOrigin { network_start: Some(start), .. })
+                    if start.is_recovery && state.is_unused() =>
+                {
+                    bail!(
+                        "this network continues a halted one after block {}, and a new database cannot read that; \
+                         restore a backup and add --previous-chain, or add --start-height 1 to skip its deposits",
+                        start.anchor.height
+                    )
+                }
                 None if state.is_unused() => return Ok(0),
                 _ => {}
             }

@@ -103,6 +103,11 @@ impl Nodes {
         origin
     }
 
+    /// Waits until a node has proven what `chain_id` commits to.
+    pub fn fetch_origin(&self, chain_id: Hash) -> ChainOrigin {
+        self.runtime.block_on(fetch_chain_origin(&self.clients, chain_id))
+    }
+
     /// Waits briefly for `origin`.
     pub fn poll_origin(&self, origin: &SetOnce<ChainOrigin>) {
         self.runtime.block_on(async { _ = timeout(RETRY_INTERVAL, origin.wait()).await });

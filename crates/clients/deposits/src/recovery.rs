@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::Hash;
+use pawl_certificate::{BlockId, Hash};
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 
 use crate::{
@@ -157,10 +157,12 @@ pub(crate) fn move_to_recovered_chain(
     Ok(())
 }
 
-/// Moves `state` from a halted network, which ended at `last_height`, to `new_cursor` of one beside the
-/// same Bitcoin-family chain. An output has one key on both, so the unique index prevents a second row.
+/// Moves `state` from a halted network, which ended at `last_height`, to `new_cursor` of one that starts after
+/// `anchor` of the same Bitcoin-family chain. No block is skipped silently, and an output has one key on both
+/// networks, so the unique index prevents a second row.
 pub(crate) fn move_to_recovered_network(
-    last_height: u64,
+    config: &ServiceConfig,
+    (last_height, anchor): (u64, BlockId),
     new_cursor: StreamCursor,
     store: &mut Store,
     state: &mut State,
@@ -170,12 +172,36 @@ pub(crate) fn move_to_recovered_network(
         .require_no_conflict()
         .context("after a conflict, use a new database instead of --previous-chain")?;
     let height = state.cursor.checkpoint_height;
-    ensure!(
-        height >= last_height,
-        "the database ends at checkpoint {height} of the halted network, and --previous-chain at {last_height}; \
-         complete it from a node of that network, or book the deposits between them and give the lower height"
-    );
-    let chain = HaltedChain::new(state.cursor.chain_id, last_height);
+    match state.block_range.last_block {
+        Some(block) if block.height < anchor.height => {
+            let block_count = anchor.height - block.height;
+            ensure!(
+                config.accepted_skipped_block_count == Some(block_count),
+                "the database ends at checkpoint {height} and block {} of the halted network, and the new one starts after \
+                 block {}; complete it from the nodes of each network in between, or book the deposits of those blocks \
+                 and add --accept-skipped-blocks {block_count}",
+                block.height,
+                anchor.height
+            );
+        }
+        Some(block) if block.height == anchor.height => ensure!(
+            block == anchor,
+            "the database ends at block {}, and the new network starts after another one, {}; as after a conflict, \
+             use a new database",
+            block.hash,
+            anchor.hash
+        ),
+        Some(block) => state.expect_repeated_credits(store, last_height, anchor, block)?,
+        // A migrated database does not know its block until it passes a checkpoint.
+        None => ensure!(
+            height >= last_height,
+            "the database ends at checkpoint {height} of the halted network, and --previous-chain at {last_height}; \
+             complete it from a node of that network, or book the deposits between them and give the lower height"
+        ),
+    }
+    // A second recovery may follow before the first checkpoint of this network.
+    state.block_range.last_block = Some(anchor);
+    let chain = HaltedChain::new(state.cursor.chain_id, last_height.min(height));
     state.has_previous_network = true;
     move_cursor(
         vec![HaltedChain { last_cursor: Some(state.cursor), ..chain }],

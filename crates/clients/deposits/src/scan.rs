@@ -95,6 +95,7 @@ pub(crate) fn scan_batch(
     let height = batch.first_height;
     let start = state.find_position(CheckpointName { chain_id: Some(batch.chain_id), height })?;
     state.record_blocks(start, &batch);
+    state.settle_repeated_credits(&batch);
     let Batch { transfers, pivots, .. } = batch;
     // On the built-in chain several blocks can have a transaction, and its pivot block makes it final.
     let find_block = |transfer: &Deposit| match transfer.receipt.output_index {

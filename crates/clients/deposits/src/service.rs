@@ -65,6 +65,8 @@ pub struct ServiceConfig {
     pub recovery: Option<RecoveryConfig>,
     /// The halted network beside the same Bitcoin-family chain, and the height of its last checkpoint.
     pub previous_chain: Option<(Hash, u64)>,
+    /// Moves from that network although exactly this many blocks lie between the cursor and the new anchor.
+    pub accepted_skipped_block_count: Option<u64>,
     /// The checkpoints of such networks, as `export_history` has written them.
     pub previous_history_files: Vec<PathBuf>,
     /// The checkpoint after which to return, once all up to it are scanned. It is an error if some have no
@@ -106,6 +108,7 @@ impl ServiceConfig {
             rescan: None,
             recovery: None,
             previous_chain: None,
+            accepted_skipped_block_count: None,
             previous_history_files: Vec::new(),
             until_height: None,
             stall_timeout: Duration::from_secs(30),

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Role,
-    ambiguous_rows::{check_joined_row, check_output_columns},
+    ambiguous_rows::{check_joined_row, check_output_columns, check_single_address},
     first_column::{FirstColumn, create_ambiguity_error},
 };
 
@@ -395,10 +395,13 @@ impl Layout {
     pub fn read_addresses(&mut self, bytes: &[u8], role: Role) -> Result<Vec<ListedAddress>> {
         let (layout, mut addresses) = (*self, Vec::new());
         let may_have_outputs = role == Role::Own && self.delimiter.is_some();
-        let has_header =
-            may_have_outputs && Self::detect(bytes)?.is_some_and(|it| it.starts_with_header(bytes));
+        let has_header = Self::detect(bytes)?.is_some_and(|it| it.starts_with_header(bytes));
         self.read_rows(bytes, |record| {
             let listed = layout.read_address(record)?;
+            if !has_header {
+                check_single_address(record, layout.address_index)
+                    .map_err(|error| anyhow!(": {error}"))?;
+            }
             if may_have_outputs && matches!(listed, Some((_, None))) {
                 check_output_columns(record, layout.address_index, has_header)
                     .map_err(|error| anyhow!(": {error}"))?;

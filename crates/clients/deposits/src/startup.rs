@@ -2,8 +2,8 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
-use pawl_client::{RecoveryHistory, StreamCursor};
+use anyhow::{Context, Result, ensure};
+use pawl_client::{ChainOrigin, RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, Role, ServiceConfig,
@@ -29,6 +29,11 @@ use crate::{
 #[error("the position before checkpoint {0} is unknown")]
 struct MissingCursor(u64);
 
+/// A node must prove what the record's chain id commits to.
+#[derive(Debug, thiserror::Error)]
+#[error("the origin of the chain is unknown")]
+struct MissingOrigin;
+
 struct Startup<'a> {
     config: &'a ServiceConfig,
     histories: &'a [Arc<RecoveryHistory>],
@@ -36,6 +41,7 @@ struct Startup<'a> {
     network_name: Option<String>,
     /// For some heights, an earlier position that nodes have proven.
     proven_cursors: HashMap<u64, StreamCursor>,
+    origin: Option<ChainOrigin>,
 }
 
 /// Returns the committed state, and whether the credits of a recovery history should precede the next checkpoint.
@@ -48,12 +54,19 @@ pub(crate) fn initialize_database(
 ) -> Result<(State, bool)> {
     let network_name =
         fetch_agreed_network(nodes, !config.names_own_addresses() && !config.has_wildcard);
-    let mut startup = Startup { config, histories, network_name, proven_cursors: HashMap::new() };
+    let mut startup =
+        Startup { config, histories, network_name, proven_cursors: HashMap::new(), origin: None };
     loop {
         // Other instances must not wait for this one's nodes, so the transaction is repeated.
         let MissingCursor(height) =
             match store.run_transaction(true, |it| startup.apply_options(it)) {
                 Ok(result) => return Ok(result),
+                Err(error) if error.is::<MissingOrigin>() => {
+                    let fetch = || nodes.fetch_origin(config.initial_cursor.chain_id);
+                    let subject = "a node that has the genesis";
+                    startup.origin = Some(watchdog.run_operation(subject, Duration::MAX, fetch));
+                    continue;
+                }
                 Err(error) => error.downcast()?,
             };
         let fetch = || match config.initial_cursor {
@@ -140,6 +153,13 @@ impl Startup<'_> {
             clear_first_positions(store)?;
         }
         let start_height = self.config.start_height.map(|height| height.max(1));
+        // A database that has moved takes the same command line's value as a height of the halted chain.
+        ensure!(
+            start_height <= Some(1)
+                || (self.config.recovery.is_none() && self.config.previous_chain.is_none()),
+            "after a recovery, --start-height of a new database may refer to either chain; omit it to read \
+             every checkpoint, or omit --recovery-history and --previous-chain to start at that height of the new chain"
+        );
         let first_position = start_height.map_or(Position::MIN, |height| Position::new(0, height));
         let cursor = self.get_start_cursor(start_height.unwrap_or(1))?;
         tracing::info!(start_height, "the database has no cursor, and starts anew");
@@ -238,7 +258,11 @@ impl Startup<'_> {
                      --recovery-history, or --previous-chain beside a Bitcoin-family chain"
                 );
             };
-            move_to_recovered_network(last_height, self.get_start_cursor(1)?, store, state)?;
+            let start = self.origin.ok_or(MissingOrigin)?.network_start;
+            let start =
+                start.context("--previous-chain needs a network beside a Bitcoin-family chain")?;
+            let cursor = self.get_start_cursor(1)?;
+            move_to_recovered_network(config, (last_height, start.anchor), cursor, store, state)?;
         }
         let Some((recovery, history)) = recovery else { return Ok(false) };
         add_earlier_chains(recovery, history, state)?;

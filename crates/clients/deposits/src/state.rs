@@ -18,6 +18,7 @@ use crate::{
     failure::TemporaryFailure,
     lookahead::DescriptorRecord,
     position::{CheckpointName, Position},
+    repeated_credits::RepeatedCredit,
 };
 
 /// `migration` describes the earlier versions.
@@ -90,6 +91,9 @@ pub(crate) struct State {
     pub are_lost_rows_marked: bool,
     /// Whether `--previous-chain` has moved the database, so that a key may be certified twice.
     pub has_previous_network: bool,
+    /// The credits from above that network's anchor which no checkpoint has certified again.
+    #[serde(default)]
+    pub repeated_credits: Vec<RepeatedCredit>,
     /// The mean time between blocks in the term of the cursor, or 0 if its record has none.
     pub block_interval_ms: u64,
     #[serde(default)]
@@ -175,6 +179,7 @@ impl State {
             lost_credit_ids: RangeSet::new(),
             are_lost_rows_marked: true,
             has_previous_network: false,
+            repeated_credits: Vec::new(),
             block_interval_ms: 0,
             credit_limit: CreditLimit::Undecided,
             block_range: BlockRange::default(),

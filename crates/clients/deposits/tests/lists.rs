@@ -370,3 +370,15 @@ fn open_defect_row_that_fills_the_empty_columns_of_the_last_line_is_not_skipped(
     let result = read_addresses(&format!("address,name\n{first},{second}\n"));
     assert!(result != Ok(vec![first]), "the appended address is skipped");
 }
+
+#[test]
+fn second_column_of_addresses_is_an_error_although_the_first_row_leaves_it_empty() {
+    let [first, second, third] = [1, 2, 3].map(|byte| Address([byte; 32]));
+    let rows = format!("a,{first},\nb,{second},{third}\n");
+    let error = read_addresses(&format!("customer,legacy,bech32\n{rows}")).unwrap_err();
+    assert!(error.starts_with("line 3: several columns"), "{error}");
+    assert_eq!(
+        read_addresses(&format!("customer,address,refund\n{rows}")).unwrap(),
+        [first, second]
+    );
+}

@@ -79,17 +79,22 @@ impl Network {
     /// Reads the network from the start of a chain id's `preimage`, which the caller has verified. Returns
     /// `None` for another kind of chain. The `node` of a custom profile is empty.
     pub fn from_chain_id_preimage(mut preimage: &[u8]) -> Option<Self> {
-        let (domain, _version, _name, tag): (String, u16, String, u8) =
-            borsh::BorshDeserialize::deserialize(&mut preimage).ok()?;
+        Self::read_preimage(&mut preimage).map(|(network, _)| network)
+    }
+
+    /// As [`Self::from_chain_id_preimage`]. Also returns the protocol version, and advances `preimage`.
+    pub(crate) fn read_preimage(preimage: &mut &[u8]) -> Option<(Self, u16)> {
+        let (domain, version, _name, tag): (String, u16, String, u8) =
+            borsh::BorshDeserialize::deserialize(preimage).ok()?;
         if domain != "pawl/bitcoin-genesis" {
             return None;
         }
         if usize::from(tag) != Self::ALL.len() {
-            return Self::ALL.get(usize::from(tag)).copied();
+            return Some((*Self::ALL.get(usize::from(tag))?, version));
         }
-        let profile: Profile = borsh::BorshDeserialize::deserialize(&mut preimage).ok()?;
+        let profile: Profile = borsh::BorshDeserialize::deserialize(preimage).ok()?;
         profile.validate_chain_fields().ok()?;
-        Some(Self::Custom(Box::leak(Box::new(profile))))
+        Some((Self::Custom(Box::leak(Box::new(profile))), version))
     }
 
     /// Makes this the only known network of the process. Only the first call has an effect.

@@ -226,7 +226,7 @@ impl Parameters {
         writer.write_all(&bytes[..get_encoded_length(version)])
     }
 
-    pub(crate) fn read_version(version: u16, reader: &mut impl Read) -> io::Result<Self> {
+    pub fn read_version(version: u16, reader: &mut impl Read) -> io::Result<Self> {
         let mut bytes = [0; get_encoded_length(PROTOCOL_VERSION)];
         reader.read_exact(&mut bytes[..get_encoded_length(version)])?;
         borsh::from_slice(&bytes)

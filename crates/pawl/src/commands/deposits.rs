@@ -92,6 +92,9 @@ pub struct Arguments {
     /// has this height, to the recovered network of --committee
     #[arg(long, value_name = "CHAIN_ID:HEIGHT", conflicts_with = "recovery_history", value_parser = parse_previous_chain)]
     previous_chain: Option<(Hash, u64)>,
+    /// Move it although it has not read exactly this many blocks below the recovered network's anchor
+    #[arg(long, value_name = "COUNT", requires = "previous_chain")]
+    accept_skipped_blocks: Option<u64>,
     /// The output of `export-history` for such a network, as the source of its scans. Repeat it for several
     #[arg(long, value_name = "FILE", conflicts_with = "recovery_history")]
     previous_history: Vec<PathBuf>,
@@ -167,6 +170,7 @@ fn credit_deposits(arguments: Arguments) -> anyhow::Result<()> {
             accepted_lost_credit_count: arguments.accept_lost_credits,
         }),
         previous_chain: arguments.previous_chain,
+        accepted_skipped_block_count: arguments.accept_skipped_blocks,
         previous_history_files: arguments.previous_history,
         until_height: arguments.until_height,
         stall_timeout: arguments.stall_timeout,

@@ -209,10 +209,14 @@ printf '%s\n' "$DEPOSIT_ADDRESS" > addresses.txt
 litecoin-cli loadwallet test || true
 # This copy of the wallet has the customer's coins, which the exchange must not list.
 litecoin-cli lockunspent false "$(litecoin-cli listunspent 0 | jq -c 'map({txid, vout})')"
-start_service
+(pawl deposits --committee committee.json --addresses addresses.txt --own-addresses /dev/null --rpc-url "$PAWL_RPC_URL") 2> service.log && exit 1
+grep 'continues a halted one' service.log
+pawl deposits --committee committee.json --addresses addresses.txt --own-addresses /dev/null --start-height 1 --rpc-url "$PAWL_RPC_URL" > credits.jsonl &
 select_site 0
 litecoin-cli loadwallet test || true
 mine_blocks 1
+# The new database has the registry of the old one, so the customer must not spend the exchange's coins.
+litecoin-cli lockunspent false "$(litecoin-cli listunspent 0 | jq -c --arg miner "$MINER_ADDRESS" 'map(select(.address != $miner) | {txid, vout})')"
 hash=$(litecoin-cli sendtoaddress "$DEPOSIT_ADDRESS" 1)
 finalize_block
 select_site 1

@@ -34,7 +34,7 @@ fn large_version_1_genesis_is_proven_also_by_a_directory_that_has_only_its_summa
     for _ in 0..2 {
         let node = fixture.start_node();
         let version_1_delay = Some(Duration::from_millis(200));
-        assert_eq!(fetch_origin(&node), ChainOrigin { version_1_delay, recovery_point: None });
+        assert_eq!(fetch_origin(&node), ChainOrigin { version_1_delay, ..ChainOrigin::default() });
         let response =
             node.call_method("pawl_getChainIdPreimage", &json!({ "page_index": 4 })).unwrap();
         assert!(

@@ -278,7 +278,7 @@ fn late_registration_on_a_halted_network_does_not_bypass_the_limit() {
     let (file, committee) = (NamedTempFile::new().unwrap(), &previous.chain.committees[0]);
     pawl_deposits::export_history(&[SecretUrl::new(&previous.node.url)], committee, 3, &file)
         .unwrap();
-    let next = Setup::new(TestChain::new("recovered", SKEWED_STAKES, 3));
+    let next = Setup::new(TestChain::with_previous_network(&previous.chain, 3, SKEWED_STAKES, 3));
     next.node.set_network("litecoin");
     let config = ServiceConfig {
         previous_chain: Some((committee.get_record().chain_id, 3)),

@@ -11,6 +11,7 @@ mod migration;
 mod min_delay;
 mod model;
 mod monitoring;
+mod network_recovery;
 mod node_claims;
 mod own_coins;
 mod pending;

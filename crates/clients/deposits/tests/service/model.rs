@@ -157,6 +157,10 @@ impl Model {
         checkpoints.into_iter().for_each(|receipts| previous.append_checkpoint(receipts));
         let chains = RecoverySetup::with_history(previous, |previous, lines| {
             let mut chain = recover_chain(previous, RECOVERY_HEIGHT as usize, true, lines);
+            if has_outputs {
+                chain =
+                    TestChain::with_previous_network(previous, RECOVERY_HEIGHT, SKEWED_STAKES, 3);
+            }
             later_checkpoints.into_iter().for_each(|receipts| chain.append_checkpoint(receipts));
             chain
         });

@@ -308,11 +308,9 @@ fn an_added_address_gets_its_deposits_of_the_halted_chain(database: TestDatabase
 
 fn a_start_height_skips_the_halted_chain(database: TestDatabase) {
     let setup = RecoverySetup::new();
-    run_with(
-        ServiceConfig { start_height: Some(2), ..setup.create_config(&database, None) },
-        |_| {},
-    )
-    .unwrap();
+    let config = ServiceConfig { start_height: Some(2), ..setup.create_config(&database, None) };
+    assert_error(run_with(config.clone(), |_| {}), "may refer to either chain");
+    run_with(ServiceConfig { recovery: None, ..config }, |_| {}).unwrap();
     assert_eq!(database.read_credits(), []);
 }
 
@@ -344,7 +342,7 @@ fn a_recovery_that_a_node_has_denied_is_credited_later(database: TestDatabase) {
 fn recovered_network_repeats_no_credit_and_needs_a_complete_database() {
     let (previous, database) =
         (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
-    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    let mut chain = TestChain::with_previous_network(&previous.chain, 2, SKEWED_STAKES, 3);
     chain.append_checkpoint(create_receipts(30..34));
     let next = Setup::new(chain);
     let previous_chain = Some((previous.chain.committees[0].get_record().chain_id, 2));
@@ -366,7 +364,7 @@ fn displaced_deposit_that_is_mined_after_a_new_credit_gets_no_second_row() {
     let (previous, database) =
         (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
     previous.run_until(&database, 3).unwrap();
-    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    let mut chain = TestChain::with_previous_network(&previous.chain, 2, SKEWED_STAKES, 3);
     [33, 30].into_iter().for_each(|id| chain.append_checkpoint(vec![create_receipt(id)]));
     let next = Setup::new(chain);
     next.node.set_network("litecoin");
@@ -428,7 +426,7 @@ fn added_address_gets_its_deposits_of_the_previous_network() {
         (Setup::new(TestChain::create_sample(7)), TestDatabase::create_sqlite());
     previous.watch_recipients(&[9]);
     previous.run_until(&database, 6).unwrap();
-    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    let mut chain = TestChain::with_previous_network(&previous.chain, 6, SKEWED_STAKES, 3);
     chain.append_checkpoint(Vec::new());
     let next = Setup::new(chain);
     next.node.set_network("litecoin");

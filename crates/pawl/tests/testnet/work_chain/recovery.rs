@@ -124,7 +124,7 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     let _survivor = spawn_pawl(directory, "node --config second.toml", "second.log");
     wait_for_finality(node, url);
     assert_eq!(
-        credit_deposits(directory, url, "--database new.sqlite"),
+        credit_deposits(directory, url, "--database new.sqlite --start-height 1"),
         to_set(&[&late_hash, &block["tx"][0]])
     );
 }

@@ -1,0 +1,114 @@
+//! A database covers each block once across a recovery beside a Bitcoin-family chain, and only one history.
+
+use pawl_deposits::DifferenceKind;
+
+use crate::*;
+
+/// Returns a network that starts after checkpoint `height` of `previous`, with one checkpoint per element of `ids`.
+fn create_successor(previous: &Setup, height: u64, ids: &[&[u64]]) -> Setup {
+    let mut chain = TestChain::with_previous_network(&previous.chain, height, SKEWED_STAKES, 3);
+    for ids in ids {
+        chain.append_checkpoint(ids.iter().copied().map(create_receipt).collect());
+    }
+    let setup = Setup::new(chain);
+    setup.node.set_network("litecoin-regtest");
+    setup
+}
+
+fn create_move_config(
+    [previous, next]: [&Setup; 2],
+    database: &TestDatabase,
+    last_height: u64,
+    until_height: u64,
+) -> ServiceConfig {
+    let chain_id = previous.chain.committees[0].get_record().chain_id;
+    let config = next.create_config(database, until_height);
+    ServiceConfig { previous_chain: Some((chain_id, last_height)), ..config }
+}
+
+#[test]
+fn database_that_ends_below_the_anchor_moves_only_with_the_count_of_skipped_blocks() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
+    previous.run_until(&database, 2).unwrap();
+    let next = create_successor(&previous, 5, &[&[90]]);
+    // The operator's height is that of the database.
+    let config = create_move_config([&previous, &next], &database, 2, 1);
+    for accepted_skipped_block_count in [None, Some(5)] {
+        let result =
+            run_with(ServiceConfig { accepted_skipped_block_count, ..config.clone() }, |_| {});
+        assert_error(result, "--accept-skipped-blocks 6");
+    }
+    let config = ServiceConfig { accepted_skipped_block_count: Some(6), ..config };
+    assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(90)]);
+}
+
+#[test]
+fn database_that_ends_at_another_block_than_the_anchor_does_not_move() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(2)), TestDatabase::create_sqlite());
+    previous.run_until(&database, 2).unwrap();
+    edit_state(&database, |state| {
+        state["block_range"]["last_block"]["hash"] = pawl_certificate::Hash::ZERO.to_string().into()
+    });
+    let next = create_successor(&previous, 2, &[&[90]]);
+    let result = run_with(create_move_config([&previous, &next], &database, 2, 1), |_| {});
+    assert_error(result, "starts after another one");
+}
+
+#[test]
+fn credit_above_the_anchor_is_invalid_while_the_new_network_has_replaced_it() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    previous.run_until(&database, 3).unwrap();
+    let keys = Vec::from_iter(previous.list_receipts(3).iter().map(|it| (it.transaction_hash, 0)));
+    // Checkpoint 3 had the receipts 30 to 32, and the same block height as the third of this network.
+    let next = create_successor(&previous, 2, &[&[30], &[], &[32], &[31]]);
+    for (height, invalid_ids) in [(2, vec![]), (3, vec![31]), (4, vec![])] {
+        let config = create_move_config([&previous, &next], &database, 2, height);
+        assert_eq!(run_with(config, |_| {}).unwrap(), []);
+        let differences = open_operator(&database).compare_keys(&keys, None).unwrap();
+        let expected = invalid_ids
+            .into_iter()
+            .map(|id| (DifferenceKind::Invalid, create_receipt(id).transaction_hash));
+        assert!(
+            differences.iter().map(|it| (it.difference, it.transaction_hash)).eq(expected),
+            "{differences:?}"
+        );
+        assert_eq!(read_state(&database)["missing_transfers"][0], u64::from(height >= 3));
+    }
+}
+
+#[test]
+fn new_database_on_a_recovered_network_needs_a_start_height() {
+    let next = create_successor(&Setup::new(TestChain::create_sample(2)), 2, &[&[90]]);
+    let database = TestDatabase::create_sqlite();
+    assert_error(next.run_until(&database, 1), "continues a halted one after block 4");
+    let config = ServiceConfig { start_height: Some(1), ..next.create_config(&database, 1) };
+    assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(90)]);
+}
+
+#[test]
+fn backfill_credits_nothing_of_another_history_in_the_term_of_the_cursor() {
+    let create_history = |ids: &[u64]| {
+        let mut chain = TestChain::new("conflict", SKEWED_STAKES, 100);
+        ids.iter().for_each(|id| chain.append_checkpoint(vec![create_receipt(*id)]));
+        Setup::new(chain)
+    };
+    let (kept, discarded) = (create_history(&[0, 4, 8, 12]), create_history(&[0, 400]));
+    let database = TestDatabase::create_sqlite();
+    kept.watch_recipients(&[9]);
+    kept.run_until(&database, 4).unwrap();
+    discarded.watch_recipients(&[0, 9]);
+    // The node of the cursor's history returns only after the backfill has read the other one.
+    kept.node.set_final_height(0);
+    let mut config = discarded.create_config(&database, 4);
+    config.rpc_urls.push(SecretUrl::new(&kept.node.url));
+    std::thread::scope(|scope| {
+        let service = scope.spawn(|| run_with(config, |_| {}));
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        kept.node.set_final_height(4);
+        drop(service.join().unwrap());
+    });
+    assert!(!database.read_credits().contains(&create_receipt(400)));
+}
