@@ -43,3 +43,26 @@ A database that is missing by accident looks like one that was deleted on purpos
 
 The model found both faults of the first version. It removed a journal from the list once another instance had imported it, so a later backup did not name it, and 2 of 12 seeds lost a registration.
 And a replay cleared the listed incarnations, so a command no longer found a journal on its own host.
+An instance also left the file of its greatest id to be created at the first credit, so a `resolve` by root could have made it read-only for the service.
+
+## Measurements
+
+On processes, with 300,000 addresses for the list and 200 single registrations, three alternating runs each on a loaded machine. The new binary was a development build, so the differences are upper bounds.
+
+| | Release 0.4.0 | With the journal |
+|---|---|---|
+| `POST /v1/addresses`, median, SQLite | 3.8 to 4.0 ms | 4.8 to 5.1 ms |
+| The same, PostgreSQL | 5.3 to 6.0 ms | 8.4 to 9.7 ms |
+| `register --file`, SQLite | 1.8 to 2.3 s | 2.4 to 2.9 s |
+| The same, PostgreSQL | 6.0 to 7.1 s | 7.7 to 9.0 s |
+| Bytes for each hexadecimal address, SQLite | 200 | 280, and 70 in each journal |
+
+A tester's load script got restores and failovers as further faults, with two instances and two journals on one host. Each run took 100 s. The table, an API reader, the webhook and the exported bundle equalled the node's ledger, with the labels.
+
+| Database | Restores | Failovers | Credits | Decisions |
+|---|---:|---:|---:|---:|
+| SQLite | 12 | | 8,383 | 39 |
+| PostgreSQL | 8 | 10 | 8,903 | 31 |
+| The same behind pgbouncer | 5 | 7 | 8,319 | 40 |
+
+A first run on PostgreSQL had one exit with status 1, because the script rewrote the token file while an instance read it. The model fails all of its 20 seeds without the replay, and passed those and 60 more with it.

@@ -9,7 +9,7 @@ A new database on another chain of the same network takes those commands from a 
 
 **Rejected.** Replaying the ordinary journal: it lacks the registrations of release 0.4.0, the lines that files no longer have, and the used indexes. Moving the database itself: a reversed credit that is mined again needs a new row.
 
-**Limits.** If an earlier release recorded the conflict, or the instance is killed before it logs `the journal has the registry`, the new database starts without the registry.
+**Limits.** If an earlier release recorded the conflict, or the instance is killed before it logs `the journal has the registry`, it takes one refused start on the stopped database, which migrates it and does the same.
 
 **Cost.** The exit reads `pawl_address_changes` once, and the log gains its size.
 

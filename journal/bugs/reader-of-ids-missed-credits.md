@@ -12,4 +12,4 @@
 
 **Cost.** One more query and one synced write of 8 bytes for each 10,000 credits or fewer, and one more query for each page of the API.
 
-**Tests.** `rewritten_credit_gets_an_id_above_the_lost_ones_although_the_clock_is_behind` and `api_reader_gets_the_credits_of_an_address_that_regains_its_role`.
+**Tests.** `rewritten_credit_gets_an_id_above_the_lost_ones_although_the_clock_is_behind` and `api_reader_gets_the_credits_of_an_address_that_regains_its_role`. The third case is `open_defect_reader_of_ids_gets_a_row_that_a_backup_brings_back`.

@@ -7,7 +7,10 @@ use pawl_client::{ChainOrigin, RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, Role, ServiceConfig,
-    commands::{Journal, import_listed_journals, restore_commands},
+    commands::{
+        Journal, import_listed_journals, preserve_registry, report_failed_preservation,
+        restore_commands,
+    },
     migration::{find_rescan_start, mark_earlier_losses, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
@@ -20,7 +23,7 @@ use crate::{
     row_audit::{check_last_rows, count_rows},
     scan::OWN_ADDRESSES_ADVICE,
     state::{SCHEMA_VERSION, State},
-    store::{LOST_CURSOR_ERROR, Store},
+    store::{LOST_CURSOR_ERROR, Store, StoredConflict},
     watchdog::Watchdog,
 };
 
@@ -66,6 +69,10 @@ pub(crate) fn initialize_database(
                     let subject = "a node that has the genesis";
                     startup.origin = Some(watchdog.run_operation(subject, Duration::MAX, fetch));
                     continue;
+                }
+                Err(error) if error.is::<StoredConflict>() => {
+                    report_failed_preservation(startup.preserve_registry(store));
+                    return Err(error);
                 }
                 Err(error) => error.downcast()?,
             };
@@ -215,6 +222,22 @@ impl Startup<'_> {
         check_settings(config, store, &state)?;
         store.save_state(&state)?;
         Ok((state, has_new_chains))
+    }
+
+    /// Does what the exit at the conflict has not done, if that was killed or of an earlier release.
+    fn preserve_registry(&self, store: &mut Store) -> Result<()> {
+        let Some(name) = self.network_name.clone().filter(|it| it != BUILT_IN_NETWORK_NAME) else {
+            return Ok(());
+        };
+        store.run_transaction(true, |store| {
+            store.create_tables(self.config.initial_cursor.chain_id)?;
+            let (mut state, _) = self.load_state(store)?;
+            state.start_credit_reviews();
+            state.network_name.get_or_insert(name);
+            self.replay_journal(store, &mut state)?;
+            store.save_state(&state)
+        })?;
+        preserve_registry(store)
     }
 
     fn replay_journal(&self, store: &mut Store, state: &mut State) -> Result<()> {

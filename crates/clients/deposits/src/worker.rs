@@ -17,7 +17,7 @@ use crate::{
     address_file::AddressFile,
     address_filter::advance_filter,
     backfill::{Backfill, Delivery},
-    commands::{preserve_registry, update_journal},
+    commands::{preserve_registry, report_failed_preservation, update_journal},
     credit_limit::{ConfirmedPrefix, CreditLimit, admit_checkpoints},
     descriptor_registration::DescriptorRegistration,
     enforcing_node_check::EnforcingNodeCheck,
@@ -98,11 +98,9 @@ pub(crate) fn run_worker(
         _ => worker.check_for_conflict().err(),
     };
     let result = conflict.map_or(result, |error| Err(worker.record_conflict(&error)));
-    if result.as_ref().is_err_and(|it| it.is::<StoredConflict>())
-        && let Err(error) =
-            worker.store.connector.open_store().and_then(|mut it| preserve_registry(&mut it))
-    {
-        tracing::warn!("the journal cannot keep the registry for a new database: {error:#}");
+    if result.as_ref().is_err_and(|it| it.is::<StoredConflict>()) {
+        let store = worker.store.connector.open_store();
+        report_failed_preservation(store.and_then(|mut it| preserve_registry(&mut it)));
     }
     result
 }

@@ -23,4 +23,4 @@ pub(crate) use log::{
     restore_commands,
 };
 pub(crate) use replay::{Command, RecordedStart, apply_deferred_commands, replay_command};
-pub(crate) use succession::preserve_registry;
+pub(crate) use succession::{preserve_registry, report_failed_preservation};

@@ -102,3 +102,12 @@ pub(crate) fn preserve_registry(store: &mut Store) -> Result<()> {
     tracing::info!(path = %journal.path.display(), "the journal has the registry for a new database");
     Ok(())
 }
+
+/// The error of the exit is the conflict.
+pub(crate) fn report_failed_preservation(result: Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(
+            "the journal cannot keep the registry for a new database; start on this one again: {error:#}"
+        );
+    }
+}

@@ -310,8 +310,16 @@ fn new_database_after_a_conflict_gets_the_registry(database: TestDatabase) {
                 .concat(),
         )
     };
+    let expected = (Vec::from(deposits), vec!["customer".to_owned()]);
     assert_eq!(run_new_database("litecoin"), (vec![], vec![]));
-    assert_eq!(run_new_database("litecoin-regtest"), (deposits.into(), vec!["customer".into()]));
+    assert_eq!(run_new_database("litecoin-regtest"), expected);
+
+    // An earlier release has recorded the conflict, so only a refused start can leave the registry.
+    fs::remove_dir_all(config(0).journal_directory.unwrap()).unwrap();
+    database.execute_sql("DROP TABLE pawl_commands; UPDATE pawl_cursor SET version = 5");
+    edit_state(&database, |state| drop(state.as_object_mut().unwrap().remove("command_log")));
+    assert_error(run_with(config(9), |_| {}), "conflict");
+    assert_eq!(run_new_database("litecoin-regtest"), expected);
 }
 
 #[test]
@@ -375,4 +383,28 @@ fn command_creates_no_file_in_the_directory_of_the_journals() {
     let expected = list_files();
     open_operator(&database).resolve_transfer(get_transfer_key(&held), true).unwrap();
     assert_eq!(list_files(), expected);
+}
+
+#[test]
+#[ignore = "nothing records which rows an abandoned history lacked"]
+#[should_panic(expected = "the reader has missed a credit")]
+fn open_defect_reader_of_ids_gets_a_row_that_a_backup_brings_back() {
+    let ((setup, _), database) =
+        (create_transfers([(9, 0), (9, 0)]), TestDatabase::create_sqlite());
+    let read_ids = |last_id: &str| {
+        database
+            .query_rows(&format!("SELECT CAST(id AS text) FROM pawl_credits WHERE id > {last_id}"))
+            .concat()
+    };
+    setup.run_until(&database, 2).unwrap();
+    create_backup(&database, 0);
+    delete_credit(&database, 0);
+    let first_ids = read_ids("0");
+    restore_backup(&database, 0);
+    setup.run_until(&database, 2).unwrap();
+    assert_eq!(
+        first_ids.len() + read_ids(&first_ids[0]).len(),
+        2,
+        "the reader has missed a credit"
+    );
 }
