@@ -169,15 +169,16 @@ impl PostgresDatabase {
                 columns.split(',').map(str::trim).zip(row.into_iter().map(format_value)),
             )
         };
+        // After an error and `ROLLBACK TO`, Pgpool-II may still take the transaction for aborted.
         let statement = format!(
             "INSERT INTO {table} ({columns}) OVERRIDING SYSTEM VALUE
-             SELECT {columns} FROM json_populate_recordset(NULL::{table}, $1::json)"
+             SELECT {columns} FROM json_populate_recordset(NULL::{table}, $1::json)
+             ON CONFLICT DO NOTHING RETURNING ''::text"
         );
-        self.query_rows(
-            &statement,
-            &[&serde_json::Value::from_iter(rows.map(create_object)).to_string()],
-        )
-        .map(drop)
+        let objects = Vec::from_iter(rows.map(create_object));
+        let inserted_rows = self.query_rows(&statement, &[&serde_json::to_string(&objects)?])?;
+        ensure!(inserted_rows.len() == objects.len(), DuplicateKey(0));
+        Ok(())
     }
 
     /// The server parses some rows while the next ones are formatted.
@@ -313,7 +314,10 @@ impl Database for PostgresDatabase {
             false => self.copy_rows(table, columns, rows),
         };
         match result {
-            Err(error) if get_sql_state(&error) == Some(&SqlState::UNIQUE_VIOLATION) => {
+            Err(error)
+                if error.is::<DuplicateKey>()
+                    || get_sql_state(&error) == Some(&SqlState::UNIQUE_VIOLATION) =>
+            {
                 self.execute_statement("ROLLBACK TO insertion")?;
                 Err(error).context(DuplicateKey(0))
             }
