@@ -28,4 +28,4 @@
 
 **Two faults of the first version,** which I found by reading it. Rows that never fail let any client fill the outbox for good, with one conflict of their common ancestor. They now leave an outbox that is half full, and stay `pending`. And a client was acknowledged when the node had its hash with an added input, whose owner could then invalidate the only stored copy. That answer is now 1015. The tests are in `crates/lab/sim/tests/bitcoin/outbox/mweb.rs`.
 
-**The model.** It has MWEB in the real serialization, without amounts or keys, and `check_mweb_contract` runs against it and Litecoin Core 0.21.2. Three seeds in seven have MWEB payments. Their rivals bump or refund a peg-in, spend its inputs, or create its change again. The checker reads only which outputs the final blocks have created. It does not cover peg-outs, merged kernels, or MWEB blocks on private forks.
+**The model.** It has MWEB in the real serialization, without amounts or keys, and `check_mweb_contract` runs against it and Litecoin Core 0.21.2. Three seeds in seven have MWEB payments. Their rivals bump or refund a peg-in, spend its inputs, or create its change again. The checker reads only which outputs the final blocks have created. With the planted bug that lets every conflict fail a payment, 3 of the 6 MWEB seeds among 20000 to 20013 fail. It does not cover peg-outs, merged kernels, or MWEB blocks on private forks.

@@ -1,7 +1,10 @@
-"""Writes retained-transactions-RELEASE.tar.gz. Usage: create_retained_transactions.py RELEASE BINARY BASE_PORT
+"""Writes retained-transactions-RELEASE.tar.gz.
 
-The archive has a killed signer beside litecoind, its final blocks, and the hashes of its retained transactions.
-RELEASE is b94fd333, or fac1b692, whose store also has a true and two false `failed` statuses.
+Usage: create_retained_transactions.py RELEASE BINARY BASE_PORT
+
+The archive has a killed signer beside litecoind, its final blocks, and the hashes of its
+retained transactions. RELEASE is b94fd333, or fac1b692, whose store also has a true and two
+false `failed` statuses.
 """
 
 import base64
@@ -47,8 +50,11 @@ def wait_until(is_true: Callable[[], Any]) -> None:
     raise TimeoutError("the condition is false after 60 s")
 
 
-def create_archive(release: str, binary: str, base_port: str, directory: Path, stack: ExitStack) -> None:
-    options = f"--nodes 2 --signers 1 --work-chain litecoin --confirmation-delay 1s --lock-time 9years --base-port {base_port}"
+def create_archive(
+    release: str, binary: str, base_port: str, directory: Path, stack: ExitStack
+) -> None:
+    options = "--nodes 2 --signers 1 --work-chain litecoin --confirmation-delay 1s"
+    options += f" --lock-time 9years --base-port {base_port}"
     subprocess.run([binary, "testnet", "init", directory, *options.split()], check=True)
     manifest = json.loads((directory / "manifest.json").read_text())
     # The archive must stay within its trusting period, and that changes the chain id.
@@ -135,7 +141,9 @@ def create_archive(release: str, binary: str, base_port: str, directory: Path, s
             ("peer", 1),
         ]:
             call_node("createwallet", wallet, index=index)
-            call_node("generatetoaddress", 1, call_node("getnewaddress", wallet=wallet, index=index))
+            call_node(
+                "generatetoaddress", 1, call_node("getnewaddress", wallet=wallet, index=index)
+            )
         mine_blocks(100)
         send_balance("mweb", "mweb")
         mine_blocks(1)
@@ -177,7 +185,10 @@ def create_archive(release: str, binary: str, base_port: str, directory: Path, s
             send_balance("peer", index=1),
         )
         wait_until(lambda: {hashes["parent"], hashes["peer"]} <= set(call_node("getrawmempool")))
-        hashes["mempool"], hashes["mweb_parent"] = send_balance("mempool"), send_balance("mweb", "mweb")
+        hashes["mempool"], hashes["mweb_parent"] = (
+            send_balance("mempool"),
+            send_balance("mweb", "mweb"),
+        )
         time.sleep(3)
         hashes["child"] = acknowledge_payment(
             call_node("getrawtransaction", send_balance("parent", index=1), index=1)
@@ -212,13 +223,24 @@ def create_archive(release: str, binary: str, base_port: str, directory: Path, s
 
         # Two versions of one peg-in spend the same coin, and the second becomes final.
         address = call_node("getnewaddress", "", "mweb", wallet="exchange")
-        template_hash = call_node("sendtoaddress", address, call_node("getbalance", wallet="customer"), "", "", True, wallet="customer")
+        template_hash = call_node(
+            "sendtoaddress",
+            address,
+            call_node("getbalance", wallet="customer"),
+            "",
+            "",
+            True,
+            wallet="customer",
+        )
         template = call_node("getrawtransaction", template_hash, True)
         prefix, _, mweb_part = template["hex"].rpartition(template["vin"][-1]["txinwitness"][-1])
         script = template["vout"][0]["scriptPubKey"]["hex"]
         output = prefix[prefix.index(script) - 18 : prefix.index(script)] + script
         outpoint = bytes.fromhex(open_coinbase)[::-1].hex() + "00000000"
-        deposit, replacement = (f"02000000000801{outpoint}020151{sequence}01{output}{mweb_part}" for sequence in ["feffffff", "ffffffff"])
+        deposit, replacement = (
+            f"02000000000801{outpoint}020151{sequence}01{output}{mweb_part}"
+            for sequence in ["feffffff", "ffffffff"]
+        )
         # The template expires at the next acceptance.
         call_node("setmocktime", int(time.time()) + 15 * 24 * 3600)
         call_node("unloadwallet", wallet="customer")
@@ -240,10 +262,14 @@ def create_archive(release: str, binary: str, base_port: str, directory: Path, s
         return hashes
 
     transactions: dict[str, str] = {}
-    hashes = {"b94fd333": create_retained_rows, "fac1b692": create_failure_records}[release](start_pawl(0))
+    hashes = {"b94fd333": create_retained_rows, "fac1b692": create_failure_records}[release](
+        start_pawl(0)
+    )
     heights = range(1, call_node("getblockcount") + 1)
     blocks = [call_node("getblock", call_node("getblockhash", height), 0) for height in heights]
-    (directory / "chain.json").write_text(json.dumps({"hashes": hashes, "transactions": transactions, "blocks": blocks}))
+    (directory / "chain.json").write_text(
+        json.dumps({"hashes": hashes, "transactions": transactions, "blocks": blocks})
+    )
     with tarfile.open(
         Path(__file__).with_name(f"retained-transactions-{release}.tar.gz"), "w:gz"
     ) as archive:
@@ -255,4 +281,6 @@ def create_archive(release: str, binary: str, base_port: str, directory: Path, s
 
 
 with tempfile.TemporaryDirectory() as temporary_directory, ExitStack() as exit_stack:
-    create_archive(sys.argv[1], sys.argv[2], sys.argv[3], Path(temporary_directory) / "network", exit_stack)
+    create_archive(
+        sys.argv[1], sys.argv[2], sys.argv[3], Path(temporary_directory) / "network", exit_stack
+    )

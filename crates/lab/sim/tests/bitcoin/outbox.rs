@@ -777,6 +777,40 @@ fn clients_that_fill_the_outbox_leave_space_for_the_final_only_wallet() {
 }
 
 #[test]
+#[ignore = "all clients share one capacity, and no acknowledged payment that can be mined is evicted"]
+#[should_panic(expected = "a payment with a high fee is refused")]
+fn open_defect_clients_that_fill_the_outbox_leave_space_for_a_high_fee() {
+    let mut network = Network::new();
+    for _ in 0..86 {
+        let payment = network.create_large_payment();
+        network.acknowledge(&payment);
+    }
+    network.set_policy(FULL_MEMPOOL);
+    let payment = network.simulation.create_payment(1000 * FEE, 0);
+    assert_ne!(
+        network.submit_transaction(&payment),
+        SubmissionResult::Overloaded,
+        "a payment with a high fee is refused"
+    );
+}
+
+#[test]
+#[ignore = "an invalidation waits at most 2 s for the copies, so that a flood cannot delay it"]
+#[should_panic(expected = "an evicted payment is lost")]
+fn open_defect_invalidation_at_the_start_loses_no_payment_of_a_large_mempool() {
+    let mut network = Network::new();
+    network.mine_unread_fork(NodeRole::Enforcing, Vec::new(), vec![Vec::new(); 5]);
+    let payments = Vec::from_iter((0..100_000).map(|_| network.create_payment()));
+    payments.iter().for_each(|it| network.send_to_node(PAYER, NodeRole::Enforcing, it));
+    network.start_pawl(PAYER);
+    network.run_for(30);
+    assert!(
+        payments.iter().all(|it| network.get_answer(it) == PENDING),
+        "an evicted payment is lost"
+    );
+}
+
+#[test]
 fn acknowledged_coinbase_leaves_no_row() {
     let mut network = Network::new();
     let block = network.mine_block(Vec::new());

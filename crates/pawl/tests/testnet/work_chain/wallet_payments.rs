@@ -99,6 +99,24 @@ fn chain_of_mweb_payments_becomes_final_after_a_crash_of_the_final_only_node() {
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn locked_wallet_is_reported_and_resubmits_its_payment_once_it_is_unlocked() {
+    finalize_payment_of_locked_wallet(|_| {});
+}
+
+#[test]
+#[ignore = "no call makes a locked wallet resubmit, or shows that it withholds its payments"]
+#[should_panic(expected = "the payment of a locked wallet is not submitted")]
+fn open_defect_payment_of_a_locked_wallet_is_submitted_after_a_crash() {
+    finalize_payment_of_locked_wallet(|payer| {
+        assert_ne!(
+            call_node(payer, "getrawmempool", json!([])),
+            json!([]),
+            "the payment of a locked wallet is not submitted"
+        );
+    });
+}
+
+/// `check_node` runs once pawl has found the payment lost, before the wallet is unlocked.
+fn finalize_payment_of_locked_wallet(check_node: impl Fn(&WorkNode)) {
     let unlock_wallet = |payer: &_| call_node(payer, "walletpassphrase", json!(["secret", 600]));
     let send_payments = |payer: &_| {
         call_node(payer, "encryptwallet", json!(["secret"]));
@@ -107,6 +125,7 @@ fn locked_wallet_is_reported_and_resubmits_its_payment_once_it_is_unlocked() {
     };
     finalize_payment_after_crash(send_payments, |cluster, payer| {
         wait_for_line(&cluster.get_log_path(0), "unlock the wallet");
+        check_node(payer);
         unlock_wallet(payer);
     });
 }

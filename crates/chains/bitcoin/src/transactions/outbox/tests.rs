@@ -253,3 +253,17 @@ fn verified_copy_joins_an_earlier_one() {
     copies.iter().for_each(|it| add_row(&mut outbox, Origin::Client, CopyKind::Verified, it));
     assert_eq!(refuse_due_rows(&mut outbox, 0, 0), copies.each_ref().map(RawTransaction::encode));
 }
+
+#[test]
+#[ignore = "only the node can tell which unchecked copy is valid, and a row has a size limit"]
+#[should_panic(expected = "the valid copy is discarded")]
+fn open_defect_altered_copies_do_not_displace_that_of_a_side_block() {
+    let (mut outbox, valid_copy) = (open_outbox(), create_copy(&vec![0; 400_000]));
+    for copy in
+        [valid_copy.clone()].into_iter().chain((1..=12).map(|it| create_copy(&vec![it; 399_000])))
+    {
+        add_row(&mut outbox, Origin::SideBlock, CopyKind::Unverified, &copy);
+    }
+    let (copies, _) = outbox.load_row(&compute_hash(&valid_copy)).unwrap();
+    assert!(copies.contains(&RawTransaction::encode(&valid_copy)), "the valid copy is discarded");
+}
