@@ -4,40 +4,42 @@
 //! exceeds those that a restore has lost, and a credit that becomes valid again gets a second id for the HTTP API,
 //! whose pages have omitted it.
 
-use std::{
-    fs::{self, File},
-    os::unix::fs::FileExt,
-    path::PathBuf,
-    time::UNIX_EPOCH,
-};
+use std::{fs::File, io, os::unix::fs::FileExt, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 
-use crate::{database::CREDITS_TABLE, store::Store};
+use crate::{TemporaryFailure, database::CREDITS_TABLE, store::Store};
 
 pub(crate) const REPEATS_TABLE: &str = "pawl_repeated_credits";
 pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint NOT NULL";
 
-/// The file beside the journal has the greatest id of a credit that the instance knows. It has no lock that a
-/// suspended process could hold.
-fn get_maximum_path(store: &Store) -> Option<PathBuf> {
-    store.journal.as_ref().map(|journal| journal.get_last_id_path())
+/// Runs `access` on the file beside the journal that has the greatest id of a credit that the instance knows. It
+/// has no lock that a suspended process could hold.
+fn access_maximum<T: Default>(
+    store: &mut Store,
+    access: impl FnOnce(&File) -> io::Result<T>,
+) -> Result<T> {
+    let Some(journal) = &mut store.journal else { return Ok(T::default()) };
+    (journal.get_last_id_file().and_then(access))
+        .map_err(|error| TemporaryFailure(error.to_string()))
+        .with_context(|| format!("cannot use {}", journal.get_last_id_path().display()))
 }
 
-fn read_maximum(store: &Store) -> i64 {
-    let bytes = get_maximum_path(store).and_then(|path| fs::read(path).ok()?.try_into().ok());
-    bytes.map_or(0, i64::from_be_bytes)
+/// A new file is empty.
+fn read_maximum(store: &mut Store) -> Result<i64> {
+    let mut bytes = [0; 8];
+    access_maximum(store, |file| file.read_at(&mut bytes, 0))?;
+    Ok(i64::from_be_bytes(bytes))
 }
 
 /// Keeps `id` from being used again after a restore, whatever the clock shows.
-pub(crate) fn record_id(store: &Store, id: i64) -> Result<()> {
-    let Some(path) = get_maximum_path(store).filter(|_| id > read_maximum(store)) else {
+pub(crate) fn record_id(store: &mut Store, id: i64) -> Result<()> {
+    if id <= read_maximum(store)? {
         return Ok(());
-    };
-    let file = File::options().write(true).open(&path);
-    file.and_then(|it| it.write_all_at(&id.to_be_bytes(), 0).and_then(|()| it.sync_data()))
-        .map_err(|error| crate::TemporaryFailure(error.to_string()))
-        .with_context(|| format!("cannot write {}", path.display()))
+    }
+    access_maximum(store, |file| {
+        file.write_all_at(&id.to_be_bytes(), 0).and_then(|()| file.sync_data())
+    })
 }
 
 /// Returns the first of `count` ids for `table`, whose last row has `last_id`. The Unix time in microseconds keeps
@@ -53,7 +55,7 @@ pub(crate) fn reserve_ids(
         (last_id + 1).max(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
     if table == CREDITS_TABLE {
         let [last_repeat_id] = store.find_last_ids([REPEATS_TABLE])?;
-        first_id = first_id.max(last_repeat_id.max(read_maximum(store)) + 1);
+        first_id = first_id.max(last_repeat_id.max(read_maximum(store)?) + 1);
         record_id(store, first_id + count as i64 - 1)?;
     }
     Ok(first_id)

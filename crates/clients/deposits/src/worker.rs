@@ -248,7 +248,10 @@ impl Worker {
             {
                 ensure!(is_temporary_failure(&error), error);
                 tracing::warn!("connecting to the database again: {error:#}");
-                self.store.reopen_connection()?;
+                // The settings have worked, and a start tells whether they still do.
+                self.store
+                    .reopen_connection()
+                    .map_err(|cause| error.context(format!("cannot connect again: {cause:#}")))?;
                 self.reload_state()?;
             }
             self.record_metrics();

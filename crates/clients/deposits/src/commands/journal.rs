@@ -41,6 +41,7 @@ impl Header {
 
 pub(crate) struct Journal {
     connection: Connection,
+    last_id_file: Option<File>,
     pub path: PathBuf,
     /// Differs between hosts, and for a copy from a backup, which may lack commands.
     pub file_id: String,
@@ -108,7 +109,7 @@ impl Journal {
                 path.file_stem().unwrap_or_default().display(),
                 identify_file(path)?
             );
-            anyhow::Ok(Self { connection, path: path.into(), file_id })
+            anyhow::Ok(Self { connection, last_id_file: None, path: path.into(), file_id })
         };
         open_connection().map_err(mark_temporary).with_context(|| describe_journal(path))
     }
@@ -148,6 +149,16 @@ impl Journal {
     /// See `transfer_ids`.
     pub fn get_last_id_path(&self) -> PathBuf {
         self.path.with_extension("last-id")
+    }
+
+    /// It stays open, so that crediting needs no free descriptor.
+    pub fn get_last_id_file(&mut self) -> std::io::Result<&File> {
+        let path = self.get_last_id_path();
+        let file = self
+            .last_id_file
+            .take()
+            .map_or_else(|| File::options().read(true).write(true).open(path), Ok)?;
+        Ok(self.last_id_file.insert(file))
     }
 
     fn change_header(&mut self, change: impl FnOnce(&mut Header)) -> Result<()> {

@@ -408,3 +408,20 @@ fn open_defect_reader_of_ids_gets_a_row_that_a_backup_brings_back() {
         "the reader has missed a credit"
     );
 }
+
+/// A file that cannot be opened stands for a process without free descriptors.
+#[test]
+fn running_instance_does_not_open_the_file_of_its_greatest_id_again() {
+    let ((setup, receipts), database) =
+        (create_transfers([(9, 0); 7]), TestDatabase::create_sqlite());
+    setup.node.set_final_height(1);
+    let credits = run_with(setup.create_config(&database, 7), |_| {
+        let entries = fs::read_dir(database.get_directory().join("pawl-journals")).unwrap();
+        let paths = entries.map(|it| it.unwrap().path());
+        paths
+            .filter(|it| it.extension().unwrap() == "last-id")
+            .for_each(|it| fs::remove_file(it).unwrap());
+        setup.node.set_final_height(7);
+    });
+    assert_eq!(credits.unwrap(), receipts);
+}
