@@ -454,4 +454,22 @@ mod tests {
         assert_eq!(parse_text(format!("{d}\n{b}\n{c}\n")), Ok(vec![b, c, d]));
         assert_eq!(parse_text(format!("{a}\n{b}\n{c}\n")), Ok(vec![]));
     }
+
+    #[test]
+    fn failed_read_is_repeated_without_a_new_version() {
+        let chain = pawl_fixtures::TestChain::create_sample(0);
+        let cursor = pawl_client::StreamCursor::from_committee(&chain.committees[0]);
+        let (state, file) =
+            (State::new(cursor, Position::MIN), tempfile::NamedTempFile::new().unwrap());
+        let mut file = AddressFile::open(file.path(), Role::Deposit).unwrap();
+        assert!(file.should_read(&state));
+        file.is_version_read = true;
+        let errors =
+            [(anyhow::anyhow!("line 1"), false), (io::Error::other("EMFILE").into(), true)];
+        for (error, expected) in errors {
+            file.finish_read(Err(error), &state);
+            file.status = Status::Invalid(Instant::now() - RETRY_INTERVAL);
+            assert_eq!(file.should_read(&state), expected);
+        }
+    }
 }
