@@ -14,3 +14,9 @@ These runs have seeds of their own. Adding nodes to the existing ones would have
 | The same, with pauses of mostly 1.8 to 2 s and more links of 200 ms | Seeds 54 and 244 of 400 failed. They are regression seeds now. |
 
 N86 is rare because the reply must arrive in the 250 ms after the lease has ended, and because the next pause ends the halt. N89 needs a partition that does not heal, so only a scripted test shows it.
+
+## On processes
+
+With the fixes, on a debug build and a shared machine, the four scripts passed once in each of their forms. After 15 takeovers there were 89 checkpoints in 75 s, or 85 if restarts of `pawl signer` had caused them, against 91 in the control. The longest gaps were 3.0, 6.5 and 2.2 s; I did not find the cause of the 6.5 s.
+
+The tester's `partition_chaos.py`, changed to give all five members a standby, found no violation in three seeds of 150 s on each chain.
