@@ -90,6 +90,11 @@ fn node_that_defers_its_syncs_reports_every_outcome() {
 }
 
 #[test]
+fn displaced_payment_fails_by_a_conflict_that_a_reorg_has_moved() {
+    assert_eq!(BitcoinScenario::from_seed(52000017).run().list_failures(), Vec::<String>::new());
+}
+
+#[test]
 fn seed_determines_the_run() {
     let scenario = BitcoinScenario { duration: seconds(20), ..BitcoinScenario::from_seed(1) };
     let (first, second) = (scenario.run(), scenario.run());

@@ -1,6 +1,6 @@
 //! Decides when each row is submitted (rule O4).
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, mem, time::Duration};
 
 use pawl_certificate::Hash;
 use pawl_store::{Batch, StoreResult};
@@ -49,7 +49,9 @@ pub(super) struct Schedule {
     retry_time_s: u64,
     /// The copy with which the next attempt starts, if the last one did not fit all into its batch.
     next_copy_index: usize,
-    /// The tip's height at the first of the consecutive refusals for missing inputs.
+    /// Whether the node has lacked an input at each attempt since some time, without a reorg.
+    lacks_input: bool,
+    /// The tip's height at the second of those. At the first, the node may have had an unread block.
     missing_input_height: Option<u64>,
 }
 
@@ -163,12 +165,15 @@ impl Outbox {
         self.entries.entry(hash).and_modify(|entry| entry.schedule.make_due());
     }
 
-    /// `missing_input_height` is the tip's height if the node lacks an input. Returns the height since which it has.
+    /// `missing_input_height` is the tip's height if the node lacks an input. Returns a height up to which the chain
+    /// has the cause of that.
     pub fn record_refusal(&mut self, hash: Hash, missing_input_height: Option<u64>) -> Option<u64> {
         let schedule = &mut self.entries.get_mut(&hash)?.schedule;
         schedule.state = State::Refused;
-        schedule.missing_input_height =
-            missing_input_height.map(|height| schedule.missing_input_height.unwrap_or(height));
+        let had_lacked_input =
+            mem::replace(&mut schedule.lacks_input, missing_input_height.is_some());
+        schedule.missing_input_height = (missing_input_height.filter(|_| had_lacked_input))
+            .map(|height| schedule.missing_input_height.unwrap_or(height));
         schedule.missing_input_height
     }
 
@@ -207,6 +212,8 @@ impl Outbox {
     /// The mempool may have lost any row, or a conflict that has kept an acknowledged one out.
     pub fn record_mempool_loss(&mut self) {
         for Entry { schedule, header, .. } in self.entries.values_mut() {
+            // A conflict can have moved to a later block.
+            (schedule.lacks_input, schedule.missing_input_height) = (false, None);
             if let (State::Accepted, _) | (State::Refused, true) =
                 (schedule.state, header.rank.0.is_acknowledged())
             {
