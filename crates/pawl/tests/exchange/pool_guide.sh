@@ -150,22 +150,31 @@ run_pool mine 1
 wait_until has_status ".finalized_height == $((height + 1))"
 test "$(call_node 0 getblockhash "$height")" = "$certified_hash"
 
-# With a new data directory and no peer, stack A knows of no certificate, and follows that fork. The proxy prefers B.
+# With a new data directory and no peer, stack A knows of no certificate, and gives no template on that fork.
 stop_process "${pawl_ids[0]}"
 rm -r data
 sed -i "s/127.0.0.1:\($signer_port\|$(get_stack_port 0)\)/127.0.0.2:\1/" pawl.toml
 litecoind -datadir=enforcing >> enforcing.log &
 litecoin-cli -datadir=enforcing -rpcwait getblockcount
 pawl node --config pawl.toml 2>> pawl.log &
-wait_until is_ready "$GATEWAY_URL"
-test "$(curl -s -o /dev/null -w '%{http_code}' --user pool:secret "$GATEWAY_URL/current")" = 503
-POOL_URL=$GATEWAY_URL show_template | jq -e ".height == $((height + 5))"
+pawl_ids[0]=$!
+is_isolated() { curl -s --user pool:secret "$GATEWAY_URL/ready" | grep 'pawl has no peer'; }
+wait_until is_isolated
 for _ in {1..6}; do
   sleep 1
   show_template | jq -e ".height == $((height + 2))"
 done
 
-# If no stack has a lease, the pool uses one that is ready.
-kill -KILL "${pawl_ids[1]}"
-height=$((height + 4))
+# With stack B as its peer, A returns to the certified chain. If no stack has a lease, the pool uses one that is ready.
+stop_process "${pawl_ids[0]}"
+sed -i "s/127.0.0.2:$signer_port/127.0.0.1:$(get_stack_port 1)/" pawl.toml
+pawl node --config pawl.toml 2>> pawl.log &
+wait_until curl -fs --user pool:secret "$GATEWAY_URL/current"
+stop_process "$signer_id"
+lacks_lease() { [ "$(curl -s -o /dev/null -w '%{http_code}' --user pool:secret "$1/current")" = 503 ]; }
+wait_until lacks_lease "$GATEWAY_URL"
+wait_until lacks_lease "http://127.0.0.1:$(($(get_stack_port 1) + 2))"
+# The proxy needs up to three checks to notice.
+sleep 7
+height=$((height + 1))
 wait_until is_template_current

@@ -134,8 +134,11 @@ impl MinerAdmission {
         if !self.is_admitted {
             return Err(TemplateRefusal::NotCurrent);
         }
-        // A border node supplies blocks but no certificate, so it replaces a peer only until the activation.
-        match self.isolated_at.filter(|_| activation.has_certified_history()) {
+        // A border node supplies blocks but no certificate, so it replaces a peer only while none can exist.
+        // An empty store is no evidence of that.
+        let may_lack_certificate =
+            activation.may_be_activated() || activation.has_certified_history();
+        match self.isolated_at.filter(|_| may_lack_certificate) {
             Some(_) if is_isolated => return Err(TemplateRefusal::Isolated),
             Some(time) if context.now < time + LEASE_TIMEOUT => {
                 return Err(TemplateRefusal::NotCurrent);

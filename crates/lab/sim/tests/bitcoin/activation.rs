@@ -218,7 +218,7 @@ fn pool_with_only_the_expired_genesis_of_an_activated_network_gets_no_template()
     // Without a peer, it cannot know of the activation.
     simulation.apply_action(BitcoinAction::SetBlockRate { machine: 4, block_rate: 0.0 });
     simulation.run_for(seconds(35));
-    assert!(simulation.request_template(4).is_some());
+    assert_eq!(simulation.request_template(4), None);
     simulation.apply_action(BitcoinAction::SetPartition(None));
     while get_status(&simulation, 4).peer_count == 0 {
         simulation.run_for(seconds(1));

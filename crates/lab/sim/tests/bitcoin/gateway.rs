@@ -255,8 +255,9 @@ fn pool_mines_without_a_committee_but_not_without_a_peer() {
 }
 
 #[test]
-fn pool_without_a_certificate_needs_a_peer_or_a_border_node() {
+fn pool_before_the_genesis_time_needs_a_peer_or_a_border_node() {
     let mut config = create_config(seconds(3), 1);
+    config.genesis_time = seconds(60);
     config.machines[POOL].has_border_node = true;
     config.machines.iter_mut().for_each(|machine| machine.is_activation_approved = Some(false));
     let mut simulation = BitcoinSimulation::new(config);
@@ -338,6 +339,26 @@ fn pool_without_a_peer_gets_no_template_on_a_refused_fork() {
         assert!(parent.height > fork_height && signer_node.is_candidate(&parent.hash));
         finish_run(simulation);
     }
+}
+
+#[test]
+fn pool_with_a_new_data_directory_and_no_peer_gets_no_template_on_a_refused_fork() {
+    let mut simulation = start_network(seconds(3));
+    simulation.apply_action(BitcoinAction::ReleaseFork { depth: 20, lead: 300 });
+    simulation.run_for(seconds(5));
+    let partition = Partition::isolate_group(SIGNER_COUNT + 1, &[POOL]);
+    simulation.apply_action(BitcoinAction::SetPartition(Some(partition)));
+    simulation.apply_action(BitcoinAction::Kill { machine: POOL, is_power_loss: false });
+    simulation.apply_action(BitcoinAction::Start { machine: POOL, disk: Medium::Empty });
+    for _ in 0..60 {
+        simulation.run_for(seconds(1));
+        assert_eq!(simulation.request_template(POOL), None);
+    }
+    simulation.apply_action(BitcoinAction::SetPartition(None));
+    simulation.run_for(seconds(40));
+    let parent = simulation.request_template(POOL).unwrap().parent;
+    assert!(simulation.get_node(0, ENFORCING).is_candidate(&parent.hash));
+    finish_run(simulation);
 }
 
 #[test]

@@ -238,8 +238,14 @@ fn pool_is_served_from_30_days_before_the_genesis_time_and_after_its_expiry() {
         fs::write(&config_path, NodeConfig { data_directory, ..config.clone() }.to_toml().unwrap())
             .unwrap();
     };
+    // After the genesis time, the pool's other stack is its peer.
+    let peer_path = directory.join("nodes/node-0/config.toml");
+    let peer_config =
+        NodeConfig { chain_id: None, signer: None, ..NodeConfig::load(&peer_path).unwrap() };
+    fs::write(&peer_path, peer_config.to_toml().unwrap()).unwrap();
     for day_count in [30, -8] {
         write_files(day_count, &config);
+        let _peer = (day_count < 0).then(|| cluster.start_pawl(0));
         let _pool = cluster.start_pawl(1);
         mine_at_gateway(&cluster, node);
     }
