@@ -7,6 +7,7 @@ use bitcoin::{
     absolute::LockTime,
     consensus::{Decodable, encode},
     hashes::{Hash as _, sha256d},
+    merkle_tree::calculate_root,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_bitcoin_types::{Network, WorkHash, convert_hash};
@@ -90,6 +91,39 @@ impl RawBlock {
             transactions.push(BlockTransaction::new(body, marker == Marker::Integration));
         })?;
         Ok(transactions)
+    }
+
+    /// Returns whether the header commits to the transactions, and the coinbase to their witnesses. Neither
+    /// a block without a witness commitment nor one without witnesses fails the second check.
+    pub(crate) fn matches_commitments(&self) -> bool {
+        let (mut hashes, mut witness_hashes, mut commitment) = (Vec::new(), Vec::new(), None);
+        let (mut reserved_value, mut has_any_witness) = (Vec::new(), false);
+        let result = self.visit_transactions(|body, _, _| {
+            let hash = body.compute_txid().to_raw_hash();
+            let has_witness = body.input.iter().any(|it| !it.witness.is_empty());
+            has_any_witness |= has_witness;
+            witness_hashes.push(if hashes.is_empty() {
+                commitment = body.output.iter().rev().find_map(|it| {
+                    let bytes = it.script_pubkey.as_bytes().strip_prefix(WITNESS_COMMITMENT_PREFIX);
+                    bytes?.first_chunk().copied().map(sha256d::Hash::from_byte_array)
+                });
+                reserved_value.extend(body.input.iter().flat_map(|it| &it.witness).flatten());
+                sha256d::Hash::all_zeros()
+            } else if has_witness {
+                body.compute_wtxid().to_raw_hash()
+            } else {
+                hash
+            });
+            hashes.push(hash);
+        });
+        let merkle_root = self.get_header().map(|it| it.decode().merkle_root.to_raw_hash());
+        result.is_ok()
+            && calculate_root(hashes.into_iter()) == merkle_root
+            && commitment.filter(|_| has_any_witness).is_none_or(|commitment| {
+                calculate_root(witness_hashes.into_iter()).is_some_and(|root| {
+                    sha256d::Hash::hash(&[&root[..], &reserved_value].concat()) == commitment
+                })
+            })
     }
 
     /// Returns whether the block seems to commit to witnesses or to an extension block that it lacks.
@@ -336,6 +370,26 @@ mod tests {
             *stray.remove_stray_markers().0,
             [encode::serialize(&expected), vec![0]].concat()
         );
+    }
+
+    #[test]
+    fn damaged_block_with_any_flipped_bit_in_a_transaction_fails_its_commitments() {
+        let mut block = genesis_block(Network::Bitcoin);
+        block.txdata.push(create_block(8, &[0]).1);
+        block.txdata[0].input[0].witness = Witness::from_slice(&[[0; 32]]);
+        block.txdata[1].input[0].witness = Witness::from_slice(&[[7; 33]]);
+        let root = block.witness_root().unwrap();
+        let commitment = bitcoin::Block::compute_witness_commitment(&root, &[0; 32]);
+        let script_pubkey = [WITNESS_COMMITMENT_PREFIX, &commitment[..]].concat().into();
+        block.txdata[0].output.push(TxOut { script_pubkey, ..TxOut::NULL });
+        block.header.merkle_root = block.compute_merkle_root().unwrap();
+        let original = encode::serialize(&block);
+        assert!(RawBlock(original.clone().into()).matches_commitments());
+        for index in 8 * HEADER_BYTES..8 * original.len() {
+            let mut bytes = original.clone();
+            bytes[index / 8] ^= 1 << (index % 8);
+            assert!(!RawBlock(bytes.into()).matches_commitments(), "bit {index}");
+        }
     }
 
     #[test]

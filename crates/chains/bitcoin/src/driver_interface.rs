@@ -103,7 +103,8 @@ pub enum NodeResponse {
     Tip(BlockId),
     /// One entry per height: the header on the active chain, or `None` above the tip.
     Headers(Vec<Option<RawHeader>>),
-    /// One entry per hash: `None` if the node lacks the block's data.
+    /// One entry per hash, or per hash of a prefix if all do not fit one response: `None` if the node lacks the
+    /// block's data.
     Blocks(Vec<Option<RawBlock>>),
     Submitted {
         results: Vec<SubmitResult>,
@@ -204,7 +205,7 @@ pub enum NodeReport {
         fault: Option<String>,
     },
     /// `is_isolated` is false from when an enforcing or final-only node has another peer, until that
-    /// peer is no longer expected to dial again. It is true at the start of a session.
+    /// peer is no longer expected to dial again. The first value follows the start of a session.
     IsolationChanged {
         is_isolated: bool,
     },

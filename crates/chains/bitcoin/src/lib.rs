@@ -32,7 +32,7 @@ pub use genesis::{BitcoinGenesis, BitcoinRecovery, GenesisStake};
 pub use ledger::{StakeOutput, create_receipts};
 pub use links::{BitcoinMessage, CompactBlock, Request, Response};
 pub use mirror::{BlockInfo, FinalBlockReader, read_body};
-pub use nodes::{MinedBlockResult, SubmissionId, TemplateGrant, TemplateRefusal};
+pub use nodes::{ISOLATION_DELAY, MinedBlockResult, SubmissionId, TemplateGrant, TemplateRefusal};
 pub use pawl_bitcoin_types::{
     AddressError, COINBASE_MATURITY, ExtendedKeyPrefix, Network, Profile, WorkHash, convert_hash,
     map_script, to_node_hash,

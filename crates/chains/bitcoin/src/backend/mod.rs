@@ -498,7 +498,13 @@ impl ChainBackend for BitcoinBackend {
             NodeReport::Disconnected => self.set_session(role, None),
             NodeReport::IsolationChanged { is_isolated } => match role {
                 NodeRole::Enforcing => self.enforcer.reset_sweeper(),
-                NodeRole::FinalOnly => self.final_only.set_isolation(is_isolated),
+                NodeRole::FinalOnly => {
+                    self.monitors.isolation.record_report(is_isolated);
+                    // Only a slice ends the wait, but it starts at once.
+                    if !is_isolated {
+                        self.final_only.set_isolation(false)
+                    }
+                }
                 NodeRole::Border => {}
             },
             NodeReport::BlockAnnounced(hash) => match role {

@@ -8,7 +8,7 @@ use pawl_store::{Store, StoreResult};
 use super::BitcoinBackend;
 use crate::{
     NodeRole,
-    nodes::{BorderLag, BorderView, DivergenceMonitor, NodeHealth, Step},
+    nodes::{BorderLag, BorderView, DivergenceMonitor, IsolationRecord, NodeHealth, Step},
 };
 
 pub(super) struct NodeMonitors {
@@ -16,6 +16,7 @@ pub(super) struct NodeMonitors {
     pub now: Duration,
     pub health: NodeHealth,
     pub border_lag: BorderLag,
+    pub isolation: IsolationRecord,
     divergence: DivergenceMonitor,
 }
 
@@ -30,6 +31,7 @@ impl NodeMonitors {
             now,
             health: NodeHealth::new(optional_roles),
             border_lag: BorderLag::new(now, has_border_node),
+            isolation: IsolationRecord::open(store)?,
             divergence: DivergenceMonitor::open(store, has_border_node)?,
         })
     }
@@ -53,8 +55,11 @@ impl BitcoinBackend {
         let NodeMonitors { now, health, divergence, .. } = &self.monitors;
         let rejected_block = self.enforcer.rejection.describe_block();
         WorkChainStatus {
-            nodes: health
-                .list_statuses(*now, |role| (self.get_node_tip(role), self.describe_fault(role))),
+            nodes: health.list_statuses(*now, |role| {
+                let damage =
+                    self.sessions.describe_damage().filter(|_| role == NodeRole::Enforcing);
+                (self.get_node_tip(role), self.describe_fault(role).or(damage))
+            }),
             is_certified_block_rejected: rejected_block.is_some(),
             rejected_block,
             is_activated: self.activation.is_activated(),
@@ -67,7 +72,9 @@ impl BitcoinBackend {
 
     /// Returns why this process lacks blocks that exist, if its nodes show that.
     pub(super) fn find_lag_reason(&self) -> Option<String> {
-        if let Some(fault) = self.describe_fault(NodeRole::Enforcing) {
+        // A damaged block that the mirror has already executed causes no lag.
+        let damage = self.sessions.describe_damage().filter(|_| self.enforcer.is_import_blocked());
+        if let Some(fault) = self.describe_fault(NodeRole::Enforcing).or(damage) {
             return Some(format!("the enforcing node {fault}"));
         }
         let reason = self.monitors.border_lag.describe_lag(self.mirror.tree.get_tip().height)?;

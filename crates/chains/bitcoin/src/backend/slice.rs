@@ -154,6 +154,9 @@ impl BitcoinBackend {
         }
         self.is_slice_due |= self.mined_blocks.run_step(step)?;
         self.border.run_step(step, &mut self.history)?;
+        let is_connected = step.sessions.is_connected(NodeRole::FinalOnly);
+        let (isolation, store) = (&mut self.monitors.isolation, &*step.mirror.store);
+        self.final_only.set_isolation(isolation.update_state(step.context, store, is_connected)?);
         self.final_only.run_step(step, &mut self.history)?;
         self.monitors.run_step(step, self.border.take_view())?;
         if context.checkpoints.is_behind() {

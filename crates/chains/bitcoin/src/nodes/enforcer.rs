@@ -68,6 +68,8 @@ struct SessionState {
     sweeper: Sweeper,
     /// The newest invalidated block of the active chain, and when that may be repeated.
     invalidation: Option<(Hash, Duration)>,
+    /// Whether the newest read of the active chain's next blocks has added none to the mirror.
+    is_import_blocked: bool,
     /// No block is submitted or read again before this time, after a request without effect.
     retry_at: Duration,
 }
@@ -122,6 +124,10 @@ impl Enforcer {
     /// Returns whether the node has announced a tip that has yet to be read.
     pub fn is_tip_stale(&self) -> bool {
         self.state.locator.is_tip_stale()
+    }
+
+    pub fn is_import_blocked(&self) -> bool {
+        self.state.is_import_blocked
     }
 
     pub fn request_probe(&mut self, request: ProbeRequest) {
@@ -179,11 +185,12 @@ impl Enforcer {
             );
             step.sessions.send_request(ROLE, Lane::Chain, request);
         }
-        if let Some(block) = self.rejection.get_block()
-            && self.has_active_block(step.mirror, block.height)
-            && step.mirror.get_chain_hash(block.height)? == Some(block.hash)
-        {
-            self.rejection.record_connection(&*step.mirror.store)?;
+        for block in self.rejection.list_watched_blocks().into_iter().flatten() {
+            if self.has_active_block(step.mirror, block.height)
+                && step.mirror.get_chain_hash(block.height)? == Some(block.hash)
+            {
+                self.rejection.record_connection(&*step.mirror.store, block)?;
+            }
         }
         self.flusher.run_step(step, self.is_synchronized(step.mirror));
         Ok(())
@@ -317,7 +324,8 @@ impl Enforcer {
                 imported.push((id, block, source));
             }
         }
-        if imported.is_empty() && !is_submitted {
+        self.state.is_import_blocked = imported.is_empty() && !is_submitted;
+        if self.state.is_import_blocked {
             self.state.locator.reset();
             self.state.retry_at = step.context.now + RETRY_DELAY;
         }

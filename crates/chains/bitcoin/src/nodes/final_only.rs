@@ -3,6 +3,8 @@
 //! `reconsiderblock` also restores a block's descendants. So a hidden block that becomes final stays
 //! hidden until the checkpoint has reached the height of its last descendant.
 
+use std::collections::BTreeMap;
+
 use pawl_certificate::{BlockId, Hash};
 use pawl_store::StoreResult;
 use tracing::error;
@@ -25,8 +27,11 @@ pub(super) struct HiddenBlocks {
     /// Those branches, until a final block conflicts with the root. The submission of a block whose
     /// body was missing also activates each descendant whose body the node has.
     initial_branches: Vec<Branch>,
-    /// The greatest height at which the node is known to have had an uncertified block.
-    max_height: u64,
+    /// For each root above the checkpoint, the greatest height at which the node is known to have had a block
+    /// of its branch.
+    branch_heights: BTreeMap<BlockId, u64>,
+    /// The same for all branches whose root is final.
+    final_branch_height: u64,
     /// A final block that the node has marked invalid, and whether its descendants have been listed.
     marked_block: Option<(BlockId, bool)>,
 }
@@ -35,7 +40,7 @@ impl HiddenBlocks {
     /// Returns whether a node whose `tip` is final can no longer show a block that is not.
     pub fn is_resolved(&self, tip: BlockId) -> bool {
         self.listing_state == ListingState::Current
-            && tip.height >= self.max_height
+            && tip.height >= self.get_max_height()
             && self.marked_block.is_none()
             && self.initial_branches.iter().all(|branch| {
                 // A branch with another block at the height of `tip` conflicts with a final block.
@@ -44,8 +49,26 @@ impl HiddenBlocks {
             })
     }
 
+    /// Returns the greatest height of an uncertified block that can return to the node's active chain.
+    fn get_max_height(&self) -> u64 {
+        self.branch_heights.values().copied().fold(self.final_branch_height, u64::max)
+    }
+
+    /// Returns whether `height` is a new maximum for the branch of `root`.
+    fn record_height(&mut self, root: BlockId, height: u64) -> bool {
+        let max_height = self.branch_heights.entry(root).or_default();
+        std::mem::replace(max_height, height.max(*max_height)) < height
+    }
+
     /// A branch that conflicts with a final block never returns.
     pub fn remove_conflicting_branches(&mut self, mirror: &Mirror) -> StoreResult<()> {
+        let is_decided =
+            |root: &BlockId, _: &mut _| root.height <= mirror.tree.get_checkpoint().height;
+        for (root, height) in self.branch_heights.extract_if(.., is_decided) {
+            if mirror.contains_block(root)? {
+                self.final_branch_height = self.final_branch_height.max(height);
+            }
+        }
         for index in (0..self.initial_branches.len()).rev() {
             let root = self.initial_branches[index].root;
             if root.height <= mirror.tree.get_checkpoint().height && !mirror.contains_block(root)? {
@@ -72,13 +95,14 @@ impl HiddenBlocks {
         if self.listing_state == ListingState::Requested {
             self.listing_state = ListingState::Current;
             self.initial_branches = branches.to_vec();
+            for branch in branches {
+                self.record_height(branch.root, branch.root.height);
+            }
             self.remove_conflicting_branches(mirror)?;
-            let heights = self.initial_branches.iter().map(|it| it.root.height);
-            self.max_height = heights.fold(self.max_height, u64::max);
         }
         let Some((block, _)) = self.marked_block else { return Ok(()) };
         let heights = branches.iter().filter(|it| it.root == block).map(|it| it.tip.height);
-        self.max_height = heights.fold(self.max_height, u64::max);
+        self.final_branch_height = heights.fold(self.final_branch_height, u64::max);
         self.marked_block = Some((block, true));
         Ok(())
     }
@@ -100,8 +124,7 @@ impl HiddenBlocks {
         }
         let finalized_height = mirror.tree.get_checkpoint().height;
         if let Some(hash) = first_hash.filter(|_| certified.admits_uncertified(context)) {
-            if tip.height > self.max_height {
-                self.max_height = tip.height;
+            if self.record_height(BlockId { height: finalized_height + 1, hash }, tip.height) {
                 error!(
                     tip_height = tip.height,
                     finalized_height,
@@ -113,9 +136,10 @@ impl HiddenBlocks {
             let has_lease = context.peers.get_leases().is_valid(context.lease_time);
             return has_lease.then_some(NodeRequest::InvalidateBlock(hash));
         }
+        let max_height = self.get_max_height();
         match self.marked_block? {
             (block, false) => Some(list_branches(block.height)),
-            (block, true) => (self.marked_block.take_if(|_| finalized_height >= self.max_height))
+            (block, true) => (self.marked_block.take_if(|_| finalized_height >= max_height))
                 .map(|_| NodeRequest::ReconsiderBlock(block.hash)),
         }
     }

@@ -53,6 +53,7 @@ impl Flusher {
             && sessions.is_idle(ROLE, Lane::Flush)
         {
             (mirror.finalized_bytes, self.due_at) = (0, now + FLUSH_INTERVAL);
+            self.earliest_start = now + MIN_FLUSH_GAP;
             self.flushing_height = Some(mirror.tree.get_checkpoint().height);
             sessions.send_request(ROLE, Lane::Flush, NodeRequest::Flush);
         }

@@ -29,18 +29,19 @@ pub(crate) struct RejectionRecord {
     rejection: Option<(BlockId, String)>,
     /// The newest result other than [`MARKED_INVALID`], which has the reason for a later mark.
     last_result: Option<(Hash, String)>,
-    /// The block whose mark pawl has removed last in this session. A new mark is the node's own verdict.
-    reconsidered_hash: Option<Hash>,
+    /// The block whose mark pawl has removed last in this session, until it is on the active chain. Until then a
+    /// new mark is the node's own verdict.
+    reconsidered_block: Option<BlockId>,
 }
 
 impl RejectionRecord {
     pub fn open(store: &dyn Store) -> StoreResult<Self> {
         let stored: Option<Option<_>> = store.load(Table::Metadata, REJECTION_KEY)?;
-        Ok(Self { rejection: stored.flatten(), last_result: None, reconsidered_hash: None })
+        Ok(Self { rejection: stored.flatten(), last_result: None, reconsidered_block: None })
     }
 
     pub fn reset_session(&mut self) {
-        self.reconsidered_hash = None;
+        self.reconsidered_block = None;
     }
 
     pub fn get_block(&self) -> Option<BlockId> {
@@ -60,7 +61,7 @@ impl RejectionRecord {
         result: &str,
     ) -> StoreResult<()> {
         let is_invalid = if result == MARKED_INVALID {
-            self.reconsidered_hash.replace(block.hash) == Some(block.hash)
+            self.reconsidered_block.replace(block) == Some(block)
         } else {
             self.last_result = Some((block.hash, result.into()));
             UNMARKED_FAULTS.iter().any(|prefix| result.starts_with(prefix))
@@ -79,8 +80,17 @@ impl RejectionRecord {
         self.save_rejection(store, Some((block, reason)))
     }
 
-    /// Records that the node's active chain has the rejected block.
-    pub fn record_connection(&mut self, store: &dyn Store) -> StoreResult<()> {
+    /// Returns the blocks for which the caller reports [`Self::record_connection`].
+    pub fn list_watched_blocks(&self) -> [Option<BlockId>; 2] {
+        [self.get_block(), self.reconsidered_block]
+    }
+
+    /// Records that the node's active chain has `block`.
+    pub fn record_connection(&mut self, store: &dyn Store, block: BlockId) -> StoreResult<()> {
+        self.reconsidered_block.take_if(|reconsidered_block| *reconsidered_block == block);
+        if self.get_block() != Some(block) {
+            return Ok(());
+        }
         info!("the enforcing node has connected the certified block that it had rejected");
         self.save_rejection(store, None)
     }
@@ -92,7 +102,7 @@ impl RejectionRecord {
     ) -> StoreResult<()> {
         let mut batch = Batch::default();
         batch.put(Table::Metadata, REJECTION_KEY, &rejection);
-        (self.rejection, self.reconsidered_hash) = (rejection, None);
+        (self.rejection, self.reconsidered_block) = (rejection, None);
         store.write(batch)
     }
 }

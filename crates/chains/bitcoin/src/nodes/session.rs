@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use pawl_certificate::Hash;
 use pawl_gadget::RESPONSE_TARGET_BYTES;
+use tracing::error;
 
-use crate::{Lane, NodeCommand, NodeRequest, NodeResponse, NodeRole, links::MAX_BLOCKS};
+use crate::{Lane, NodeCommand, NodeRequest, NodeResponse, NodeRole, RawBlock, links::MAX_BLOCKS};
 
 struct Session {
     id: u64,
@@ -12,6 +14,22 @@ struct Session {
     exchanges: BTreeMap<Lane, (NodeRequest, Option<NodeResponse>)>,
     /// The number of blocks that are expected to fill one response.
     block_batch_size: usize,
+    /// The newest block whose copy was damaged, until the node returns an intact one.
+    damaged_hash: Option<Hash>,
+}
+
+impl Session {
+    /// Rule B1. Removes `copy` unless its header commits to it. A node does not check what it reads from its disk.
+    fn discard_damaged_copy(&mut self, copy: &mut Option<RawBlock>) {
+        let hash = copy.as_ref().and_then(RawBlock::compute_hash);
+        if copy.take_if(|block| !block.matches_commitments()).is_none() {
+            self.damaged_hash.take_if(|damaged_hash| Some(*damaged_hash) == hash);
+        } else if let Some(hash) = hash
+            && self.damaged_hash.replace(hash).is_none()
+        {
+            error!(%hash, "the enforcing node returns a damaged copy of a block; check its disk");
+        }
+    }
 }
 
 #[derive(Default)]
@@ -32,9 +50,11 @@ impl Sessions {
     pub fn set_session(&mut self, role: NodeRole, id: Option<u64>) {
         self.commands.retain(|command| command.role != role);
         match id {
-            Some(id) => self
-                .sessions
-                .insert(role, Session { id, exchanges: BTreeMap::new(), block_batch_size: 1 }),
+            Some(id) => {
+                let exchanges = BTreeMap::new();
+                let session = Session { id, exchanges, block_batch_size: 1, damaged_hash: None };
+                self.sessions.insert(role, session)
+            }
             None => self.sessions.remove(&role),
         };
     }
@@ -51,6 +71,14 @@ impl Sessions {
     /// Returns how many blocks one `GetBlocks` should name.
     pub fn get_block_batch_size(&self, role: NodeRole) -> usize {
         self.sessions.get(&role).map_or(1, |session| session.block_batch_size)
+    }
+
+    /// Returns a predicate of which the enforcing node is the subject, if it has returned a damaged block.
+    pub fn describe_damage(&self) -> Option<String> {
+        let hash = self.sessions.get(&NodeRole::Enforcing)?.damaged_hash?;
+        Some(format!(
+            "returns a damaged copy of block {hash}; check its disk, and replace its data directory"
+        ))
     }
 
     /// # Panics
@@ -71,8 +99,21 @@ impl Sessions {
         self.commands.remove(self.commands.iter().position(is_ready)?)
     }
 
-    pub fn add_response(&mut self, role: NodeRole, lane: Lane, response: NodeResponse) {
+    pub fn add_response(&mut self, role: NodeRole, lane: Lane, mut response: NodeResponse) {
         let Some(session) = self.sessions.get_mut(&role) else { return };
+        let copies = match (session.exchanges.get_mut(&lane), &mut response) {
+            (Some((NodeRequest::GetBlocks(hashes), _)), NodeResponse::Blocks(blocks)) => {
+                // The lane's owner asks again for those that did not fit.
+                hashes.truncate(blocks.len());
+                blocks.as_mut_slice()
+            }
+            (_, NodeResponse::Imported { block, .. }) => std::slice::from_mut(block),
+            _ => &mut [],
+        };
+        // The enforcing node validates what the other nodes return.
+        if role == NodeRole::Enforcing {
+            copies.iter_mut().for_each(|copy| session.discard_damaged_copy(copy));
+        }
         if let NodeResponse::Blocks(blocks) = &response
             && let Some(byte_count) = blocks.iter().flatten().map(|block| block.0.len()).max()
         {

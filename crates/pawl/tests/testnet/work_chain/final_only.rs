@@ -229,15 +229,9 @@ fn final_only_node_is_not_ready_below_a_header_that_arrived_while_it_had_another
     let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
     activate_network(&cluster);
     let _signer = cluster.start_pawl(0);
-    let wait_for_readiness = |expected: bool| {
-        wait_until(&format!("is_final_only_ready is {expected}"), || {
-            call_pawl(cluster.get_rpc_url(0), GetWorkChain {})
-                .is_ok_and(|info| info.is_final_only_ready == expected)
-        })
-    };
-    wait_for_readiness(true);
+    wait_for_readiness(&cluster, true);
     let other_peer = start_reconnecting_peer(&cluster, final_only);
-    wait_for_readiness(false);
+    wait_for_readiness(&cluster, false);
     let header = call_node(pool, "getblockheader", json!([mine_blocks(pool, 1), false]));
     call_node(final_only, "submitheader", json!([header]));
     drop(other_peer);
@@ -247,5 +241,55 @@ fn final_only_node_is_not_ready_below_a_header_that_arrived_while_it_had_another
         assert_not_ready(&cluster);
     }
     copy_blocks(pool, node, work_chain.anchor_height + 1);
-    wait_for_readiness(true);
+    wait_for_readiness(&cluster, true);
+}
+
+#[track_caller]
+fn wait_for_readiness(cluster: &Cluster, expected: bool) {
+    wait_until(&format!("is_final_only_ready is {expected}"), || {
+        call_pawl(cluster.get_rpc_url(0), GetWorkChain {})
+            .is_ok_and(|info| info.is_final_only_ready == expected)
+    })
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn final_only_node_is_ready_once_a_final_block_conflicts_with_its_invalidated_fork() {
+    let cluster = Cluster::create_files();
+    let (node, work_chain) = (cluster.get_enforcing_node(0), &cluster.work_chain);
+    let (final_only, pool) = (&work_chain.final_only_node, &work_chain.stock_pool_node);
+    let _processes = [node, final_only, pool].map(|it| cluster.start_node(it));
+    activate_network(&cluster);
+    mine_blocks(pool, 20);
+    copy_blocks(pool, final_only, work_chain.anchor_height + 2);
+    let _signer = cluster.start_pawl(0);
+    wait_until("the fork is invalidated", || get_tip_hash(final_only) == get_tip_hash(node));
+    assert_not_ready(&cluster);
+    let final_hash = mine_blocks(node, 1);
+    wait_for_readiness(&cluster, true);
+    assert_eq!(get_tip_hash(final_only), final_hash);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn restart_does_not_end_the_wait_after_another_peer() {
+    let cluster = Cluster::create_files();
+    let (node, final_only) = (cluster.get_enforcing_node(0), &cluster.work_chain.final_only_node);
+    let _processes = [node, final_only].map(|it| cluster.start_node(it));
+    let signer = cluster.start_pawl(0);
+    mine_blocks(node, 1);
+    wait_for_readiness(&cluster, true);
+    let other_peer = start_reconnecting_peer(&cluster, final_only);
+    wait_for_readiness(&cluster, false);
+    drop(other_peer);
+    stop_processes(vec![signer]);
+    let (start_time, _signer) = (Instant::now(), cluster.start_pawl(0));
+    let is_ready = || {
+        call_pawl(cluster.get_rpc_url(0), GetWorkChain {}).is_ok_and(|it| it.is_final_only_ready)
+    };
+    while start_time.elapsed() < Duration::from_secs(60) && !is_ready() {
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(60), "{:?}", start_time.elapsed());
+    wait_for_readiness(&cluster, true);
 }
