@@ -12,12 +12,12 @@ use tokio::{
 };
 use tracing::debug;
 
-use crate::RpcClient;
+use crate::{CallBudget, RpcClient};
 
 const CONNECTION_LIFETIME_S: usize = 15;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(9);
-/// Each batch occupies one of the node's `-rpcthreads`, and cannot be cancelled.
-const MAX_BATCH_COUNT: usize = 2;
+/// A batch is sent only if it can start at once, because its countdown must not outlast its connection's lifetime.
+const MAX_BATCH_COUNT: usize = CallBudget::Expiry.get_permit_count();
 /// A batch on a broken RPC connection keeps its permit, so the node may never list one for each permit.
 const BATCH_START_TIMEOUT: Duration = Duration::from_secs(3);
 /// Together with `BATCH_START_TIMEOUT`, it ends before the previous connection expires.
@@ -40,7 +40,7 @@ impl ConnectionExpiry {
         let Ok(permit) = timeout(PERMIT_TIMEOUT, self.permits.clone().acquire_owned()).await else {
             return Instant::now();
         };
-        let batch_client = client.clone();
+        let batch_client = client.clone().with_budget(CallBudget::Expiry);
         // `getblockcount` suspends the countdown while the node holds the lock that a handshake needs.
         let step = [("waitforblockheight", json!([i32::MAX, 1000])), ("getblockcount", json!([]))];
         let steps = std::iter::repeat_n(step, CONNECTION_LIFETIME_S).flatten();
@@ -58,6 +58,7 @@ impl ConnectionExpiry {
 
     /// Returns once the node executes one batch for each acquired permit, or `getrpcinfo` fails.
     async fn wait_for_batches(&self, client: &RpcClient) {
+        let client = client.clone().with_budget(CallBudget::Heartbeat);
         while let Ok(info) = client.call::<Value>("getrpcinfo", ()).await {
             let calls = info["active_commands"].as_array().into_iter().flatten();
             let batch_count = calls.filter(|call| call["method"] == "waitforblockheight").count();

@@ -13,7 +13,9 @@ use std::{
 };
 
 use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
-use pawl_bitcoin::{Network, NodeCommand, NodeEvent, NodeReport, NodeRole, convert_hash};
+use pawl_bitcoin::{
+    ISOLATION_DELAY, Network, NodeCommand, NodeEvent, NodeReport, NodeRole, convert_hash,
+};
 use pawl_certificate::BlockId;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -25,7 +27,7 @@ use tokio::{
 use tracing::{error, info, warn};
 
 use crate::{
-    CallError, PeerConnection, RpcClient,
+    CallBudget, CallError, PeerConnection, RpcClient,
     connection_expiry::ConnectionExpiry,
     node_check::{
         CheckedNode, SettingFaults, Severity, check_tip_serialization, find_own_peer,
@@ -41,8 +43,6 @@ const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval while the node may have other peers, or no peer connection would show its restart.
 const SHORT_HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// A node counts as isolated this long after its last other peer. `-addnode` dials again after 60 s.
-const ISOLATION_DELAY: Duration = Duration::from_secs(65);
 const SETTINGS_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 /// A setting is wrong once this many consecutive attempts say so. One attempt can still find the
 /// connection of a pawl process that has just ended, or the cookie of the node's last run.
@@ -67,7 +67,7 @@ pub struct SetupError {
     pub reason: String,
 }
 
-/// Dropping it closes all connections.
+/// Dropping it closes all connections but those of unanswered calls.
 pub struct Driver {
     /// The backend has at most one outstanding command per lane, which bounds these queues.
     commands: BTreeMap<NodeRole, mpsc::UnboundedSender<NodeCommand>>,
@@ -184,7 +184,7 @@ impl NodeLink {
                     info!(?role, node = %client, "work-chain node connected");
                     *self.lock_faults() = Faults { settings, peer_port: None };
                     self.send_report(NodeReport::Connected { session }).await;
-                    let is_isolated = self.report_isolation(true).await;
+                    let is_isolated = self.report_isolation(None).await;
                     let Err(error) = tokio::select! {
                         result = self.maintain_connection(session, &peer, is_setup) => result,
                         result = self.execute_commands(session, &mut commands) => result,
@@ -448,6 +448,7 @@ impl NodeLink {
         mut is_isolated: bool,
     ) -> Result<Infallible, CallError> {
         let client = self.endpoint.client.clone().with_timeout(HEARTBEAT_TIMEOUT);
+        let client = client.with_budget(CallBudget::Heartbeat);
         let mut logged_fault = None;
         loop {
             self.report_faults(&mut logged_fault).await;
@@ -460,7 +461,7 @@ impl NodeLink {
             if peer_count > is_peer.load(Ordering::Relaxed).into() {
                 self.disconnect_other_peers().await?;
             }
-            is_isolated = self.report_isolation(is_isolated).await;
+            is_isolated = self.report_isolation(Some(is_isolated)).await;
             self.send_report(NodeReport::BlockAnnounced(None)).await;
         }
     }
@@ -496,9 +497,9 @@ impl NodeLink {
     }
 
     /// Returns [`Self::is_isolated`], and reports it unless it equals `reported_value`.
-    async fn report_isolation(&self, reported_value: bool) -> bool {
+    async fn report_isolation(&self, reported_value: Option<bool>) -> bool {
         let is_isolated = self.is_isolated();
-        if is_isolated != reported_value {
+        if Some(is_isolated) != reported_value {
             self.send_report(NodeReport::IsolationChanged { is_isolated }).await;
         }
         is_isolated

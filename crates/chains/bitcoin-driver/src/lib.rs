@@ -1,5 +1,6 @@
 //! Connects `pawl-bitcoin` to unmodified nodes of the Bitcoin Core family, over their RPC and peer ports.
 
+mod call_budget;
 mod connection_expiry;
 mod connector;
 mod driver;
@@ -15,9 +16,12 @@ mod rpc_methods;
 mod supervision;
 mod wallets;
 
+pub use call_budget::CallBudget;
 pub use driver::{Driver, NodeEndpoint, SetupError};
 pub use peer_connection::{Announcement, PeerConnection};
 pub use profile_check::{check_peer_fields, check_profile, identify_network};
 pub use requests::{NodeHash, execute_request, get_template_rules, get_tip, has_active_block};
 pub use rpc_client::{CallError, Credentials, RpcClient};
-pub use rpc_methods::{RPC_METHODS, WALLET_RPC_METHODS, iter_rpc_methods};
+pub use rpc_methods::{
+    GATEWAY_RPC_METHODS, RPC_METHODS, UPTIME_RPC_METHODS, WALLET_RPC_METHODS, iter_rpc_methods,
+};

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize, Serializer, de::IgnoredAny};
 use serde_json::json;
 
 use crate::{
-    CallError, RpcClient,
+    CallBudget, CallError, RpcClient,
     invalidation::invalidate_descendants,
     mempool::{
         admit_transactions, classify_refusal, list_mempool, read_local_transactions,
@@ -104,8 +104,15 @@ pub async fn execute_request(
         NodeRequest::GetHeaders(heights) => {
             NodeResponse::Headers(get_headers(client, &heights).await?)
         }
-        NodeRequest::GetBlocks(hashes) => {
-            let blocks = get_raw_items(client, "getblock", hashes, RawBlock).await?;
+        NodeRequest::GetBlocks(mut hashes) => {
+            let blocks = loop {
+                match get_raw_items(client, "getblock", hashes.clone(), RawBlock).await {
+                    Err(CallError::ResponseTooLarge { .. }) if hashes.len() > 1 => {
+                        hashes.truncate(hashes.len() / 2)
+                    }
+                    result => break result?,
+                }
+            };
             for block in blocks.iter().flatten() {
                 check_serialization(client, block).await?;
             }
@@ -175,8 +182,8 @@ pub async fn execute_request(
         }
         NodeRequest::GetTemplate => NodeResponse::Template(get_template(client, network).await?),
         NodeRequest::Flush => {
-            // A timeout would start a second scan beside the first. The call is supervised without one.
-            let client = client.clone().with_timeout(Duration::MAX);
+            // The scan can outlast any timeout. The call is supervised without one.
+            let client = client.clone().with_timeout(Duration::MAX).with_budget(CallBudget::Flush);
             client.call::<IgnoredAny>("gettxoutsetinfo", ["none"]).await?;
             confirm_flush(&client).await?;
             NodeResponse::Flushed

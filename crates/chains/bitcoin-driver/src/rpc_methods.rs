@@ -44,6 +44,31 @@ pub const RPC_METHODS: [(&[NodeRole], &[&str]); 3] = [
 pub const WALLET_RPC_METHODS: &[&str] =
     &["gettransaction", "importmulti", "listsinceblock", "listwallets", "testmempoolaccept"];
 
+/// Tells whether the enforcing node has restarted. A whitelist may omit it.
+pub const UPTIME_RPC_METHODS: &[&str] = &["uptime"];
+
+/// What the mining gateway passes to the enforcing node. None changes the node or touches a wallet.
+pub const GATEWAY_RPC_METHODS: &[&str] = &[
+    "decoderawtransaction",
+    "decodescript",
+    "getbestblockhash",
+    "getblock",
+    "getblockchaininfo",
+    "getblockcount",
+    "getblockhash",
+    "getblockheader",
+    "getconnectioncount",
+    "getdifficulty",
+    "getmempoolinfo",
+    "getmininginfo",
+    "getnetworkhashps",
+    "getnetworkinfo",
+    "getpeerinfo",
+    "getrawtransaction",
+    "uptime",
+    "validateaddress",
+];
+
 pub fn iter_rpc_methods(role: NodeRole) -> impl Iterator<Item = &'static str> {
     let groups = RPC_METHODS.into_iter().filter(move |(roles, _)| roles.contains(&role));
     groups.flat_map(|(_, methods)| methods.iter().copied())

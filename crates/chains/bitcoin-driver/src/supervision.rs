@@ -17,7 +17,7 @@ use futures::future::BoxFuture;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep};
 
-use crate::{CallError, RpcClient};
+use crate::{CallBudget, CallError, RpcClient};
 
 pub(crate) const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Intervals are counted, so that a pause of this process is not mistaken for silence of the node.
@@ -63,6 +63,7 @@ pub(crate) async fn supervise_connection<T, F: Future<Output = Result<bool, Call
 pub(crate) fn is_node_locked(client: &RpcClient) -> BoxFuture<'_, Result<bool, CallError>> {
     Box::pin(async {
         let start_time = Instant::now();
+        let client = client.clone().with_budget(CallBudget::LockProbe);
         client.call::<IgnoredAny>("getblockcount", ()).await?;
         Ok(start_time.elapsed() > CHECK_INTERVAL / 4)
     })

@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, io, net::TcpListener, thread, time::Duration};
 use backend_handle::{BackendHandle, Grant, Operation};
 use http_server::HttpServer;
 use methods::Methods;
-use pawl_bitcoin::{BitcoinBackend, MinedBlockResult, SubmissionId, TemplateRefusal};
+use pawl_bitcoin::{BitcoinBackend, MinedBlockResult, Network, SubmissionId, TemplateRefusal};
 use pawl_bitcoin_driver::RpcClient;
 use pawl_gadget::{EngineError, Gadget};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -29,6 +29,7 @@ pub struct GatewayConfig {
     pub password: String,
     /// A client for the enforcing node that no other runtime uses.
     pub node_client: RpcClient,
+    pub network: Network,
     pub max_connection_count: usize,
 }
 
@@ -55,7 +56,7 @@ impl MiningGateway {
             let _context = runtime.enter();
             tokio::net::TcpListener::from_std(config.listener)?
         };
-        let methods = Methods::new(backend.clone(), config.node_client);
+        let methods = Methods::new(backend.clone(), config.node_client, config.network);
         let server = HttpServer::new(methods, &config.user, &config.password);
         thread::Builder::new().name("mining-gateway".into()).spawn(move || {
             runtime.block_on(async {

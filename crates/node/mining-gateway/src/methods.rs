@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use pawl_bitcoin::{MinedBlockResult, RawBlock};
-use pawl_bitcoin_driver::RpcClient;
+use pawl_bitcoin::{MinedBlockResult, Network, RawBlock};
+use pawl_bitcoin_driver::{CallBudget, GATEWAY_RPC_METHODS, RpcClient};
 use serde_json::{Value, json};
-use tokio::{
-    sync::{Semaphore, watch},
-    time::timeout,
-};
+use tokio::{sync::watch, time::timeout};
 use tracing::{debug, warn};
 
 use crate::{
@@ -17,44 +14,19 @@ use crate::{
     templates::TemplateSource,
 };
 
-/// What pool software reads. None changes the node or touches a wallet.
-const READ_ONLY_METHODS: [&str; 18] = [
-    "decoderawtransaction",
-    "decodescript",
-    "getbestblockhash",
-    "getblock",
-    "getblockchaininfo",
-    "getblockcount",
-    "getblockhash",
-    "getblockheader",
-    "getconnectioncount",
-    "getdifficulty",
-    "getmempoolinfo",
-    "getmininginfo",
-    "getnetworkhashps",
-    "getnetworkinfo",
-    "getpeerinfo",
-    "getrawtransaction",
-    "uptime",
-    "validateaddress",
-];
-/// Each call to the node occupies one of its `-rpcthreads`, which pawl's own calls need too.
-const MAX_FORWARDED_CALLS: usize = 2;
 /// A block without a result by then stays queued.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Methods {
     backend: BackendHandle,
     node_client: RpcClient,
-    forwarding_permits: Semaphore,
     pub templates: TemplateSource,
 }
 
 impl Methods {
-    pub fn new(backend: BackendHandle, node_client: RpcClient) -> Self {
-        let templates = TemplateSource::new(backend.clone(), node_client.clone());
-        let forwarding_permits = Semaphore::new(MAX_FORWARDED_CALLS);
-        Self { backend, node_client, forwarding_permits, templates }
+    pub fn new(backend: BackendHandle, node_client: RpcClient, network: Network) -> Self {
+        let templates = TemplateSource::new(backend.clone(), node_client.clone(), network);
+        Self { backend, node_client: node_client.with_budget(CallBudget::Forwarded), templates }
     }
 
     /// The sender of `connection` is dropped when the client disconnects. That ends every call but `submitblock`.
@@ -81,7 +53,7 @@ impl Methods {
                 }
                 request => self.templates.get_template(request.unwrap_or_default()).await,
             },
-            method if READ_ONLY_METHODS.contains(&method) => {
+            method if GATEWAY_RPC_METHODS.contains(&method) => {
                 self.forward_call(method, call.params).await
             }
             // Pool software compares this message.
@@ -90,7 +62,6 @@ impl Methods {
     }
 
     async fn forward_call(&self, method: &str, parameters: Value) -> RpcResult {
-        let _permit = self.forwarding_permits.acquire().await;
         Ok(self.node_client.call(method, parameters).await?)
     }
 

@@ -4,13 +4,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pawl_bitcoin::TemplateRefusal;
-use pawl_bitcoin_driver::{NodeHash, RpcClient};
+use pawl_bitcoin::{Network, TemplateGrant, TemplateRefusal};
+use pawl_bitcoin_driver::{CallBudget, NodeHash, RpcClient, get_template_rules};
 use pawl_certificate::Hash;
 use serde::de::DeserializeOwned;
-use serde_json::{Value, value::RawValue};
+use serde_json::{Value, json, value::RawValue};
 use tokio::{
-    sync::Semaphore,
+    sync::watch,
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tracing::warn;
@@ -30,13 +30,12 @@ const TRANSACTION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The published grant while pawl imports the node's new tip, for which a template waits up to the timeout.
 const IMPORTING: Grant = Err(TemplateRefusal::NodeNotSynchronized);
 const IMPORT_TIMEOUT: Duration = Duration::from_millis(500);
-const MAX_NODE_CALLS: usize = 2;
-/// A readiness check waits this long for a grant, so that the switch to a new tip does not fail it.
+/// A readiness check waits this long for a template, so that the switch to a new tip does not fail it.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The node's result. Fields that the gateway does not read pass unchanged.
 struct Template {
-    parent_hash: Hash,
+    grant: TemplateGrant,
     fields: BTreeMap<String, Box<RawValue>>,
 }
 
@@ -57,12 +56,15 @@ impl Template {
 pub(crate) struct TemplateSource {
     backend: BackendHandle,
     node_client: RpcClient,
-    node_permits: Semaphore,
+    network: Network,
+    /// Whether the newest granted template was current. Each such template counts as a change.
+    is_template_current: watch::Sender<bool>,
 }
 
 impl TemplateSource {
-    pub fn new(backend: BackendHandle, node_client: RpcClient) -> Self {
-        Self { backend, node_client, node_permits: Semaphore::new(MAX_NODE_CALLS) }
+    pub fn new(backend: BackendHandle, node_client: RpcClient, network: Network) -> Self {
+        let node_client = node_client.with_budget(CallBudget::Templates);
+        Self { backend, node_client, network, is_template_current: watch::Sender::new(false) }
     }
 
     /// `request` is the template request of BIP 22.
@@ -75,22 +77,43 @@ impl TemplateSource {
         Ok(encode_result(&template.fields))
     }
 
-    /// Succeeds as soon as the backend grants a template, which with `requires_lease` must be current.
+    /// Succeeds as soon as the gateway has a new template, which with `requires_lease` must be current.
     pub async fn check_readiness(&self, requires_lease: bool) -> Result<(), RpcError> {
+        let request = json!({ "rules": get_template_rules(self.network) });
         let mut error = RpcError::unavailable("pawl does not answer");
-        let wait_for_grant = async {
+        let mut is_current = self.is_template_current.subscribe();
+        let retry_reads = async {
+            let mut is_first_read = true;
             loop {
                 error = match self.backend.decide_grant().await {
-                    Ok(grant) if grant.is_current() || !requires_lease => return,
-                    Ok(_) => RpcError::unavailable(
-                        "the gateway gives templates, but pawl is not current and may lack a certificate",
-                    ),
+                    Ok(grant) if requires_lease && !grant.is_current() => {
+                        RpcError::unavailable("pawl is not current, and may lack a certificate")
+                    }
+                    Ok(_) => {
+                        if std::mem::take(&mut is_first_read) {
+                            error = RpcError::unavailable("the enforcing node does not answer");
+                        }
+                        match self.read_template(&request).await {
+                            Ok(_) => RpcError::unavailable(TemplateRefusal::NotCurrent),
+                            Err(refusal) => refusal,
+                        }
+                    }
                     Err(refusal) => refusal,
                 };
                 sleep(RETRY_INTERVAL).await;
             }
         };
-        timeout(READINESS_TIMEOUT, wait_for_grant).await.map_err(|_| error)
+        // A pool's template counts too, so a check does not fail in the queue behind many of those.
+        let wait_for_template = async {
+            while is_current.changed().await.is_ok() && requires_lease && !*is_current.borrow() {}
+        };
+        let result = timeout(READINESS_TIMEOUT, async {
+            tokio::select! {
+                () = wait_for_template => {}
+                () = retry_reads => {}
+            }
+        });
+        result.await.map_err(|_| error)
     }
 
     /// A node's `long_poll_id` is the hash of the template's parent, followed by a counter of its mempool.
@@ -112,7 +135,7 @@ impl TemplateSource {
                 .wait_for_grant(|grant| !grant.is_ok_and(|it| it.parent.hash == parent_hash));
             let is_refresh_due = timeout_at(refresh_time, wait_for_change).await.is_err();
             let template = self.wait_for_template(request).await?;
-            if template.parent_hash != parent_hash
+            if template.grant.parent.hash != parent_hash
                 || is_refresh_due
                     && template.parse_field("longpollid").as_ref() != Some(long_poll_id)
             {
@@ -150,13 +173,10 @@ impl TemplateSource {
     }
 
     async fn read_template(&self, request: &Value) -> Result<Template, RpcError> {
-        let fields = {
-            let _permit = self.node_permits.acquire().await;
-            self.node_client.call("getblocktemplate", [request]).await?
-        };
+        let fields = self.node_client.call("getblocktemplate", [request]).await?;
         _ = timeout(IMPORT_TIMEOUT, self.backend.wait_for_grant(|it| *it != IMPORTING)).await;
         let grant = self.backend.decide_grant().await?;
-        let mut template = Template { parent_hash: grant.parent.hash, fields };
+        let mut template = Template { grant, fields };
         if template.parse_field("previousblockhash") != Some(NodeHash(grant.parent.hash)) {
             return Err(RpcError::unavailable(
                 "the enforcing node's template is not on pawl's tip",
@@ -165,6 +185,7 @@ impl TemplateSource {
         if let Some(signal) = grant.signal {
             template.add_coinbase_flags(&signal.to_script());
         }
+        self.is_template_current.send_replace(grant.is_current());
         Ok(template)
     }
 }

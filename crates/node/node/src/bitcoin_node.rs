@@ -110,6 +110,7 @@ pub(crate) async fn start_bitcoin_node(
     let start_gateway = |it: &MiningConfig| {
         it.start_gateway(
             work_chain.enforcing_node.create_client()?,
+            genesis.work_chain,
             node.socket_limits.gateway_connection_count,
         )
     };

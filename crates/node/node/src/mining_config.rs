@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use pawl_bitcoin::Network;
 use pawl_bitcoin_driver::RpcClient;
 use pawl_mining_gateway::{GatewayConfig, MiningGateway};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,7 @@ impl MiningConfig {
     pub(crate) fn start_gateway(
         &self,
         node_client: RpcClient,
+        network: Network,
         max_connection_count: usize,
     ) -> Result<MiningGateway> {
         let Self { listen_address, rpc_user, password_file } = self;
@@ -46,6 +48,7 @@ impl MiningConfig {
             user: rpc_user.clone(),
             password: password.into(),
             node_client,
+            network,
             max_connection_count,
         };
         MiningGateway::start(config).context("cannot start the mining gateway")

@@ -8,13 +8,13 @@ use pawl_api::{
     *,
 };
 use pawl_bitcoin::{BitcoinBackend, RawTransaction, SubmissionResult, TransactionState};
-use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient, get_tip};
+use pawl_bitcoin_driver::{CallBudget, CallError, NodeHash, RpcClient, get_tip};
 use pawl_certificate::{BlockId, DepositProof, Hash};
 use pawl_finality::receipt_tables::load_position;
 use pawl_gadget::Gadget;
 use serde::de::IgnoredAny;
 use tokio::{
-    sync::{Semaphore, mpsc, oneshot},
+    sync::{mpsc, oneshot},
     time::timeout,
 };
 
@@ -28,8 +28,6 @@ use crate::{
 };
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Lookups that wait for the enforcing node. More would fill its work queue, and delay validation.
-const MAX_NODE_CALLS: usize = 2;
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// JSON-RPC's "method not found".
@@ -48,7 +46,6 @@ pub type TransactionRequest = (OutboxChange, oneshot::Sender<SubmissionResult>);
 pub struct TransactionMethods {
     /// Reaches the enforcing node, which holds the mempool.
     client: RpcClient,
-    permits: Semaphore,
     requests: mpsc::Sender<TransactionRequest>,
     allows_forget: bool,
 }
@@ -59,8 +56,8 @@ impl TransactionMethods {
         requests: mpsc::Sender<TransactionRequest>,
         allows_forget: bool,
     ) -> Self {
-        let permits = Semaphore::new(MAX_NODE_CALLS);
-        Self { client: client.with_timeout(NODE_TIMEOUT), permits, requests, allows_forget }
+        let client = client.with_timeout(NODE_TIMEOUT).with_budget(CallBudget::Lookups);
+        Self { client, requests, allows_forget }
     }
 
     /// Reads the transaction from the block `block_hash`, or else from the mempool.
@@ -69,7 +66,6 @@ impl TransactionMethods {
         hash: Hash,
         block_hash: Option<Hash>,
     ) -> Result<Option<RawTransaction>, CallError> {
-        let _permit = self.permits.acquire().await;
         let parameters = (NodeHash(hash), 0, block_hash.map(NodeHash));
         match self.client.call::<String>("getrawtransaction", parameters).await {
             Ok(digits) => Ok(const_hex::decode(digits).ok().map(|it| RawTransaction(it.into()))),
@@ -83,7 +79,6 @@ impl TransactionMethods {
         &self,
         hashes: Vec<Hash>,
     ) -> Result<Vec<Option<RawTransaction>>, CallError> {
-        let _permit = self.permits.acquire().await;
         let parameters = hashes.into_iter().map(|hash| [NodeHash(hash)]);
         let results = self.client.call_batch::<String>("getrawtransaction", parameters).await?;
         let decode_result = |digits: Result<String, _>| {
@@ -94,7 +89,6 @@ impl TransactionMethods {
 
     /// Returns whether the mempool has the transaction, and a tip that is not older than that answer.
     async fn search_mempool(&self, hash: Hash) -> Result<(bool, BlockId), CallError> {
-        let _permit = self.permits.acquire().await;
         match self.client.call::<IgnoredAny>("getmempoolentry", [NodeHash(hash)]).await {
             result @ (Ok(_) | Err(CallError::Refused { .. })) => {
                 Ok((result.is_ok(), get_tip(&self.client).await?))

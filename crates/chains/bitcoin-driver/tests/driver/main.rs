@@ -1,4 +1,5 @@
 //! The driver beside mock nodes.
 
+mod call_permits;
 mod failed_flush;
 mod node_limits;

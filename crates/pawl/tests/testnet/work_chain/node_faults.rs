@@ -5,6 +5,7 @@ use std::{
     fs,
     io::Write,
     net::{SocketAddr, TcpStream},
+    os::unix::fs::FileExt,
     path::Path,
     thread,
     time::Duration,
@@ -17,8 +18,8 @@ use pawl_api::{
 };
 use pawl_bitcoin::NodeRole;
 use pawl_bitcoin_driver::{
-    CallError, PeerConnection, RPC_METHODS, RpcClient, WALLET_RPC_METHODS, get_template_rules,
-    iter_rpc_methods,
+    CallError, GATEWAY_RPC_METHODS, PeerConnection, RPC_METHODS, RpcClient, UPTIME_RPC_METHODS,
+    WALLET_RPC_METHODS, get_template_rules, iter_rpc_methods,
 };
 use pawl_testnet::{
     process::{Process, stop_processes},
@@ -337,6 +338,60 @@ fn whitelist_without_a_wallet_method_is_named_and_stops_no_signer() {
     assert_next_block_becomes_final(&cluster);
 }
 
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn flipped_bit_in_a_block_file_is_a_fault_of_the_node_and_no_conflict() {
+    const MARKER: [u8; 32] = [0xa7; 32];
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let process = cluster.start_node(node);
+    let descriptor = format!("raw(6a20{})", const_hex::encode(MARKER));
+    let hash = call_node(node, "generatetodescriptor", json!([1, descriptor]))[0].take();
+    // At its start, a node checks its newest 24 blocks.
+    mine_blocks(node, 30);
+    let directory = cluster.launcher.network_directory.join(&node.directory);
+    let path = directory.join("regtest/blocks/blk00000.dat");
+    stop_processes(vec![process]);
+    let _process = start_work_node(&cluster.launcher, node, &[]);
+    let key = fs::read(path.with_file_name("xor.dat")).unwrap_or(vec![0]);
+    let mut bytes = fs::read(&path).unwrap();
+    let plain = Vec::from_iter(bytes.iter().zip(key.iter().cycle()).map(|(byte, key)| byte ^ key));
+    let offset = plain.windows(MARKER.len()).position(|it| it == MARKER).unwrap();
+    let mut flip_bit = || {
+        bytes[offset] ^= 1;
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&bytes[offset..=offset], offset as u64).unwrap();
+    };
+    flip_bit();
+    let _pawl = cluster.start_pawl(0);
+    let reason = format!("returns a damaged copy of block 0x{}", hash.as_str().unwrap());
+    wait_for_state(&cluster, WorkNodeRole::Enforcing, WorkNodeState::Degraded, &reason);
+    let status = cluster.get_status(0).unwrap();
+    assert_eq!(status.tip_height, cluster.work_chain.anchor_height);
+    assert_ne!(status.finality, FinalityState::Conflict);
+
+    flip_bit();
+    cluster.wait_for_final_tip(0, node);
+    wait_for_state(&cluster, WorkNodeRole::Enforcing, WorkNodeState::Healthy, "");
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn block_that_an_operator_invalidates_twice_is_not_reported_as_rejected() {
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    let hash = mine_blocks(node, 1);
+    for _ in 0..2 {
+        assert_next_block_becomes_final(&cluster);
+        let tip_hash = get_tip_hash(node);
+        call_node(node, "invalidateblock", json!([hash]));
+        wait_until("pawl has restored the tip", || get_tip_hash(node) == tip_hash);
+    }
+    let log = fs::read_to_string(cluster.get_log_path(0)).unwrap();
+    assert!(!log.contains("has found a certified block invalid"), "{log}");
+}
+
 /// The node tells which of the string literals in the sources are methods.
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
@@ -345,9 +400,13 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
     let node = cluster.get_enforcing_node(0);
     let _process = cluster.start_node(node);
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let paths = fs::read_dir(root.join("crates/chains/bitcoin-driver/src"))
-        .unwrap()
-        .map(|it| it.unwrap().path());
+    let directories = [
+        "chains/bitcoin-driver/src",
+        "chains/bitcoin-driver/src/rpc_client",
+        "node/mining-gateway/src",
+    ];
+    let paths = directories.map(|it| fs::read_dir(root.join("crates").join(it)).unwrap());
+    let paths = paths.into_iter().flatten().map(|it| it.unwrap().path()).filter(|it| it.is_file());
     let paths = paths.chain([root.join("crates/node/rpc/src/bitcoin_transactions.rs")]);
     let sources = String::from_iter(
         paths
@@ -363,10 +422,17 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
             )
     };
     let called = BTreeSet::from_iter(sources.split('"').filter(is_method));
-    let expected = iter_rpc_methods(NodeRole::Enforcing).chain(WALLET_RPC_METHODS.iter().copied());
+    let optional_methods = [WALLET_RPC_METHODS, UPTIME_RPC_METHODS].concat();
+    let expected = iter_rpc_methods(NodeRole::Enforcing).chain(optional_methods);
     assert_eq!(called, BTreeSet::from_iter(expected));
     let manual = fs::read_to_string(root.join("docs/bitcoin.md")).unwrap();
-    for methods in RPC_METHODS.iter().map(|(_, methods)| *methods).chain([WALLET_RPC_METHODS]) {
+    let gateway_methods = GATEWAY_RPC_METHODS.iter().copied();
+    let gateway_methods = Vec::from_iter(gateway_methods.filter(|it| !called.contains(it)));
+    for methods in RPC_METHODS.iter().map(|(_, methods)| *methods).chain([
+        WALLET_RPC_METHODS,
+        UPTIME_RPC_METHODS,
+        &gateway_methods,
+    ]) {
         let cell = format!("| `{}` |", methods.join("`, `"));
         assert!(manual.contains(&cell), "docs/bitcoin.md lacks {cell}");
     }

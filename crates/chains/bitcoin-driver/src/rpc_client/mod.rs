@@ -1,33 +1,39 @@
 //! A client for the JSON-RPC 1.0 server of a Bitcoin-family node.
 
+mod open_request;
+
 use std::{
+    borrow::Borrow,
     collections::{BTreeSet, VecDeque},
     convert::Infallible,
     error::Error,
     fmt,
     path::PathBuf,
     sync::{Arc, Mutex},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use base64::prelude::*;
 use futures::{StreamExt, stream::BoxStream};
 use http::{Request, StatusCode, Uri, header};
-use http_body_util::{BodyExt, Limited, StreamBody};
-use hyper::body::{Bytes, Frame};
+use http_body_util::{BodyExt, LengthLimitError, Limited, StreamBody};
+use hyper::body::{Body, Bytes, Frame};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
+use open_request::{OpenRequest, SharedListing};
 use pawl_text_file::open_text_file;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
+use tokio::time::sleep;
 use url::{Position, Url};
 
 use crate::{
+    call_budget::{CallBudget, CallPermits},
     connector::QuickAckConnector,
-    supervision::{Activity, HEARTBEAT_TIMEOUT, is_node_locked, supervise_connection},
+    supervision::Activity,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,8 +44,10 @@ const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A request is written in parts of this size, each of which counts as activity.
 const UPLOAD_PART_BYTES: usize = 64 << 10;
-/// The node measures a call's duration on its own clock.
-const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
+/// The body with which a node refuses a request that it has not executed.
+const FULL_QUEUE_BODY: &[u8] = b"Work queue depth exceeded";
+const FULL_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_FULL_QUEUE_RETRIES: usize = 32;
 /// Holds, in hexadecimal, two of Litecoin's largest blocks (26 MB) or 64 of its largest standard transactions (840 kB).
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// `RPC_IN_WARMUP`: the node is still loading its block index.
@@ -62,6 +70,9 @@ pub enum CallError {
     /// Only a change of the settings helps.
     #[error("{0}")]
     Misconfigured(String),
+    /// The node has answered. A request for fewer items may succeed.
+    #[error("the response of {node} exceeds {MAX_RESPONSE_BYTES} bytes")]
+    ResponseTooLarge { node: String },
     #[error("{method}: {message} (code {code})")]
     Refused { method: String, code: i32, message: String },
 }
@@ -102,11 +113,15 @@ impl BatchReplies<'_> {
     }
 }
 
+type HttpResult = Result<(StatusCode, Bytes), CallError>;
 type RequestBody = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
 
 /// A call whose connection is lost without notice fails within 15 s, whatever its timeout.
 ///
-/// Clones share their connections. `Display` and `Debug` show only the host and port.
+/// A call holds a permit of the client's [`CallBudget`] until the node has finished it, also after a timeout or
+/// if its future is dropped.
+///
+/// Clones share their connections and permits. `Display` and `Debug` show only the host and port.
 #[derive(Clone)]
 pub struct RpcClient {
     uri: Uri,
@@ -114,6 +129,9 @@ pub struct RpcClient {
     /// The credentials of the last call, unless it failed.
     cached_credentials: Arc<Mutex<Option<Vec<u8>>>>,
     timeout: Duration,
+    budget: CallBudget,
+    permits: Arc<CallPermits>,
+    shared_listing: Arc<SharedListing>,
     http: Client<QuickAckConnector, RequestBody>,
 }
 
@@ -156,10 +174,18 @@ impl RpcClient {
             authentication: Arc::new(authentication),
             cached_credentials: Arc::default(),
             timeout: DEFAULT_CALL_TIMEOUT,
+            budget: CallBudget::General,
+            permits: Arc::new(CallPermits::new()),
+            shared_listing: Arc::default(),
             http,
         })
     }
 
+    pub fn with_budget(self, budget: CallBudget) -> Self {
+        Self { budget, ..self }
+    }
+
+    /// `timeout` includes the wait for a permit.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -245,17 +271,13 @@ impl RpcClient {
         }
     }
 
-    async fn post_request(
-        &self,
-        body: &impl Serialize,
-        methods: &BTreeSet<&str>,
-    ) -> Result<(StatusCode, Bytes), CallError> {
+    async fn post_request(&self, body: &impl Serialize, methods: &BTreeSet<&str>) -> HttpResult {
         let body = Bytes::from(serde_json::to_vec(body).expect("parameters have a JSON form"));
         let lock_cache = || self.cached_credentials.lock().expect("no holder panics");
         let cached_credentials = lock_cache().clone();
         let mut credentials = cached_credentials.map_or_else(|| self.read_credentials(), Ok)?;
         loop {
-            let result = self.supervise_request(body.clone(), &credentials, methods).await;
+            let result = self.deliver_request(body.clone(), &credentials, methods).await;
             let response = result.inspect_err(|_| *lock_cache() = None)?;
             if response.0 != StatusCode::UNAUTHORIZED {
                 *lock_cache() = Some(credentials);
@@ -269,59 +291,30 @@ impl RpcClient {
     }
 
     /// `methods` are those that `body` calls.
-    async fn supervise_request(
+    async fn deliver_request(
         &self,
         body: Bytes,
         credentials: &[u8],
         methods: &BTreeSet<&str>,
-    ) -> Result<(StatusCode, Bytes), CallError> {
-        let (activity, start_time) = (Activity::default(), Instant::now());
-        let exchange = self.send_request(body, credentials, &activity, self.timeout);
-        let is_node_busy = || self.is_executing(credentials, methods, start_time);
-        supervise_connection(exchange, &activity, is_node_busy).await?.unwrap_or_else(|| {
-            Err(CallError::Unavailable(format!(
-                "cannot call {self}: the connection is lost, since the node neither answers nor executes {}",
-                join_methods(methods)
-            )))
-        })
+    ) -> HttpResult {
+        let send_body = || OpenRequest::new(self, credentials, methods).send_body(body.clone());
+        let repeat_request = async {
+            for _ in 0..MAX_FULL_QUEUE_RETRIES {
+                match send_body().await? {
+                    (_, body) if body == FULL_QUEUE_BODY => sleep(FULL_QUEUE_RETRY_DELAY).await,
+                    response => return Ok(response),
+                }
+            }
+            send_body().await
+        };
+        let result = tokio::time::timeout(self.timeout, repeat_request).await;
+        result.unwrap_or_else(|_| Err(self.create_timeout_error(self.timeout)))
     }
 
-    /// Returns false if the node shows that it executes none of `methods` for a call sent at `start_time`.
-    async fn is_executing(
-        &self,
-        credentials: &[u8],
-        methods: &BTreeSet<&str>,
-        start_time: Instant,
-    ) -> Result<bool, CallError> {
-        #[derive(Deserialize)]
-        struct ActiveCommand {
-            method: String,
-            /// In microseconds.
-            duration: i64,
-        }
-        #[derive(Deserialize)]
-        struct RpcInfo {
-            active_commands: Vec<ActiveCommand>,
-        }
-        let body = Bytes::from_static(br#"{"method":"getrpcinfo","params":null,"id":0}"#);
-        let (status, body) =
-            self.send_request(body, credentials, &Activity::default(), HEARTBEAT_TIMEOUT).await?;
-        let result: RpcInfo =
-            match serde_json::from_slice(&body).map(|it| self.decode_reply("getrpcinfo", it)) {
-                Ok(Ok(info)) => info,
-                // The node has restarted: it is loading, or has a new cookie.
-                Ok(Err(CallError::Unavailable(_))) => return Ok(false),
-                Err(_) if status == StatusCode::UNAUTHORIZED => return Ok(false),
-                // A node with a full work queue, or a whitelist without the method, is alive and does not tell.
-                _ => return Ok(true),
-            };
-        let max_duration = (start_time.elapsed() + DURATION_TOLERANCE).as_micros() as i64;
-        let mut commands = result.active_commands.iter();
-        match commands.find(|it| methods.contains(&*it.method) && it.duration <= max_duration) {
-            // It may be a pool's long poll, which lasts for minutes. A template is built under the lock.
-            Some(command) if command.method == "getblocktemplate" => is_node_locked(self).await,
-            command => Ok(command.is_some()),
-        }
+    fn create_timeout_error(&self, timeout: Duration) -> CallError {
+        CallError::Unavailable(format!(
+            "cannot call {self}: no reply within {timeout:?}; it hangs, is cut off, or has too few -rpcthreads"
+        ))
     }
 
     async fn send_request(
@@ -330,7 +323,7 @@ impl RpcClient {
         credentials: &[u8],
         activity: &Activity,
         timeout: Duration,
-    ) -> Result<(StatusCode, Bytes), CallError> {
+    ) -> HttpResult {
         let (byte_count, upload_activity) = (body.len(), activity.clone());
         let parts =
             futures::stream::iter((0..byte_count).step_by(UPLOAD_PART_BYTES)).map(move |offset| {
@@ -343,26 +336,29 @@ impl RpcClient {
             .header(header::CONTENT_LENGTH, byte_count)
             .body(StreamBody::new(parts.boxed()))
             .expect("the URI and the headers are valid");
+        let create_size_error = || CallError::ResponseTooLarge { node: self.to_string() };
+        let convert_error = |error: Box<dyn Error + Send + Sync>| {
+            let causes = std::iter::successors(Some(&*error as &dyn Error), |&it| it.source());
+            match causes.last().expect("the chain starts with the error") {
+                cause if cause.is::<LengthLimitError>() => create_size_error(),
+                cause => CallError::Unavailable(format!("cannot call {self}: {cause}")),
+            }
+        };
         let exchange = async {
-            let (head, body) = self.http.request(request).await?.into_parts();
+            let response = self.http.request(request).await;
+            let (head, body) = response.map_err(|error| convert_error(error.into()))?.into_parts();
+            if body.size_hint().lower() > MAX_RESPONSE_BYTES as u64 {
+                return Err(create_size_error());
+            }
             let body = body.map_frame(|frame| {
                 activity.record_transfer();
                 frame
             });
-            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await?;
-            Ok::<_, Box<dyn Error + Send + Sync>>((head.status, body.to_bytes()))
+            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await;
+            Ok((head.status, body.map_err(convert_error)?.to_bytes()))
         };
-        let reason = match tokio::time::timeout(timeout, exchange).await {
-            Ok(Ok(response)) => return Ok(response),
-            Ok(Err(error)) => {
-                let causes = std::iter::successors(Some(&*error as &dyn Error), |&it| it.source());
-                causes.last().expect("the chain starts with the error").to_string()
-            }
-            Err(_) => format!(
-                "no reply within {timeout:?}; it hangs, is cut off, or has too few -rpcthreads"
-            ),
-        };
-        Err(CallError::Unavailable(format!("cannot call {self}: {reason}")))
+        let result = tokio::time::timeout(timeout, exchange).await;
+        result.unwrap_or_else(|_| Err(self.create_timeout_error(timeout)))
     }
 
     fn parse_body<'a, T: Deserialize<'a>>(
@@ -410,8 +406,8 @@ impl RpcClient {
     }
 }
 
-fn join_methods(methods: &BTreeSet<&str>) -> String {
-    Vec::from_iter(methods.iter().copied()).join(", ")
+fn join_methods(methods: &BTreeSet<impl Borrow<str>>) -> String {
+    Vec::from_iter(methods.iter().map(|method| method.borrow())).join(", ")
 }
 
 impl fmt::Display for RpcClient {

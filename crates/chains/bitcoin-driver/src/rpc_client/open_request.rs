@@ -1,0 +1,163 @@
+//! Follows one request until the node has finished it, also if its caller has stopped waiting (rule B23).
+
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    time::{Duration, Instant},
+};
+
+use http::StatusCode;
+use hyper::body::Bytes;
+use serde::Deserialize;
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::sleep,
+};
+
+use super::{CallError, DEFAULT_CALL_TIMEOUT, HttpResult, RpcClient, join_methods};
+use crate::supervision::{
+    Activity, CHECK_INTERVAL, HEARTBEAT_TIMEOUT, is_node_locked, supervise_connection,
+};
+
+/// The node measures a call's duration on its own clock.
+const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Deserialize)]
+struct ActiveCommand {
+    method: String,
+    /// In microseconds.
+    duration: i64,
+}
+
+/// One result of `getrpcinfo`.
+#[derive(Clone)]
+struct CommandListing {
+    start_time: Instant,
+    end_time: Instant,
+    /// `None` if the node is alive and does not tell: its work queue is full, or its whitelist lacks the method.
+    commands: Result<Option<Vec<ActiveCommand>>, CallError>,
+}
+
+/// A client has one `getrpcinfo` open at a time, whose result all waiting requests share.
+#[derive(Default)]
+pub(super) struct SharedListing(Mutex<Option<CommandListing>>);
+
+pub(super) struct OpenRequest {
+    client: RpcClient,
+    credentials: Vec<u8>,
+    methods: BTreeSet<String>,
+    start_time: Instant,
+}
+
+impl OpenRequest {
+    /// `methods` are those that the request calls.
+    pub fn new(client: &RpcClient, credentials: &[u8], methods: &BTreeSet<&str>) -> Self {
+        Self {
+            client: client.clone(),
+            credentials: credentials.to_vec(),
+            methods: methods.iter().map(|method| method.to_string()).collect(),
+            start_time: Instant::now(),
+        }
+    }
+
+    /// Waits for a permit, and sends `body` in a task that owns the permit. Dropping the future does not end that task.
+    pub async fn send_body(mut self, body: Bytes) -> HttpResult {
+        let acquisition = self.client.permits.acquire_permit(self.client.budget);
+        let is_node_alive = || async { self.list_commands().await.commands.map(|_| true) };
+        let permit = supervise_connection(acquisition, &Activity::default(), is_node_alive).await?;
+        let (reply, receiver) = oneshot::channel();
+        self.start_time = Instant::now();
+        tokio::spawn(async move {
+            self.run_exchange(body, reply).await;
+            drop(permit);
+        });
+        receiver.await.unwrap_or_else(|_| Err(CallError::Unavailable("pawl is stopping".into())))
+    }
+
+    /// Sends the result to `reply` as soon as it is known, and returns once the node no longer executes the request.
+    async fn run_exchange(&self, body: Bytes, reply: oneshot::Sender<HttpResult>) {
+        let (client, activity) = (&self.client, Activity::default());
+        // A node that does not tell what it executes must not keep the permit of a lost request for good.
+        let max_duration = client.timeout.max(DEFAULT_CALL_TIMEOUT);
+        let mut exchange =
+            pin!(client.send_request(body, &self.credentials, &activity, max_duration));
+        let is_node_busy = || async { Ok(self.is_executing().await? != Some(false)) };
+        match supervise_connection(&mut exchange, &activity, is_node_busy).await {
+            Ok(Some(result)) => {
+                // A proxy can end the connection while the node continues.
+                let is_interrupted = matches!(
+                    result,
+                    Err(CallError::Unavailable(_))
+                        | Ok((StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _))
+                );
+                drop(reply.send(result));
+                while is_interrupted
+                    && self.start_time.elapsed() < max_duration
+                    && self.is_executing().await == Ok(Some(true))
+                {
+                    sleep(CHECK_INTERVAL).await;
+                }
+            }
+            Ok(None) => drop(reply.send(Err(CallError::Unavailable(format!(
+                "cannot call {client}: the connection is lost, since the node neither answers nor executes {}",
+                join_methods(&self.methods)
+            ))))),
+            Err(error) => {
+                drop(reply.send(Err(error)));
+                let wait_for_loss = async {
+                    while self.is_executing().await != Ok(Some(false)) {
+                        sleep(CHECK_INTERVAL).await;
+                    }
+                };
+                tokio::select! {
+                    _ = exchange => {}
+                    () = wait_for_loss => {}
+                }
+            }
+        }
+    }
+
+    /// Returns whether the node executes one of the methods for a call that is not older than this request, or
+    /// `None` if it does not tell.
+    async fn is_executing(&self) -> Result<Option<bool>, CallError> {
+        let listing = self.list_commands().await;
+        let Some(commands) = listing.commands? else { return Ok(None) };
+        let max_duration = (self.start_time.elapsed() + DURATION_TOLERANCE).as_micros() as i64;
+        let is_own =
+            |it: &&ActiveCommand| self.methods.contains(&it.method) && it.duration <= max_duration;
+        Ok(match commands.iter().find(is_own) {
+            // It may be a pool's long poll, which lasts for minutes. A template is built under the lock.
+            Some(command) if command.method == "getblocktemplate" => {
+                Some(is_node_locked(&self.client).await?)
+            }
+            None if listing.start_time < self.start_time => None,
+            command => Some(command.is_some()),
+        })
+    }
+
+    async fn list_commands(&self) -> CommandListing {
+        #[derive(Deserialize)]
+        struct RpcInfo {
+            active_commands: Vec<ActiveCommand>,
+        }
+        let (client, request_time) = (&self.client, Instant::now());
+        let mut shared_listing = client.shared_listing.0.lock().await;
+        if let Some(listing) = shared_listing.as_ref().filter(|it| it.end_time > request_time) {
+            return listing.clone();
+        }
+        let body = Bytes::from_static(br#"{"method":"getrpcinfo","params":null,"id":0}"#);
+        let (start_time, activity) = (Instant::now(), Activity::default());
+        let result = client.send_request(body, &self.credentials, &activity, HEARTBEAT_TIMEOUT);
+        let commands = result.await.map(|(status, body)| {
+            match serde_json::from_slice(&body).map(|it| client.decode_reply("getrpcinfo", it)) {
+                Ok(Ok(RpcInfo { active_commands })) => Some(active_commands),
+                // The node has restarted: it is loading, or has a new cookie.
+                Ok(Err(CallError::Unavailable(_))) => Some(Vec::new()),
+                Err(_) if status == StatusCode::UNAUTHORIZED => Some(Vec::new()),
+                _ => None,
+            }
+        });
+        let listing = CommandListing { start_time, end_time: Instant::now(), commands };
+        shared_listing.insert(listing).clone()
+    }
+}
