@@ -16,4 +16,6 @@
 - A list of former chain ids in the guard. It needs a new guard format, and guards that earlier releases renewed have no list.
 - Listing exports in every genesis. A launch would then wait for an export from each signer of the failed attempt, including those who never answered, and `recovery` skips the conditions of the activation.
 
-**Limit.** The time does not tell the newest of a key's exported directories from one that an earlier move left behind. Renewing both makes two guards, like importing one export twice. An expired genesis is refused, which bounds that mistake to 7 days. A lost guard has no time, so its key joins such a network only through a quorum of the others.
+**The first version renewed an exported guard, and was unsafe (N150).** The time does not tell the newest of a key's exported directories from one that a move left behind. An independent tester (a model) renewed such a directory for the running chain, and one key certified two checkpoints at height 1. A genesis without a recovery now renews only a usable guard, of which a key has one, so that step needs no export. The script of N94 exports first; without that line it passes, and `guard_moves_to_a_later_genesis_and_never_back` checks both.
+
+A lost guard has no time, so its key joins such a network only through a quorum of the others.

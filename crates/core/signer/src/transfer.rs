@@ -36,8 +36,10 @@ pub enum TransferError {
     Unlisted,
     #[error("the export stands for a lost guard; start the signer with an empty guard_directory")]
     Lost,
-    #[error("the guard is not exported; run `pawl key export-guard` first")]
-    NotExported,
+    #[error(
+        "the guard is exported, missing or stale, so another one may sign for its key; renew the guard that signs"
+    )]
+    NotUsable,
     #[error(
         "the guard records no vote on chain {0}; give that chain's genesis, if it has no recovery, as --previous-genesis"
     )]
@@ -173,7 +175,7 @@ pub fn parse_export(json: &str) -> Result<GuardExport, TransferError> {
     }
 }
 
-/// Replaces an exported guard by an empty one for the chain `chain_id`, if `proof` shows that the key has
+/// Replaces a guard by an empty one for the chain `chain_id`, if `proof` shows that the key has
 /// never signed there. That does not hold for any later state of the guard, so the call succeeds once. Rule V5.
 pub fn renew_guard(
     store: &mut dyn GuardStore,
@@ -185,15 +187,18 @@ pub fn renew_guard(
     if record.as_ref().is_some_and(|record| record.chain_id == Some(chain_id)) {
         return Err(TransferError::AlreadyRenewed(chain_id));
     }
-    let record = record.filter(|record| record.status == GuardStatus::Exported);
     match proof {
         RenewalProof::ListedExports(hashes) => {
             record
-                .filter(|it| hashes.contains(&it.compute_hash()))
+                .filter(|it| {
+                    it.status == GuardStatus::Exported && hashes.contains(&it.compute_hash())
+                })
                 .ok_or(TransferError::Unlisted)?;
         }
         RenewalProof::GenesisTime { time_ms: genesis_time_ms, previous_genesis } => {
-            let record = record.ok_or(TransferError::NotExported)?;
+            // A key has one usable guard. An exported one may have been left behind by a move.
+            let record = record.filter(|it| it.status == GuardStatus::Usable);
+            let record = record.ok_or(TransferError::NotUsable)?;
             let guard_time_ms = find_guard_time_ms(&record, previous_genesis)?;
             if genesis_time_ms <= guard_time_ms {
                 return Err(TransferError::EarlierGenesis { genesis_time_ms, guard_time_ms });
@@ -209,9 +214,6 @@ fn find_guard_time_ms(
     record: &GuardRecord,
     previous_genesis: Option<(Hash, u64)>,
 ) -> Result<u64, TransferError> {
-    if record.sign_only_height == LOST_HEIGHT {
-        return Err(TransferError::Lost);
-    }
     let Some(chain_id) = record.chain_id else { return Ok(0) };
     let prepared = record.prepared.iter().map(|it| &it.checkpoint);
     let voted = prepared.chain(record.lock.iter().chain(&record.signed).map(|it| &it.checkpoint));

@@ -165,7 +165,7 @@ pub fn read_guard_export(path: &Path) -> Result<GuardExport> {
     read_record().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Returns what shows that an exported guard has never signed on the chain of `genesis`.
+/// Returns what shows that a guard has never signed on the chain of `genesis`.
 fn select_renewal_proof<'a>(
     genesis: &'a AnyGenesis,
     previous_genesis: Option<&AnyGenesis>,
@@ -196,7 +196,7 @@ fn select_renewal_proof<'a>(
     Ok(RenewalProof::GenesisTime { time_ms: genesis.time_ms, previous_genesis })
 }
 
-/// Lets the exported `guard_directory` sign on the chain of `genesis`, which continues or replaces its own
+/// Lets `guard_directory` sign on the chain of `genesis`, which continues or replaces its own
 /// chain, that of `previous_genesis`. Returns the new chain id.
 pub fn renew_guard(
     public_key: &PublicKey,

@@ -94,8 +94,8 @@ enum Command {
         #[command(flatten)]
         guard: Guard,
     },
-    /// Let an exported guard sign on a chain that was recovered with its export, or on a later
-    /// genesis beside a Bitcoin-family chain
+    /// Let an exported guard sign on a chain that was recovered with its export, or a stopped
+    /// signer's guard on a later genesis beside a Bitcoin-family chain
     RenewGuard {
         /// The genesis of the new chain
         genesis_file: PathBuf,

@@ -208,7 +208,7 @@ impl fmt::Display for Coverage {
             ),
             _ => write!(
                 formatter,
-                "PROVEN: no later checkpoint is certified, even if {max_faulty_seats} seats are malicious."
+                "PROVEN: no later checkpoint is certified, even if {max_faulty_seats} seats are malicious, provided that no signer has resumed since its export."
             ),
         }
     }

@@ -250,12 +250,13 @@ fn guard_moves_to_a_later_genesis_and_never_back() {
         ));
     }
     let renew = |arguments| format_key_command("first", &format!("renew-guard {arguments}"));
-    network.assert_refused(&renew("1.json"), "is not exported");
+    // A move leaves an exported directory behind, which must not become a second guard.
     network.run_pawl(&format_key_command("first", "export-guard export-0.json"));
+    network.assert_refused(&renew("1.json"), "another one may sign");
+    network.run_pawl(&format_key_command("first", "import-guard export-0.json"));
     network.select_genesis("1.json");
 
     // This genesis expires before the signer has voted.
-    network.run_pawl(&format_key_command("first", "export-guard export-1.json"));
     for arguments in ["0.json", "2.json", "2.json --previous-genesis 0.json"] {
         network.assert_refused(&renew(arguments), "records no vote");
     }
@@ -266,7 +267,6 @@ fn guard_moves_to_a_later_genesis_and_never_back() {
     network.finalize_block();
     drop(signer);
 
-    network.run_pawl(&format_key_command("first", "export-guard export-2.json"));
     for arguments in ["0.json", "1.json"] {
         network.assert_refused(&renew(arguments), "may have signed");
     }
