@@ -19,12 +19,12 @@ The invariant is that work which a backlog causes does not grow with the backlog
 
 | Build | The script, on processes | Load average of the shared machine |
 |---|---|---|
-| fac1b692 | Fails: 9,681 of 12,249 are not final after 132 s | 16 to 173 |
+| fac1b692 | Fails twice: 9,681 of 12,249 and 7,984 of 11,581 are not final | 16 to 411 |
 | The rules for requests | Fails: 8,845 of 11,359 | 45 to 228 |
 | And the cache, and the timers for bodies | Passes in 96 s | 36 to 456 |
-| And the miner's factor | Passes in 81 s and 80 s | 40 to 208 |
+| And the miner's factor | Passes five times of five, in 62 to 82 s | 40 to 431 |
 
-The nodes used 63 to 68% of their cores before the shortage. The script's own 50 busy loops count toward the load.
+The nodes used 63 to 71% of their cores before the shortage. The script's own 50 busy loops count toward the load.
 In a model of one downlink with 100 vote links, 600 items caused 31,308 copies before, and fewer than 900 after. In the simulator, `--shortage` seed 8 fails before and passes after.
 
 ## Cost

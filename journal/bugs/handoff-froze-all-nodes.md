@@ -18,7 +18,8 @@ The invariant is that no step of the event loop grows with the unfinalized trans
 - The status and final data are served between the slices. Lookups and submissions wait for the last.
 - The miner tries a waiting sender again after each transfer to it.
 
-In the script, the slowest `pawl_getStatus` now takes 1.2 s; the tester measured 14.6 to 18.9 s before.
+In the script, the slowest `pawl_getStatus` now takes 0.9 to 1.2 s, in three runs; the tester measured 14.6 to 18.9 s before.
+With an unlock inside the backlog, which needs the slices, it took 3.4 s, and a `pawl_getAccount` waited 12 s (one run).
 
 Clearing the tables instead was rejected, since the store deletes row by row. Patching the stake records in place would also spare the slices after an unlock, and was not built.
 
