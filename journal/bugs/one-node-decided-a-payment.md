@@ -20,4 +20,4 @@ A later tester showed N57 on one node, after a reorg that moved the block to a l
 **Tests.** `one_node_decides_nothing_while_another_is_silent_or_refuses`, `mined_payment_needs_two_pivot_blocks_in_one_answer` and `pruning_node_that_is_not_current_contradicts_nobody` fail with the binary of fac1b692. The last replaces N58's script, which expected exit 0 without a proof.
 The model had a lying node only beside an honest one that always answers. `outcomes_are_true_beside_one_honest_node_that_fails` removes that condition.
 
-**Changed tests.** `payment_succeeds_although_nodes_are_dead_silent_or_lose_it` has `--committee`, and in the model the nodes of a command without a proof recover after the faults. Both had asserted success beside a silent node.
+**Changed tests.** `payment_succeeds_although_nodes_are_dead_silent_or_lose_it` has `--committee`, and in the model the nodes of a command without a proof recover after the faults. The test of all pairs of nodes now demands that a command without a proof stays undecided unless both are healthy. All three had asserted success beside a silent node.

@@ -14,3 +14,5 @@
 **Rejected.** Reading `txid,vout` as an output would misread `address,balance` on the built-in chain. Registering the address of a `scriptPubKey` would guess its role.
 
 **Cost.** A token that starts with `#`, and an own list of hexadecimal addresses with a numeric column and no header, are refused.
+
+**A regression of the first fix (N154).** Another independent tester (a model) showed that a member such as `"name": "Trezor (vault)"` passed for a descriptor, and stopped the service. Only an extended key or an address counts now.

@@ -9,3 +9,5 @@
 The same script now measures 2.3, 0.1 and 0.1 s. A node that sends its page at once and is slow with the rest of a large checkpoint still delays that checkpoint.
 
 **Test.** "a node that holds its page does not delay the feed".
+
+**A regression of the first fix (N155).** Another independent tester (a model) showed that a hung node was no longer reported, because the timeout of an outdated request was dropped with it. Its error now reaches `onNodeError`.

@@ -182,7 +182,14 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
 
   /** The nodes whose last answer was that they cannot tell whether they are current, as in a finality pause. */
   const syncingUrls = new Set<string>();
-  const pageRequests = new PageRequests();
+  function reportFailure(url: string, error: unknown): void {
+    const isSyncing = error instanceof RpcError && error.code === NODE_SYNCING_CODE;
+    if (!isSyncing || !syncingUrls.has(url)) reportError(url, error);
+    if (isSyncing) syncingUrls.add(url);
+  }
+  const pageRequests = new PageRequests((url, error) => {
+    if (!endSignal.aborted) reportFailure(url, error);
+  });
 
   async function* readPage(url: string): AsyncGenerator<DepositBatch, void> {
     const include_committee = committee.hash !== cursor.committee_hash;
@@ -252,9 +259,7 @@ export async function* streamDeposits(options: FeedOptions): AsyncGenerator<Depo
           )
             throw error;
           if (signal?.aborted) return;
-          const isSyncing = error instanceof RpcError && error.code === NODE_SYNCING_CODE;
-          if (!isSyncing || !syncingUrls.has(url)) reportError(url, error);
-          if (isSyncing) syncingUrls.add(url);
+          reportFailure(url, error);
         }
       }
       await setTimeout(retryDelayMs);

@@ -16,17 +16,25 @@ interface PageRequest {
 export class PageRequests {
   readonly #requests = new Map<string, PageRequest>();
 
+  /** `reportFailure` gets the error of each request whose page another node has delivered. */
+  constructor(readonly reportFailure: (url: string, error: unknown) => void) {}
+
   /**
    * Returns the answer of the node at `url` to the request `key`, which `sendRequest` starts unless it is open.
    * Returns undefined if that node is slow or another has answered first. A later call then continues to wait.
    */
   async pollNode(url: string, key: string, sendRequest: () => Promise<unknown>): Promise<unknown> {
-    for (const [otherUrl, other] of this.#requests)
-      if (other.key !== key && other.isComplete) this.#requests.delete(otherUrl);
+    for (const [otherUrl, other] of this.#requests) {
+      if (other.key === key || !other.isComplete) continue;
+      this.#requests.delete(otherUrl);
+      await other.result.catch((error: unknown) => {
+        this.reportFailure(otherUrl, error);
+      });
+    }
     const request = this.#requests.get(url) ?? this.#startRequest(url, key, sendRequest);
     // A node that has yet to answer an outdated request gets no other.
     const timer = new AbortController();
-    const completions = [...this.#requests.values()].map(({ completion }) => completion);
+    const completions = [...this.#requests.values()].filter((it) => it.key === key).map((it) => it.completion);
     if (request.key === key)
       await Promise.race([...completions, setTimeout(FAILOVER_DELAY_MS, undefined, { signal: timer.signal })]);
     timer.abort();

@@ -261,3 +261,23 @@ test("a node that holds its page does not delay the feed", async (context) => {
   const { heights, error } = await readChain(context, recentChain, 3, { urls, onNodeError, timeoutMs: 60_000 });
   assert.deepEqual([heights, error], [[7, 8], undefined]);
 });
+
+test("a node that never answers is reported although another one serves the feed", async (context) => {
+  const silentUrl = await startNode(context, { pawl_getCheckpoints: () => new Promise(() => undefined) });
+  const controller = new AbortController();
+  const heights: bigint[] = [];
+  const feed = streamDeposits({
+    trustedRecord: recentChain.getRecord(3),
+    startHeight: 7n,
+    urls: [silentUrl, await recentChain.startNode(context)],
+    signal: controller.signal,
+    waitMs: 0,
+    timeoutMs: 3000,
+    // Ends the feed at the timeout of the first request, which is for a delivered height by then.
+    onNodeError: (_, error) => {
+      if (error instanceof DOMException && heights.length === 2) controller.abort();
+    },
+  });
+  for await (const { checkpointHeight } of feed) heights.push(checkpointHeight);
+  assert.deepEqual(heights, [7n, 8n]);
+});

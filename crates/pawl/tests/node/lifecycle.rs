@@ -158,7 +158,8 @@ fn alert_rules_and_guide_name_only_metrics_that_exist() {
     let words =
         text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     // The crediting service's metrics and views, and RPC methods.
-    let other_prefixes = ["pawl_deposits_", "pawl_held_transfers", "pawl_get"];
+    let other_prefixes =
+        ["pawl_deposits_", "pawl_held_transfers", "pawl_invalid_credits", "pawl_get"];
     let is_other = |word: &str| other_prefixes.iter().any(|prefix| word.starts_with(prefix));
     let names = Vec::from_iter(words.filter(|word| word.starts_with("pawl_") && !is_other(word)));
     assert!(!names.is_empty());

@@ -105,7 +105,7 @@ enum Scenario {
 }
 
 #[test]
-fn outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node() {
+fn outcome_is_safe_for_every_node_pair_and_decided_by_a_proof_or_both_nodes() {
     use Scenario::*;
     let fixture = Fixture::new();
     let node = fixture.start_node();
@@ -121,7 +121,12 @@ fn outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node() {
             Hung => format!("http://{}", hung_listener.local_addr().unwrap()),
             _ => start_mock_node(&node, condition, state.clone()),
         };
-        let (urls, is_decidable) = (pair.map(start_node).join(","), pair.contains(&Healthy));
+        // Without a proof, a payment is decided only if both nodes agree.
+        let is_decidable = match scenario {
+            OtherKey | Retry | Cancellation => pair == [Healthy; 2],
+            _ => pair.contains(&Healthy),
+        };
+        let urls = pair.map(start_node).join(",");
         let send =
             format_send(&urls) + if is_decidable { " --timeout 40s" } else { " --timeout 4s" };
         let arguments = match scenario {
@@ -156,6 +161,7 @@ fn outcome_is_safe_for_every_node_pair_and_decided_with_a_healthy_node() {
             }
             // A loaded machine can exceed this timeout with any pair.
             ShortTimeout => (!(code == 0 && pair.contains(&Hung)), true),
+            OtherKey | Retry | Cancellation if !is_decidable => (is_undecided, false),
             _ => (is_undecided || code == true_code, code == true_code),
         };
         (!is_safe || (is_decidable && !is_decided)).then(|| format!("{scenario:?} {pair:?}: {log}"))

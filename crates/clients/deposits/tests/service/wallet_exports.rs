@@ -204,7 +204,9 @@ fn export_is_read_whole_or_refused() {
     let key = create_key(1);
     let [receiving, change] = [0, 1].map(|branch| format!("wpkh({key}/{branch}/*)"));
     let address = Network::Litecoin.format_address(&create_p2wpkh(key)).unwrap();
-    let export = json!({"descriptor": receiving, "change_descriptor": change, "label": address});
+    let export = json!({
+        "descriptor": receiving, "change_descriptor": change, "label": address, "name": "Trezor (vault)",
+    });
     let mut scripts = read_scripts(&write_file(export.to_string()).1);
     scripts.sort_by_key(|(role, _)| *role == Own);
     assert_eq!(scripts, list_wallet_scripts(|branch| create_p2wpkh(derive_key(key, branch, 7))));
