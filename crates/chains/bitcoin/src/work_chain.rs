@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash, StakeUpdate};
+use pawl_certificate::{BlockId, Hash, PublicKey, StakeUpdate, StakeUpdateKind};
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
     pivot_time::{AttestedChain, PivotChain, RECHECK_DELAY},
@@ -68,6 +68,11 @@ impl WorkChain for BitcoinBackend {
 
     fn list_stake_updates(&self, min_age: Duration) -> Vec<StakeUpdate> {
         self.stake_proofs.list_updates(min_age)
+    }
+
+    fn has_double_sign_evidence(&self, key: &PublicKey) -> StoreResult<bool> {
+        let exclusion = StakeUpdate { public_key: *key, kind: StakeUpdateKind::Exclude };
+        Ok(self.list_stake_updates(Duration::ZERO).contains(&exclusion))
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {

@@ -2,7 +2,7 @@
 
 use std::{task::Poll, time::Duration};
 
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, PublicKey};
 use pawl_chain::{dag::BlockStatus, inclusion::InclusionView, ledger};
 use pawl_finality::{
     BlockState, ExecutionResult, WorkChain,
@@ -70,6 +70,12 @@ impl WorkChain for DagBackend {
     fn poll_execution(&mut self, pivot: &Hash) -> StoreResult<Poll<ExecutionResult>> {
         let chain = (&self.mirror.dag, &mut self.mirror.state);
         Ok(self.execution.poll_execution(chain, pivot)?.map(convert_summary))
+    }
+
+    fn has_double_sign_evidence(&self, key: &PublicKey) -> StoreResult<bool> {
+        let Some(state) = self.mirror.state.get_local() else { return Ok(false) };
+        let stake = state.ledger.get_stake(key, ledger::StateView::Latest)?;
+        Ok(stake.is_some_and(|stake| stake.is_forfeited))
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {

@@ -11,6 +11,9 @@ const SLOW_NETWORK_LATENCY: Duration = Duration::from_secs(1);
 /// The estimate is at most this many round trips of a ping, or `MIN_LATENCY_LIMIT` if that is longer.
 const MAX_ROUND_TRIPS_PER_QUORUM: u32 = 4;
 const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(600);
+const MEDIAN_SAMPLE_COUNT: usize = 5;
+/// The samples of three heights, and so of three collectors.
+const SAMPLE_COUNT: usize = 9;
 /// Prepare, Commit and Sign.
 const STEPS_PER_ROUND: u32 = 3;
 const MIN_TIMEOUT: Duration = Duration::from_millis(300);
@@ -27,7 +30,10 @@ const STEP_SAMPLE_COUNT: usize = 24;
 /// The newest samples. Their median ignores one pause, and follows a lasting change within a height.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct LatencyEstimate {
-    samples: [Duration; 5],
+    /// Newest first.
+    samples: [Duration; SAMPLE_COUNT],
+    /// The third shortest sample, if it exceeds `SLOW_NETWORK_LATENCY`. One height without a delay ends it.
+    sustained_latency: Option<Duration>,
     /// The round trip of the newest answered ping, or a shorter sample since.
     ping_time: Duration,
     /// The round trip of the newest answered ping.
@@ -41,7 +47,8 @@ pub(crate) struct LatencyEstimate {
 impl Default for LatencyEstimate {
     fn default() -> Self {
         Self {
-            samples: [INITIAL_LATENCY; 5],
+            samples: [INITIAL_LATENCY; SAMPLE_COUNT],
+            sustained_latency: None,
             ping_time: Duration::ZERO,
             round_trip: Duration::ZERO,
             step_durations: [MAX_TIMEOUT; STEP_SAMPLE_COUNT],
@@ -56,6 +63,9 @@ impl LatencyEstimate {
         self.samples.rotate_right(1);
         self.samples[0] = latency.min(MAX_TIMEOUT);
         self.ping_time = self.ping_time.min(latency);
+        let short_sample =
+            *self.samples.clone().select_nth_unstable(STEPS_PER_ROUND as usize - 1).1;
+        self.sustained_latency = Some(short_sample).filter(|&it| it > SLOW_NETWORK_LATENCY);
     }
 
     pub fn add_step_duration(&mut self, duration: Duration) {
@@ -79,15 +89,22 @@ impl LatencyEstimate {
     }
 
     /// Returns the median, or the ping time if that is longer: it shows a new delay before votes do.
-    /// The median counts only as far as the links explain it. The rest is due to faulty collectors or
-    /// a past overload, and would lengthen the timeout of every faulty proposer.
+    /// The median counts only as far as the links explain it, or it is sustained. The rest is due to
+    /// faulty collectors or a past overload, and would lengthen the timeout of every faulty proposer.
     pub fn get_estimate(&self) -> Duration {
         let limit = MIN_LATENCY_LIMIT.max(MAX_ROUND_TRIPS_PER_QUORUM * self.round_trip);
         // While the links are as fast as in a typical round, a step needs no more time than it did.
         let typical_step = self.rounds.get_median().map(|duration| duration / STEPS_PER_ROUND);
         let limit =
             typical_step.filter(|&step| self.round_trip <= step).map_or(limit, |it| it.min(limit));
+        // The first answer to a ping does not show that a quorum needs members with slower links.
+        let limit = self.sustained_latency.map_or(limit, |it| it.max(limit));
         self.get_median().min(limit).max(self.ping_time)
+    }
+
+    /// Returns whether quorums were slow under three consecutive collectors, which are seldom all faulty.
+    pub fn has_sustained_latency(&self) -> bool {
+        self.sustained_latency.is_some()
     }
 
     pub fn has_slow_quorums(&self) -> bool {
@@ -101,13 +118,14 @@ impl LatencyEstimate {
     }
 
     /// Returns whether the last round was slow because of its proposer. On a slow network votes go to
-    /// all members, and the links explain a long round. Rule A19.
+    /// all members, and the links explain a long round. So does a sustained latency. Rule A19.
     pub fn is_last_round_slow(&self) -> bool {
-        self.rounds.is_newest_slow() && !self.is_slow()
+        self.rounds.is_newest_slow() && !self.is_slow() && !self.has_sustained_latency()
     }
 
     pub fn get_median(&self) -> Duration {
-        let mut samples = self.samples;
+        let mut samples: [_; MEDIAN_SAMPLE_COUNT] =
+            std::array::from_fn(|index| self.samples[index]);
         samples.sort_unstable();
         samples[samples.len() / 2]
     }

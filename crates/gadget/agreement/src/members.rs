@@ -7,6 +7,8 @@ use std::{
 };
 
 use pawl_certificate::{Committee, MemberIndex, PublicKey, Seats};
+use pawl_finality::WorkChain;
+use pawl_store::StoreResult;
 
 /// A failed proposer is skipped for about this many of its turns.
 const SKIPPED_TURN_COUNT: u64 = 8;
@@ -14,6 +16,8 @@ const SKIPPED_TURN_COUNT: u64 = 8;
 pub(crate) const START_DURATION: Duration = Duration::from_secs(10);
 /// Rule A9. A term does not end during a pause, so an exclusion also ends after this time.
 pub(crate) const EXCLUSION_DURATION: Duration = Duration::from_secs(600);
+/// The least time between two searches for evidence against the members.
+const EVIDENCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct MemberTable {
@@ -28,6 +32,9 @@ pub(crate) struct MemberTable {
     starting_members: BTreeMap<PublicKey, Duration>,
     /// Proposers whose round failed, oldest first, each with the height of its next attempt.
     failed_proposers: VecDeque<(PublicKey, u64)>,
+    /// Members that evidence proves to have signed twice. They count as failed proposers for the term.
+    double_signers: BTreeSet<PublicKey>,
+    next_evidence_poll: Duration,
     /// Members that have sent something invalid, each with the time at which its exclusion ends.
     exclusions: BTreeMap<PublicKey, Duration>,
 }
@@ -66,6 +73,8 @@ impl MemberTable {
         self.reachable_seats = count_seats(committee, self.reachable.iter());
         self.starting_members.retain(|key, _| committee.find_member(key).is_some());
         self.failed_proposers.retain(|(key, _)| committee.find_member(key).is_some());
+        self.double_signers.clear();
+        self.next_evidence_poll = Duration::ZERO;
         // A key that was compromised and then repaired must not stay excluded from every quorum.
         self.exclusions.clear();
     }
@@ -95,17 +104,55 @@ impl MemberTable {
 
     pub fn is_failed_proposer(&self, member: &PublicKey, height: u64) -> bool {
         let mut entries = self.failed_proposers.iter();
-        entries.any(|(key, retry_height)| key == member && height < *retry_height)
+        self.double_signers.contains(member)
+            || entries.any(|(key, retry_height)| key == member && height < *retry_height)
     }
 
-    /// Records a failed round. The failed proposers hold less than a third of the seats: more
-    /// failures than that have another cause.
+    /// Records a failed round.
     pub fn add_failed_proposer(&mut self, member: PublicKey, height: u64, committee: &Committee) {
         let (entries, member_count) =
             (&mut self.failed_proposers, committee.get_record().members.len() as u64);
         entries.retain(|(key, retry_height)| *key != member && height < *retry_height);
         entries.push_back((member, height + SKIPPED_TURN_COUNT * member_count));
+        self.limit_failed_proposers(committee);
+    }
+
+    /// Adds the members against which `chain` has evidence. Only a few members see an equivocation
+    /// themselves, and a round is skipped only if a quorum skips it. Rule A10.
+    pub fn poll_double_signers(
+        &mut self,
+        now: Duration,
+        chain: &dyn WorkChain,
+        committee: &Committee,
+    ) -> StoreResult<()> {
+        if now < self.next_evidence_poll {
+            return Ok(());
+        }
+        self.next_evidence_poll = now + EVIDENCE_POLL_INTERVAL;
+        for member in &committee.get_record().members {
+            let key = member.public_key;
+            if !self.double_signers.contains(&key)
+                && chain.has_double_sign_evidence(&key)?
+                && member.seats <= self.count_markable_seats(committee)
+            {
+                self.double_signers.insert(key);
+                self.limit_failed_proposers(committee);
+            }
+        }
+        Ok(())
+    }
+
+    /// Failed proposers and double signers together hold less than a third of the seats: more failures
+    /// than that have another cause. Returns the part of it that the double signers leave.
+    fn count_markable_seats(&self, committee: &Committee) -> Seats {
         let max_seats = committee.get_total_seats() - committee.get_quorum();
+        max_seats - count_seats(committee, self.double_signers.iter())
+    }
+
+    fn limit_failed_proposers(&mut self, committee: &Committee) {
+        let max_seats = self.count_markable_seats(committee);
+        let entries = &mut self.failed_proposers;
+        entries.retain(|(key, _)| !self.double_signers.contains(key));
         while count_seats(committee, entries.iter().map(|(key, _)| key)) > max_seats {
             entries.pop_front();
         }

@@ -298,9 +298,11 @@ impl Voter {
     ) -> StoreResult<()> {
         let (now, own_key) = (environment.now, self.get_public_key());
         self.source.members.expire_exclusions(now);
+        let committee = &environment.context.committee;
+        self.source.members.poll_double_signers(now, environment.chain, committee)?;
         self.vote_log.expire_evidence(&self.source.members);
         self.apply_observations(environment);
-        let new_links = self.source.members.take_new_links(&environment.context.committee);
+        let new_links = self.source.members.take_new_links(committee);
         if !new_links.is_empty() {
             let view = &self.source.create_view(environment, self.get_state());
             self.startup.query_new_links(view, &new_links, &mut self.outbox);

@@ -2,7 +2,7 @@
 
 use std::{task::Poll, time::Duration};
 
-use pawl_certificate::{BlockId, Hash, StakeUpdate};
+use pawl_certificate::{BlockId, Hash, PublicKey, StakeUpdate};
 use pawl_store::StoreResult;
 
 use crate::{inclusion::InclusionSource, pivot_time::AttestedChain};
@@ -67,6 +67,12 @@ pub trait WorkChain: InclusionSource {
     /// keys. There are none on a chain that records evidence and resumptions in its blocks.
     fn list_stake_updates(&self, _min_age: Duration) -> Vec<StakeUpdate> {
         Vec::new()
+    }
+
+    /// Returns whether this node has verified evidence that `key` signed twice, final or not. It never
+    /// waits for a job, and may return false during one.
+    fn has_double_sign_evidence(&self, _key: &PublicKey) -> StoreResult<bool> {
+        Ok(false)
     }
 
     /// Returns whether the held block `hash` is final once `pivot` is.

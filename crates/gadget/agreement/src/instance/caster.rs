@@ -332,5 +332,10 @@ fn list_collectors(view: &View, round: u32) -> Vec<MemberIndex> {
     if is_slow && !view.is_drain_height() {
         return view.list_members();
     }
-    view.own_index.into_iter().chain(view.list_round_collectors(round, is_slow)).collect()
+    let mut collectors = view.list_round_collectors(round, is_slow);
+    // A quorum needs slower members than this one, and the proposer may be one of them.
+    if !is_slow && view.latency.has_sustained_latency() {
+        collectors.extend(view.list_backup_collectors(round));
+    }
+    view.own_index.into_iter().chain(collectors).collect()
 }

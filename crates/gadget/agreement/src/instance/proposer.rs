@@ -91,7 +91,7 @@ impl Proposer {
             return Ok(None);
         };
         let parent = &view.context.parent;
-        if self.reports.may_be_skipped(view) {
+        if self.reports.may_be_skipped(view) && awaits_next_proposal(view, pacemaker, outbox) {
             return Ok(None);
         }
         let (pivot, required_block) = if self.is_withdrawal_due {
@@ -161,14 +161,14 @@ impl Proposer {
             return Ok(Some(pivot));
         }
         let parent = &view.context.parent;
-        let mut block = self.reports.find_covered_block(view, chain, outbox)?;
+        let mut block = self.reports.find_covered_block(view, chain, None, outbox)?;
         if let Some(covered) = block.filter(|_| !pacemaker.is_optimistic()) {
             block = limit_to_eligible(chain, covered)?;
         }
         let is_fallback_round =
             self.selected_block.is_none() || round % OWN_BLOCK_PERIOD == OWN_BLOCK_PERIOD - 1;
         if block.is_none() && round > 0 && is_fallback_round {
-            block = select_own_block(view, chain, pacemaker, outbox)?;
+            block = self.select_own_block(view, chain, pacemaker, outbox)?;
         }
         let limited = block.map(|block| chain.limit_checkpoint(&block.hash)).transpose()?;
         let interval_end = pacemaker.get_earliest_proposal_time();
@@ -192,6 +192,44 @@ impl Proposer {
         }
         Ok(Some(pivot))
     }
+
+    /// Returns a block for a round in which the reports cover none. The members without a report count
+    /// for this voter's newest eligible block. If the others contradict all of that, it returns the
+    /// oldest eligible block, which the most members have eligible too.
+    fn select_own_block(
+        &mut self,
+        view: &View,
+        chain: &dyn WorkChain,
+        pacemaker: &Pacemaker,
+        outbox: &mut Outbox,
+    ) -> StoreResult<Option<BlockId>> {
+        let Some(eligible) = chain.get_newest_eligible()? else { return Ok(None) };
+        let fallback_time = pacemaker.get_round_start() + view.latency.compute_timeout_limit() / 4;
+        if view.now < fallback_time {
+            outbox.schedule_wakeup(fallback_time);
+            return Ok(None);
+        }
+        if let Some(covered) =
+            self.reports.find_covered_block(view, chain, Some(eligible), outbox)?
+        {
+            return Ok(Some(covered));
+        }
+        let height = view.context.get_parent_pivot().height + 1;
+        Ok(chain.get_ancestor(&eligible.hash, height)?.map(|hash| BlockId { height, hash }))
+    }
+}
+
+/// Returns whether a quorum that skips this proposer could still be starting the next round. With slow
+/// quorums, the members that do not skip it would otherwise wait for seconds until their timers expire.
+fn awaits_next_proposal(view: &View, pacemaker: &Pacemaker, outbox: &mut Outbox) -> bool {
+    if !view.latency.has_slow_quorums() {
+        return true;
+    }
+    let end = pacemaker.get_round_start() + view.latency.compute_timeout_limit() / 3;
+    if view.now < end {
+        outbox.schedule_wakeup(end);
+    }
+    view.now < end
 }
 
 /// A block can leave the pivot chain after it was reported. Returns the part of `block` that is
@@ -204,22 +242,4 @@ fn limit_to_eligible(chain: &dyn WorkChain, block: BlockId) -> StoreResult<Optio
     let Some(eligible) = chain.get_newest_eligible()? else { return Ok(None) };
     let ancestor = chain.get_ancestor(&block.hash, eligible.height)?;
     Ok((ancestor == Some(eligible.hash)).then_some(eligible))
-}
-
-/// After a round change that brought no common block, returns this voter's oldest eligible one,
-/// which the most members have eligible too.
-fn select_own_block(
-    view: &View,
-    chain: &dyn WorkChain,
-    pacemaker: &Pacemaker,
-    outbox: &mut Outbox,
-) -> StoreResult<Option<BlockId>> {
-    let Some(eligible) = chain.get_newest_eligible()? else { return Ok(None) };
-    let fallback_time = pacemaker.get_round_start() + view.latency.compute_timeout_limit() / 4;
-    if view.now < fallback_time {
-        outbox.schedule_wakeup(fallback_time);
-        return Ok(None);
-    }
-    let height = view.context.get_parent_pivot().height + 1;
-    Ok(chain.get_ancestor(&eligible.hash, height)?.map(|hash| BlockId { height, hash }))
 }

@@ -64,13 +64,15 @@ impl ReportTable {
     }
 
     /// Returns the newest block that is the reported block, or an ancestor of it, for a quorum.
+    /// A member without a report counts for `default_block`, if any.
     pub fn find_covered_block(
         &mut self,
         view: &View,
         chain: &dyn WorkChain,
+        default_block: Option<BlockId>,
         outbox: &mut Outbox,
     ) -> StoreResult<Option<BlockId>> {
-        let blocks = self.weigh_reported_blocks(view, chain, outbox)?;
+        let blocks = self.weigh_reported_blocks(view, chain, default_block, outbox)?;
         let quorum = view.committee.get_quorum();
         let mut seats = 0;
         let reaches_quorum = |(_, block_seats): &(&BlockId, &Seats)| {
@@ -102,18 +104,24 @@ impl ReportTable {
     }
 
     /// Returns the live reported blocks with their seats, once the reports have quorum weight.
+    /// The live `default_block` gets all other seats.
     fn weigh_reported_blocks(
         &mut self,
         view: &View,
         chain: &dyn WorkChain,
+        default_block: Option<BlockId>,
         outbox: &mut Outbox,
     ) -> StoreResult<BTreeMap<BlockId, Seats>> {
         let reported_seats: Seats = self.reports.keys().map(|&member| view.get_seats(member)).sum();
-        if reported_seats < view.committee.get_quorum() {
+        if reported_seats < view.committee.get_quorum() && default_block.is_none() {
             return Ok(BTreeMap::new());
         }
         let reports = self.reports.iter().map(|(member, block)| (*member, block.hash));
-        weigh_blocks(view, chain, reports, &mut self.fetcher, outbox)
+        let mut blocks = weigh_blocks(view, chain, reports, &mut self.fetcher, outbox)?;
+        if let Some(block) = default_block {
+            *blocks.entry(block).or_default() += view.committee.get_total_seats() - reported_seats;
+        }
+        Ok(blocks)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_certificate::{BlockId, Hash, hash_value};
+use pawl_certificate::{BlockId, Hash, PublicKey, hash_value};
 use pawl_store::StoreResult;
 
 use pawl_finality::{
@@ -27,6 +27,7 @@ pub struct ToyChain {
     /// If set, a transaction is excluded, and the inclusion rules see the tip at this height.
     pub censored_tip_height: Option<u64>,
     pub durable_count: usize,
+    pub double_signers: Vec<PublicKey>,
 }
 
 pub fn create_block(branch: u8, height: u64) -> BlockId {
@@ -117,6 +118,10 @@ impl WorkChain for ToyChain {
             receipt_count: 1,
             receipts_root: hash_value("toy", pivot),
         })
+    }
+
+    fn has_double_sign_evidence(&self, key: &PublicKey) -> StoreResult<bool> {
+        Ok(self.double_signers.contains(key))
     }
 
     fn is_covered_by(&self, hash: &Hash, pivot: &Hash) -> StoreResult<bool> {

@@ -74,6 +74,20 @@ fn evidence_excludes_a_key_for_good() {
 }
 
 #[test]
+fn voter_learns_of_evidence_before_it_is_final() {
+    let mut simulation = BitcoinSimulation::new(create_stake_config());
+    simulation.run_for(seconds(5));
+    simulation.apply_action(BitcoinAction::ReportDoubleSigner { machine: 7, offender: 2 });
+    simulation.run_for(seconds(1));
+    let backend = simulation.get_gadget(0).unwrap().get_backend();
+    let has_evidence = |machine| {
+        let key = simulation.get_public_key(machine).unwrap();
+        pawl_finality::WorkChain::has_double_sign_evidence(backend, &key).unwrap()
+    };
+    assert_eq!([1, 2].map(has_evidence), [false, true]);
+}
+
+#[test]
 fn suspended_key_resumes_through_a_checkpoint() {
     let mut simulation = BitcoinSimulation::new(create_stake_config());
     let key = simulation.get_public_key(4).unwrap();

@@ -10,6 +10,7 @@ mod defense_load;
 mod false_starts;
 mod flow_control;
 mod gossip;
+mod lagging_quorum;
 mod lease_proofs;
 mod lost_guards;
 mod lost_required_block;
