@@ -133,6 +133,11 @@ One of 400 seeds failed `Delivery`: a displaced transaction had no outcome on on
 The checker read a machine only while its newest checkpoint was durable, which it was at none of the samples: a node without a key defers its syncs until a client asks. The checker now asks, as a client does.
 My first correction, 858302fa, accepted earlier durable checkpoints instead. The seed then failed on a transaction whose outcome was `failed`.
 
+## Seeds 88100125 and 88100157: a challenge for the genesis block
+
+Two of 300 seeds panicked while a pruning node built its challenge for an archive. The sampled checkpoint repeated the genesis pivot, and the request's locator is the block below that pivot.
+A challenge now starts at pivot height 1. No release has that code.
+
 ## The campaign before release 0.4.0
 
 The goal was 100,000 seeds, and 10,000 with `--bitcoin`. On a shared machine it reached these, from 70,000,000 on, and none failed. So a defect that shows in one seed of 30,000 may well remain.

@@ -19,6 +19,11 @@ pub(crate) fn create_history_challenges(
     pivot_heights: RangeInclusive<u64>,
     id: RequestId,
 ) -> StoreResult<Vec<[DagMessage; 2]>> {
+    // A checkpoint that names a required block may repeat the genesis pivot, which has no epoch to request.
+    let pivot_heights = *pivot_heights.start().max(&1)..=*pivot_heights.end();
+    if pivot_heights.is_empty() {
+        return Ok(Vec::new());
+    }
     let (reader, height) = (DagReader(store), *pivot_heights.start());
     let pivot = reader.get_pivot_block(height)?;
     let locator = vec![BlockId { height: height - 1, hash: pivot.header.parent_hash }];

@@ -20,7 +20,7 @@ const REGRESSION_SEEDS: &[(u16, &[u64])] = &[
         ],
     ),
     (4, &[102062589, 105064748]),
-    (5, &[52000986, 53000829, 520001941]),
+    (5, &[52000986, 53000829, 520001941, 88100125, 88100157]),
 ];
 
 fn assert_seeds_pass(seeds: impl Iterator<Item = u64> + Send) -> pawl_sim::Campaign {
