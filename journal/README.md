@@ -16,6 +16,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Crediting and proofs
 
+- [A descriptor's addresses are registered with a reserve](descriptor-reserve.md)
+- [A journal outside the database keeps the operator's commands](command-journal.md)
 - [Roles and one scan replace the crediting rule](crediting-roles.md)
 - [The registry is an index in the database, behind a filter](address-registry.md)
 - [Descriptors, the HTTP API and the webhook](descriptors-and-push.md) (partly replaced by [No row depends on the progress of a registration](registration-progress.md))
@@ -41,6 +43,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Beside Litecoin
 
+- [What proves that a payment beside Litecoin has failed](proof-of-failure.md)
+- [A call holds its permit until the node has finished it](call-permits.md)
 - [The backend for Bitcoin-family nodes](bitcoin-backend.md)
 - [An outbox that only finality empties](outbox.md)
 - [The anchor's ancestors are final for the outbox too](outbox-below-the-anchor.md)
@@ -62,6 +66,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Agreement and signers
 
+- [When a guard may start empty on another chain](guard-renewal.md)
 - [Agreement: latency and round changes](agreement.md)
 - [Agreement: the peer, the roofline and slow networks](agreement-speed.md)
 - [The cost of a faulty proposer](faulty-proposers.md)
@@ -129,6 +134,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Load and the ledger
 
+- [Slow or silent: when a node asks a further link](slow-or-silent-peers.md)
 - [Miners follow what the members store](flow-control.md) (partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md))
 - [One local signal bounds the backlog and the blocks](admission-signal.md) (partly replaced by [Miners follow what the members store](flow-control.md))
 - [Saturation: refuse clients, and keep blocks out of the queues](saturation.md)
@@ -161,6 +167,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Tests
 
+- [Remote guards and standbys in the simulator's random runs](standbys-in-random-runs.md)
 - [The simulator and its checkers](simulator.md)
 - [Time for computation in the simulator](simulator-time.md) (partly replaced by [One simulator host for both chains](one-simulator-host.md))
 - [One simulator host for both chains](one-simulator-host.md)

@@ -2,6 +2,7 @@
 
 The [journal](../README.md) has the design decisions.
 
+- [Abandoned calls filled the node's RPC threads (N71, N72)](abandoned-calls-filled-rpc-threads.md)
 - [An accepted lock was not on disk](accepted-lock-was-not-on-disk.md)
 - [An acknowledged child restored its cancelled parent](acknowledged-child-restored-a-cancelled-parent.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [An acknowledged payment expired after 14 days](acknowledged-payment-expired-after-14-days.md)
@@ -17,9 +18,11 @@ The [journal](../README.md) has the design decisions.
 - [An ancestor's conflict displaced an acknowledged payment](ancestors-conflict-displaced-an-acknowledged-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [An announced replacement skips the mempool save](announced-replacement-skips-the-mempool-save.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A connection renewal lost MWEB payments](announcements-lost-at-connection-renewal.md)
+- [The API confirmed registrations in a former primary (N22, N129)](api-used-a-former-primary.md)
 - [A row that was appended to an export was ignored](appended-row-ignored.md)
 - [A false `Approval` failure in the simulator](approval-check.md)
 - [The automatic rescan wrote wrong credits](automatic-rescan-faults.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [In a conflict, the backfill credited another history than the cursor's (N114)](backfill-read-another-history.md)
 - [A backlog leaves at the rate of new transfers](backlog-relay.md)
 - [An upgraded database reported a stall before its first checkpoint](block-interval-after-upgrade.md)
 - [The metric for the block interval ignored a change](block-interval-metric-ignored-a-change.md)
@@ -35,17 +38,26 @@ The [journal](../README.md) has the design decisions.
 - [A cancellation needs no balance](cancellation-without-a-balance.md)
 - [A cancelled payment became final in place of its replacement](cancelled-payment-displaced-its-replacement.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [Retention paid a cancelled payment in place of its replacement](cancelled-payment-paid.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [A 2 s hang of `pawl signer` halted finality (N86)](cancelled-request-refused-for-good.md)
 - [The checkpoint age kept the error of a corrected clock](checkpoint-age-after-clock-correction.md)
 - [A restart reset the checkpoint age on a version 1 chain](checkpoint-age-reset-by-restart.md)
 - [A checkpoint was executed before an announced tip was read](checkpoint-executed-before-an-announced-tip-was-read.md) (partly replaced by [Pools mine through a gateway](../mining-gateway.md))
 - [A checkpoint was executed during an invalidation](checkpoint-executed-during-invalidation.md)
+- [A `combo()` descriptor lost a deposit to the next index (N110)](combo-descriptor-lost-a-deposit.md)
 - [Commands behind a stalled one took one nonce](commands-behind-a-stalled-payment.md)
 - [A row that was commented out was read](commented-csv-row.md)
+- [K24: on a new data directory, a payment with a final conflict never failed](conflict-before-a-lost-disk-never-failed.md)
 - [A recent record hid an earlier conflict](conflict-before-trusted-record.md)
+- [Crediting continued beside a conflict that a leaf had shown (N31, K13)](conflict-from-a-leaf-kept-crediting.md)
 - [A conflict was forgotten during a database outage](conflict-lost-with-connection.md)
 - [After a conflict, `genesis new` demanded an anchor that skipped a deposit](conflict-recovery-anchor-skips-deposit.md)
+- [Nothing was credited behind Pgpool-II (N38)](copy-hung-behind-pgpool.md)
 - [A credit lacked its `address`](credit-lacks-address-text.md)
+- [Credits were delivered after a conflict (N115)](credits-delivered-after-a-conflict.md)
 - [Damage to the last synced write passed for a power loss](damage-to-the-last-synced-write.md)
+- [A flipped bit in the enforcing node's block file caused `conflict` (N73)](damaged-node-block-caused-conflict.md)
+- [A database moved to a recovered Litecoin network across a gap or an overlap (N111, N112, N113)](database-moved-across-a-gap-or-an-overlap.md)
+- [A dead fork kept the final-only node unready (N78)](dead-fork-kept-final-only-unready.md)
 - [A declined payment blocked its account](declined-payment-held-the-lock.md)
 - [Decoys delayed a deposit by two delays](decoys-cost-two-delays.md)
 - [`--defer-indexes` credited twice after a partial restore](deferred-indexes-credit-twice.md)
@@ -53,15 +65,20 @@ The [journal](../README.md) has the design decisions.
 - [A deferred command blocked the lower nonces](deferred-nonce-kept-the-account-lock.md)
 - [Every place that deletes or replaces a node's final history](deletions-of-final-history.md)
 - [The Litecoin demo failed if its payment was mined at once](demo-signed-a-spent-coin.md)
+- [A deposit stayed uncredited after its address was watched (N23, N118, K2)](deposit-before-the-lookahead-stayed-uncredited.md)
 - [A deposit search ended early on a lagging node](deposit-search-on-a-lagging-node.md)
 - [Two failures had the wrong exit status](deposits-exit-statuses.md)
+- [A descriptor after `--all-addresses` ignored the used indexes (N24)](descriptor-after-the-wildcard-ignored-used-indexes.md)
+- [A high `range` stopped all crediting for good (N35)](descriptor-range-stopped-crediting.md)
 - [A flood of dials evicted a miner's link again and again](dial-flood-evicts-miner.md) (partly replaced by [Reserved handshakes, links and buffers](../reserved-links.md))
 - [Acknowledged evidence got 1004](displaced-evidence-has-a-state.md)
+- [K35: a displaced transaction expired, or lost its only valid copy](displaced-transaction-expired-or-lost-its-copy.md)
 - [A distant ancestor of an acknowledged payment expires](distant-ancestor-expires.md)
 - [A payment with a distant double-spent ancestor stays pending](distant-conflict-leaves-a-payment-pending.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A signer did not follow a distant miner that accepts no connection](distant-inbound-miner.md)
 - [Certificates before the delay](early-certificate.md)
 - [The verifier reported a draw from an empty stake table](empty-stake-table-reported-as-a-draw.md)
+- [A network whose locks had ended could not be recovered (N93)](ended-locks-prevented-recovery.md)
 - [Locks that ended together gave all seats to a trivial stake](ended-locks.md) (partly replaced by [The stake behind the committee cannot fall by itself](../stake-floor.md))
 - [Bounding an epoch's transactions](epoch-limit.md)
 - [Acknowledged evidence became unknown](equivalent-evidence-unknown.md)
@@ -72,14 +89,68 @@ The [journal](../README.md) has the design decisions.
 - [A restore made the service ignore `--external-senders`](external-sender-ignored-after-restore.md)
 - [A failed backup blocked its retry](failed-backup-blocked-its-retry.md)
 - [A replacement was acknowledged although the mempool save failed](failed-mempool-save-was-acknowledged.md) (replaced by [An outbox that only finality empties](../outbox.md))
+- [N62: a withdrawal was `failed`, and then paid](failed-mweb-withdrawal-was-paid.md)
 - [A node without its enforcing node took and kept the signer](failover-to-node-without-enforcing-node.md)
 - [A false height kept dials paced through a pause](false-height-paced-dials.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)
+- [A false claim of pruning credited a sweep (N30), and a lagging archive blocked the backfill (N40)](false-pruning-claim-credited-a-sweep.md)
+- [N67: a synced final-only node filled the outbox with other people's payments](final-only-mempool-filled-the-outbox.md)
+- [Finality stayed halted after a shortage of CPU time (N100, K48, N103)](finality-halted-after-cpu-shortage.md)
 - [A flood starved the signers' event loops](flood-starved-the-signers.md)
+- [Seven of the gateway's methods failed under the guide's whitelist (N77)](gateway-methods-missing-from-whitelist.md)
+- [The gateway was ready while it gave no template (N69)](gateway-ready-without-templates.md)
 - [A miner with a round trip above 6 s mined no transaction](gossip-timeout-below-the-round-trip.md)
 - [Finds in the new limits, descriptors and wallet checks](finds-in-new-limits-and-descriptors.md)
+- [A halted network's deposits bypassed the credit limit (K14)](halted-network-bypassed-the-credit-limit.md)
+- [A handoff froze all nodes (N101, N105, K64)](handoff-froze-all-nodes.md)
+- [Heights of a minute under lag and equivocation (N102)](heights-of-a-minute-under-lag.md)
+- [Hung sessions stopped the webhook and the API (N36)](hung-session-stopped-the-webhook-and-the-api.md)
+- [An interrupted `register` stayed staged for good (K11)](interrupted-register-stayed-staged.md)
+- [N65, K34: an invalidation evicted a deposit that pawl had no copy of](invalidation-evicted-an-uncached-deposit.md)
 - [A late start leaves a window of the report empty](late-start-empties-a-window.md)
+- [Takeovers left the voting nodes without links to each other (N87)](link-to-a-standby-replaced-the-voter.md)
+- [A second column of addresses was ignored, and a file was not read again (N117, N128)](list-addresses-were-not-read.md)
+- [A lock that no draw reads was reported as counted (N92, N125)](lock-reported-as-counted-without-a-draw.md)
+- [K33: a lost payment of a locked or descriptor wallet waits for that wallet (open)](locked-wallet-payment-waits.md)
+- [A lost connection was unnoticed until the next checkpoint (N37)](lost-connection-unnoticed-between-blocks.md)
 - [A busy pruning node's memory grows, and it is no leak](memory-of-a-busy-pruning-node.md)
+- [A sender's memos blocked the webhook (N39)](memos-blocked-the-webhook.md)
+- [N68: a restart decided whether an MWEB withdrawal was `failed` or `pending`](mweb-child-status-depended-on-a-restart.md)
+- [The new database after a conflict had no registered address (N120)](new-database-after-a-conflict-lost-the-registry.md)
+- [A gateway on a new data directory mined a refused fork (N70, K30)](new-gateway-mined-refused-fork.md)
+- [One node's answer removed the credit limit (N29, K14), and a silent node left the network unknown (N46)](node-word-removed-the-credit-limit.md)
+- [A signer that could vote did not count for `Can stop` (K88)](not-ready-without-a-missed-block.md)
+- [`pawl stake sign` printed a key and a fee that it did not sign (N90, N91)](offline-signer-printed-unverified-fields.md)
+- [A signer that a recovery left out regained its stake (N123)](omitted-signer-regained-a-third.md)
+- [One of several nodes decided a payment (N54, N55, N56, N57, N58, K17)](one-node-decided-a-payment.md)
+- [Others set a signer's work (N104)](others-set-a-signers-work.md)
+- [N85, K36: side blocks had no bound in the outbox, and clients could take the space of the wallet](outbox-origins-shared-or-lacked-a-bound.md)
+- [An oversized response or a full work queue ended the session (N80)](oversized-response-ended-session.md)
+- [The exchange's own coins stayed a valid credit (N27, K1)](own-coins-stayed-a-valid-credit.md)
+- [N63: a withdrawal whose peg-in its recipient funded was paid and `failed`](paid-peg-in-withdrawal-was-failed.md)
+- [A peer's request for transactions made the node and the voter's thread do unpriced work (N85, lead 2)](peer-request-caused-node-calls.md)
+- [Raising the count of confirmations exceeded the credit limit](raised-count-exceeded-the-credit-limit.md)
+- [A reader of ids missed credits (K8)](reader-of-ids-missed-credits.md)
+- [Four readers ignored or misread a part of their file (N26, N32, N33, N34)](readers-ignored-input.md)
+- [A recovery beside Litecoin reverted a block that a survivor had signed (N121)](recovery-reverted-a-signed-block.md)
+- [Lost guards blocked a recovery (N122, N124)](recovery-without-a-guard.md)
+- [N66: a backlog of refused payments starved every new withdrawal](refused-backlog-starved-withdrawals.md)
+- [A repeated `pawl stake send` of a final withdrawal failed (N126)](repeated-withdrawal-send-failed.md)
+- [A genesis that replaced an expired one never activated (N94)](replaced-genesis-never-activated.md)
+- [A restart forgot that the final-only node had another peer (N79)](restart-forgot-final-only-peer.md)
+- [A node that restarted in a pause said `waiting` (N96, and part of K87)](restart-hid-a-pause.md)
+- [Restarts and additions starved the backfill (K16)](restarts-starved-the-backfill.md)
+- [A restore or a failover lost confirmed commands (N21, K3, K4)](restore-lost-confirmed-commands.md)
+- [A credit that was written again became a held transfer (K12)](rewritten-credit-became-held.md)
+- [The role `foreign` erased an address's label and index (N25)](role-foreign-erased-the-label.md)
+- [A second instance stayed behind the stored cursor (N41)](second-instance-stayed-behind-the-cursor.md)
+- [A second `invalidateblock` reported a valid block as rejected (N81, K43)](second-invalidation-reported-rejection.md)
+- [N83: a sent coinbase never left the outbox](sent-coinbase-never-left-the-outbox.md)
+- [K25: a side block made a transaction from before the anchor `pending` for 14 days](side-block-made-a-paid-transaction-pending.md)
+- [Before version 5, a returning node installed a snapshot without proof (K82)](snapshot-without-proof-before-version-5.md)
+- [Starting the standby stopped a recovered signer for good (N88)](standby-stopped-a-recovered-signer.md)
+- [A standby without a lease never replaced an isolated node (N89)](standby-without-a-lease.md)
+- [N64: a withdrawal whose copy was stripped was never delivered](stripped-copy-was-acknowledged.md)
 - [Three intermittent tests, and their causes](three-intermittent-tests.md)
 - [A peer without old handoffs cannot override a false lease (open)](false-lease-beside-a-snapshot-peer.md) (partly replaced by [Signed leases](../signed-leases.md))
 - [A fast node hid a recovery, or blocked crediting](fast-node-decides-for-deposits.md)
@@ -271,12 +342,17 @@ The [journal](../README.md) has the design decisions.
 - [A clock that is over a week behind accepts expired trust](trust-with-a-slow-clock.md) (partly replaced by [Which limits of guards and clocks are inherent](../inherent-limits-of-guards-and-clocks.md))
 - [The certificate of a pruned trusted checkpoint got 1007](trusted-certificate-reported-pruned.md)
 - [A twice recovered chain denied a final transfer](twice-recovered-chain.md)
+- [The TypeScript `Committee` accepted an expired record (N60, K116)](typescript-committee-ignored-expiry.md)
+- [One slow node delayed the TypeScript feed (N61, K116)](typescript-feed-waited-for-a-slow-node.md)
 - [The TypeScript verifier had no input limits](typescript-verifier-limits.md)
 - [The retry of an unlock reported a failure](unlock-retry.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [One peer's word let a node delete the last copy of history (K80)](unproven-word-deleted-the-last-copy.md)
 - [An unreachable node blocked the automatic rescan](unreachable-node-blocks-rescan.md)
 - [An acknowledged payment got 1004 because pawl lacked its parent](unread-parent-hid-an-acknowledged-payment.md)
 - [A censor made every honest block unreferenceable](unreferenceable-honest-blocks.md)
+- [An edited guard export made a recovery say `PROVEN` (N95, K86)](unsigned-guard-export.md)
 - [An unwritable salt directory merged two withdrawals](unwritable-salt-directory.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
+- [The upgrade made lost credits valid again (N28)](upgrade-revived-lost-credits.md)
 - [The verifiers ignored a forged receipt](verifier-ignored-forged-receipt.md)
 - [A waiting `--rescan` blocked every automatic rescan](waiting-rescan-blocked-automatic-rescans.md)
 - [A wallet's payment during an invalidation was never mined](wallet-payment-refused-during-invalidation.md) (replaced by [Only the wallet resubmits its payments](../wallet-resubmission.md))
