@@ -131,7 +131,7 @@ impl BitcoinBackend {
                     self.stake_proofs.verify_proof(context, Some(connection), proof);
                 }
             }
-            message => self.transactions.handle_message(context, connection, message)?,
+            message => self.transactions.handle_message(context, connection, message),
         }
         Ok(())
     }

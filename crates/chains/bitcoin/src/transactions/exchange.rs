@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use indexmap::IndexSet;
 use pawl_certificate::Hash;
 use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
@@ -31,7 +30,7 @@ const LANE: Lane = Lane::Transactions;
 const MAX_RELAYED_PER_LISTING: usize = 1 << 14;
 /// Bounds the delay of an invalidation, which waits until the mempool's new transactions are cached.
 const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The estimated time to read one transaction from the store.
+/// The estimated time in which the node returns one transaction.
 const READ_COST: Duration = Duration::from_micros(50);
 
 /// The exchange with the enforcing node in one session.
@@ -105,7 +104,7 @@ impl Transactions {
         context: &mut Context,
         connection: ConnectionId,
         message: BitcoinMessage,
-    ) -> StoreResult<()> {
+    ) {
         let (source, now) = (Source::Peer(connection), context.now);
         let mut charge_request =
             |cost| context.peers.charge_quota(now, connection, Quota::Requests, cost);
@@ -132,27 +131,13 @@ impl Transactions {
                 send_reply(context, connection, BitcoinMessage::Mempool(page));
             }
             BitcoinMessage::GetTransactions(hashes)
-                if charge_request(READ_COST * hashes.len() as u32) =>
+                if !self.relay.has_reads(ReadPurpose::Repair(source))
+                    && charge_request(READ_COST * hashes.len() as u32) =>
             {
-                let reply = BitcoinMessage::RequestedTransactions(self.load_copies(hashes)?);
-                send_reply(context, connection, reply);
+                self.relay.queue_reads(ReadPurpose::Repair(source), hashes);
             }
             _ => {}
         }
-        Ok(())
-    }
-
-    /// Returns the distinct ones of `hashes` that the mempool has and that fit one reply. It reads no other copy,
-    /// so the charge for the reply covers the work.
-    fn load_copies(&self, hashes: Vec<Hash>) -> StoreResult<Vec<RawTransaction>> {
-        let (mut queue, copies) = (TransactionQueue::default(), &self.mempool.copies);
-        for hash in IndexSet::<Hash>::from_iter(hashes) {
-            let entry = copies.get_entry(&hash).filter(|_| self.mempool.hashes.contains(&hash));
-            if entry.is_some_and(|entry| queue.has_capacity(entry.byte_count as usize)) {
-                queue.extend(copies.load_copy(&hash)?.map(Queued::new));
-            }
-        }
-        Ok(queue.into_transactions())
     }
 
     /// Records the transactions that the enforcing node has returned from its mempool, and passes them on.
@@ -249,7 +234,7 @@ impl Transactions {
                 let unlisted = Vec::from_iter(unlisted.copied());
                 let interval = compute_listing_interval(hashes.len() + unlisted.len());
                 self.exchanges.border.list_at = step.context.now + interval;
-                self.relay.queue_reads(ReadPurpose::BorderRepair, unlisted);
+                self.relay.queue_reads(ReadPurpose::Repair(BORDER), unlisted);
                 self.handle_announcement(NodeRole::Border, hashes);
             }
             Some((_, NodeResponse::Transactions(found))) => {
@@ -263,7 +248,7 @@ impl Transactions {
     /// Returns whether more of the node's hashes can be checked without a response.
     fn send_border_request(&mut self, step: &mut TransactionStep) -> StoreResult<bool> {
         let OtherExchange { hashes, list_at, .. } = &mut self.exchanges.border;
-        let is_repairing = !hashes.is_empty() || self.relay.has_reads(ReadPurpose::BorderRepair);
+        let is_repairing = !hashes.is_empty() || self.relay.has_reads(ReadPurpose::Repair(BORDER));
         let request = if !step.sessions.is_idle(NodeRole::Border, LANE) {
             return Ok(false);
         } else if self.mempool.is_listed() && !is_repairing && step.context.now >= *list_at {
@@ -322,9 +307,14 @@ impl Transactions {
         let TransactionStep { context, mirror, .. } = step;
         match (request, response, self.exchanges.enforcing.read_purpose.take()) {
             (_, NodeResponse::Hashes(hashes), _) => self.handle_listing(step, hashes)?,
-            (_, NodeResponse::Transactions(found), Some(ReadPurpose::BorderRepair)) => {
-                let found = found.into_iter().flatten();
-                found.for_each(|it| self.relay.for_border.push(Queued::new(it)));
+            (_, NodeResponse::Transactions(found), Some(ReadPurpose::Repair(source))) => {
+                let mut queue = TransactionQueue::default();
+                let target = if source == BORDER { &mut self.relay.for_border } else { &mut queue };
+                found.into_iter().flatten().for_each(|it| target.push(Queued::new(it)));
+                if let Source::Peer(connection) = source {
+                    let reply = BitcoinMessage::RequestedTransactions(queue.into_transactions());
+                    send_reply(context, connection, reply);
+                }
             }
             (NodeRequest::GetTransactions(hashes), NodeResponse::Transactions(found), purpose) => {
                 let found =
@@ -402,7 +392,8 @@ impl Transactions {
         exchange.is_read_next = !exchange.is_read_next || exchange.invalidation_deadline.is_some();
         for is_read in [exchange.is_read_next, !exchange.is_read_next] {
             let is_needed = |purpose, hash: &Hash| {
-                purpose == ReadPurpose::BorderRepair || self.mempool.get_recent_copy(hash).is_none()
+                matches!(purpose, ReadPurpose::Repair(_))
+                    || self.mempool.get_recent_copy(hash).is_none()
             };
             if !is_read {
                 let batch = self.relay.take_batch(context, &self.outbox)?;

@@ -66,14 +66,9 @@ impl TransactionQueue {
         messages
     }
 
-    /// Returns whether a transaction of `byte_count` bytes fits.
-    pub fn has_capacity(&self, byte_count: usize) -> bool {
-        self.byte_count + ENTRY_BYTES + byte_count <= CAPACITY_BYTES
-    }
-
     /// Drops `entry` if it exceeds the capacity.
     pub fn push(&mut self, entry: Queued) {
-        if self.has_capacity(entry.transaction.0.len()) {
+        if self.byte_count + entry.count_bytes() <= CAPACITY_BYTES {
             self.extend([entry]);
         }
     }

@@ -34,8 +34,8 @@ pub(super) enum ReadPurpose {
     Relay,
     /// They precede the session, so the peers are expected to have them.
     Cache,
-    /// The border node lacks them.
-    BorderRepair,
+    /// A peer or the border node lacks them.
+    Repair(Source),
 }
 
 #[derive(Default)]
@@ -85,12 +85,10 @@ impl TransactionRelay {
 
     pub fn remove_source(&mut self, source: Source) {
         self.inbound.shift_remove(&source);
+        self.reads.shift_remove(&ReadPurpose::Repair(source));
         match source {
             Source::Peer(connection) => self.for_peers.remove_queue(connection),
-            _ => {
-                self.reads.shift_remove(&ReadPurpose::BorderRepair);
-                self.for_border = TransactionQueue::default();
-            }
+            _ => self.for_border = TransactionQueue::default(),
         }
     }
 
@@ -115,7 +113,7 @@ impl TransactionRelay {
         is_needed: impl Fn(ReadPurpose, &Hash) -> bool,
     ) -> Option<(ReadPurpose, Vec<Hash>)> {
         let is_blocked =
-            |it: &_| *it == ReadPurpose::BorderRepair && self.for_border.has_full_batch();
+            |it: &_| *it == ReadPurpose::Repair(BORDER) && self.for_border.has_full_batch();
         while let Some(index) = self.reads.keys().position(|it| !is_blocked(it)) {
             let (purpose, mut queue) = self.reads.shift_remove_index(index)?;
             let hashes =

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_bitcoin::{
-    BitcoinMessage, NodeRole, RawBlock, RawTransaction, Request, Response, convert_hash,
-};
+use pawl_bitcoin::{BitcoinMessage, NodeRole, RawBlock, RawTransaction, Request, Response};
 use pawl_bitcoin_model::BlockBuilder;
 use pawl_certificate::{BlockId, Hash, hash_value};
 use pawl_sim::{
@@ -65,32 +63,6 @@ fn flood_of_invalid_messages_costs_the_node_bounded_work_and_delays_no_deposit()
     assert!(get_status(&simulation, 0).finality_lag_ms < 3000);
     let wait = finish_run(simulation).report.compute_excess_wait(10_000_000..);
     assert!(wait.max < 5.0, "{wait:?}");
-}
-
-#[test]
-fn requests_for_transactions_cause_no_call_to_the_node() {
-    let count_calls = |request_count: usize| {
-        let mut config = create_config(seconds(3), 0);
-        config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
-        config.base.traffic.deposits_per_second = 0.0;
-        let mut simulation = BitcoinSimulation::new(config);
-        simulation.run_for(seconds(10));
-        let payment = simulation.create_payment(1000, 0);
-        simulation.submit_transaction(0, &payment);
-        simulation.run_for(seconds(2));
-        let hashes = [convert_hash(payment.compute_txid()), Hash::ZERO].repeat(32);
-        for index in 0..500 {
-            if index < request_count {
-                let message = BitcoinMessage::GetTransactions(hashes.clone());
-                simulation.apply_action(BitcoinAction::SendMessage { machine: 0, message });
-            }
-            simulation.run_for(Duration::from_millis(20));
-        }
-        simulation.get_outcome().messages.get_count("node_requests")
-    };
-    let (idle_count, flooded_count) = (count_calls(0), count_calls(500));
-    // The requests can shift the periodic calls.
-    assert!(flooded_count < idle_count + 20, "{flooded_count} calls, and {idle_count} when idle");
 }
 
 /// Machine 0 is the only signer, machine 1 an unstaked peer, and machine 2 the miner. Once a minute,
