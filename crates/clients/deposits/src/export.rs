@@ -1,7 +1,12 @@
 //! Writes the proofs of a period's credits as a bundle. The database selects the credits, the nodes supply
 //! the proofs, and each line is verified as `pawl verify` does, so a bundle that has its end is valid.
 
-use std::{collections::HashMap, io::Write, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::HashMap,
+    io::{self, Write},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
@@ -40,14 +45,58 @@ pub enum PeriodBound {
 /// The `checkpoint_height`, `receipt_index` and `id` of a credit.
 type RowPosition = (u64, u32, i64);
 
-/// Returns the first checkpoint of a database that has skipped earlier ones, unless it has credits of those.
-fn find_start_height(store: &mut Store, state: &State) -> Result<Option<u64>> {
-    let Position { chain_index, height } = state.first_position;
-    if chain_index != state.chain_index || height <= 1 {
+/// A time that must follow a checkpoint of the current chain, from which the database has every credit.
+struct StartCheck {
+    height: u64,
+    time_ms: u64,
+}
+
+/// Fails unless `period` starts within the checkpoints that the database covers, or only a certificate can tell.
+/// Gives a period without a start that of the database, unless that would omit credits.
+fn check_start(
+    store: &mut Store,
+    state: &State,
+    period: &mut Period,
+) -> Result<Option<StartCheck>> {
+    let (_, oldest_range) = state.iter_chains().next().expect("it has the current chain");
+    let start = state.first_position;
+    if start <= oldest_range.start {
         return Ok(None);
     }
-    let query = format!("SELECT 1 FROM pawl_credits WHERE checkpoint_height < {height} LIMIT 1");
-    Ok(store.scan_number(&query)?.is_none().then_some(height))
+    let is_on_current_chain = start.chain_index == state.chain_index;
+    let height = if is_on_current_chain { start.height.max(1) } else { 1 };
+    if let Some(first_height) = period.first_height {
+        ensure!(
+            first_height >= height,
+            "--from is {first_height}, but the database starts at checkpoint {height}"
+        );
+        return Ok(None);
+    }
+    let mut has_credit = |condition: String| {
+        let query = format!("SELECT 1 FROM pawl_credits WHERE {condition} LIMIT 1");
+        store.scan_number(&query).map(|it| it.is_some())
+    };
+    if period.first_time_ms.is_none() {
+        let name = state.name_position(start);
+        ensure!(
+            is_on_current_chain && !has_credit(format!("checkpoint_height < {height}"))?,
+            "the database starts at checkpoint {} of chain {}, and has not every earlier credit; give a later --from",
+            name.height,
+            name.chain_id.unwrap_or(state.cursor.chain_id)
+        );
+    }
+    period.first_height = is_on_current_chain.then_some(height);
+    let Some(time_ms) = period.first_time_ms.or(period.last_time_ms.map(|it| it + 1)) else {
+        return Ok(None);
+    };
+    // A row does not name its chain, so that of an earlier one could have such a height.
+    let is_covered = start.chain_index == oldest_range.start.chain_index
+        && has_credit(format!(
+            "checkpoint_height >= {} AND certified_at < '{}'",
+            start.height,
+            format_time(time_ms)
+        ))?;
+    Ok((!is_covered).then_some(StartCheck { height, time_ms }))
 }
 
 /// Fails unless the database has every credit of the period.
@@ -56,19 +105,12 @@ fn select_period(
     state: &State,
     from: Option<PeriodBound>,
     to: Option<PeriodBound>,
-) -> Result<Period> {
+) -> Result<(Period, Option<StartCheck>)> {
     let mut period = Period { last_height: state.cursor.checkpoint_height, ..Period::default() };
     match from {
         Some(PeriodBound::Height(height)) => period.first_height = Some(height),
         Some(PeriodBound::Time(times)) => period.first_time_ms = Some(*times.start()),
         None => {}
-    }
-    if let Some(height) = find_start_height(store, state)? {
-        let first_height = *period.first_height.get_or_insert(height);
-        ensure!(
-            first_height >= height,
-            "--from is {first_height}, but the database starts at checkpoint {height}"
-        );
     }
     let advice = "omit --to for all credits so far";
     match to {
@@ -92,6 +134,7 @@ fn select_period(
         }
         None => {}
     }
+    let start_check = check_start(store, state, &mut period)?;
     ensure!(
         period.first_height <= Some(period.last_height)
             && period.first_time_ms <= period.last_time_ms.or(Some(u64::MAX)),
@@ -102,7 +145,7 @@ fn select_period(
         ..get_position(period.last_height + 1);
     let unscanned = state.unscanned.intersection(&[positions].into()).collect();
     State { unscanned, ..state.clone() }.require_scanned()?;
-    Ok(period)
+    Ok((period, start_check))
 }
 
 /// Returns a condition that every credit of `period` meets. A row does not name its chain, so one of a
@@ -118,10 +161,17 @@ fn format_condition(store: &mut Store, state: &State, period: &Period) -> Result
         conditions.push(format!("(certified_at IS NULL OR certified_at <= '{time}')"));
     }
     if let Some(time) = period.first_time_ms.map(format_time) {
-        // Rows without a time precede all others. Their proofs decide, unless a later row is too early.
-        let query = format!("SELECT 1 FROM pawl_credits WHERE certified_at < '{time}' LIMIT 1");
-        let alternative = store.scan_number(&query)?.map_or("certified_at IS NULL OR", |_| "");
-        conditions.push(format!("({alternative} certified_at >= '{time}')"));
+        // The proof of a row without a time decides, unless it precedes a row of the current chain that is too early.
+        let halted_height = state.halted_chains.iter().map(|it| it.last_height).max().unwrap_or(0);
+        let query = format!(
+            "SELECT max(checkpoint_height) FROM pawl_credits
+             WHERE certified_at < '{time}' AND id > {} AND checkpoint_height > {halted_height}",
+            state.recovery_ids[0]
+        );
+        let height = store.scan_number(&query)?.unwrap_or(0);
+        conditions.push(format!(
+            "(certified_at IS NULL AND checkpoint_height > {height} OR certified_at >= '{time}')"
+        ));
     }
     Ok(conditions.join(" AND "))
 }
@@ -173,7 +223,6 @@ fn load_page(store: &mut Store, state: &State, positions: &[RowPosition]) -> Res
 struct BundleWriter<W> {
     output: W,
     verifier: BundleVerifier,
-    header: BundleHeader,
     earlier_record: Option<CommitteeRecord>,
     deposit_count: u64,
 }
@@ -183,7 +232,56 @@ fn write_line(output: &mut impl Write, line: &BundleLine) -> Result<()> {
     Ok(writeln!(output)?)
 }
 
+/// Returns a writer that only verifies checkpoints, of any period.
+fn create_discarding_writer(
+    committee: &Committee,
+    header: &BundleHeader,
+) -> Result<BundleWriter<io::Sink>> {
+    let period = Period { last_height: u64::MAX, ..Period::default() };
+    BundleWriter::new(io::sink(), committee, BundleHeader { period, ..header.clone() })
+}
+
+impl StartCheck {
+    async fn compare_time(
+        self,
+        source: &ProofSource,
+        mut writer: BundleWriter<io::Sink>,
+    ) -> Result<()> {
+        let Self { height, time_ms } = self;
+        let proofs = source.fetch_checkpoint(height).await.with_context(|| {
+            format!("the database starts at checkpoint {height}, whose time is unknown; give a height as --from")
+        })?;
+        let checkpoint = proofs.certificate.checkpoint.clone();
+        ensure!(checkpoint.height == height, "a node has given another checkpoint than {height}");
+        writer.add_checkpoint(source, proofs, &HashMap::new()).await?;
+        writer.finish_bundle()?;
+        ensure!(
+            checkpoint.time_ms < time_ms,
+            "the database starts at checkpoint {height}, which is certified at {}; give later times, or heights",
+            format_time(checkpoint.time_ms)
+        );
+        Ok(())
+    }
+}
+
 impl<W: Write> BundleWriter<W> {
+    fn new(mut output: W, committee: &Committee, header: BundleHeader) -> Result<Self> {
+        let verifier = BundleVerifier::new("the bundle", committee, &header)?;
+        write_line(&mut output, &BundleLine::Bundle(header))?;
+        Ok(Self { output, verifier, earlier_record: None, deposit_count: 0 })
+    }
+
+    /// Writes the end once every line is verified, and returns the number of deposits.
+    fn finish_bundle(self) -> Result<u64> {
+        let Self { mut output, mut verifier, deposit_count, .. } = self;
+        let end = BundleLine::End(BundleEnd { deposit_count });
+        let result = verifier.add_line(end.clone()).and_then(|()| verifier.finish());
+        result.context("a node has given a false proof")?;
+        write_line(&mut output, &end)?;
+        output.flush()?;
+        Ok(deposit_count)
+    }
+
     fn add_line(&mut self, line: BundleLine) -> Result<()> {
         write_line(&mut self.output, &line)?;
         self.verifier.add_line(line).context("a node has given a false proof")
@@ -196,9 +294,6 @@ impl<W: Write> BundleWriter<W> {
         texts: &HashMap<Address, String>,
     ) -> Result<()> {
         let CheckpointProofs { certificate, history, recovery, deposits } = proofs;
-        if !self.header.period.contains(self.header.chain_id, &certificate.checkpoint) {
-            return Ok(());
-        }
         while let last_height = self.verifier.get_committee().last_height
             && last_height < certificate.checkpoint.height
             && recovery.is_none()
@@ -233,20 +328,22 @@ impl Operator {
         urls: &[SecretUrl],
         committee: &Committee,
         [from, to]: [Option<PeriodBound>; 2],
-        mut output: impl Write,
+        output: impl Write,
     ) -> Result<u64> {
         let chain_id = committee.get_record().chain_id;
-        let (state, period, positions) = self.store.run_transaction(false, |store| {
-            let state = store.load_state()?;
-            let actual = state.cursor.chain_id;
-            ensure!(
-                actual == chain_id,
-                "the database is of chain {actual}, and --committee of {chain_id}"
-            );
-            let period = select_period(store, &state, from, to)?;
-            let condition = format_condition(store, &state, &period)?;
-            list_positions(store, &state, &condition).map(|positions| (state, period, positions))
-        })?;
+        let (state, period, start_check, positions) =
+            self.store.run_transaction(false, |store| {
+                let state = store.load_state()?;
+                let actual = state.cursor.chain_id;
+                ensure!(
+                    actual == chain_id,
+                    "the database is of chain {actual}, and --committee of {chain_id}"
+                );
+                let (period, start_check) = select_period(store, &state, from, to)?;
+                let condition = format_condition(store, &state, &period)?;
+                list_positions(store, &state, &condition)
+                    .map(|positions| (state, period, start_check, positions))
+            })?;
         let runtime = Runtime::new()?;
         let source = Arc::new(ProofSource::new(urls, committee.get_record(), &state)?);
         let genesis = match state.network_name.as_deref() {
@@ -254,10 +351,14 @@ impl Operator {
             _ => runtime.block_on(source.fetch_bitcoin_genesis())?,
         };
         let header = BundleHeader { version: BUNDLE_VERSION, chain_id, period, genesis };
-        let verifier = BundleVerifier::new("the bundle", committee, &header)?;
-        write_line(&mut output, &BundleLine::Bundle(header.clone()))?;
-        let mut writer =
-            BundleWriter { output, verifier, header, earlier_record: None, deposit_count: 0 };
+        if let Some(check) = start_check {
+            runtime.block_on(
+                check.compare_time(&source, create_discarding_writer(committee, &header)?),
+            )?;
+        }
+        // Only a verified proof shows that a selected credit is outside the period.
+        let mut omission_writer = create_discarding_writer(committee, &header)?;
+        let mut writer = BundleWriter::new(output, committee, header)?;
         let mut remaining = &positions[..];
         while let Some(&(height, ..)) = remaining[..remaining.len().min(CHUNK_ROW_COUNT)].last() {
             let page_positions;
@@ -272,18 +373,18 @@ impl Operator {
                 let mut results = stream::iter(tasks).buffered(CONCURRENT_CHECKPOINTS);
                 while let Some(result) = results.next().await {
                     for proofs in result?? {
-                        writer.add_checkpoint(&source, proofs, &texts).await?;
+                        match period.contains(chain_id, &proofs.certificate.checkpoint) {
+                            true => writer.add_checkpoint(&source, proofs, &texts).await?,
+                            false => {
+                                omission_writer.add_checkpoint(&source, proofs, &texts).await?
+                            }
+                        }
                     }
                 }
                 anyhow::Ok(())
             })?;
         }
-        let BundleWriter { mut output, mut verifier, deposit_count, .. } = writer;
-        let end = BundleLine::End(BundleEnd { deposit_count });
-        let result = verifier.add_line(end.clone()).and_then(|()| verifier.finish());
-        result.context("a node has given a false proof")?;
-        write_line(&mut output, &end)?;
-        output.flush()?;
-        Ok(deposit_count)
+        omission_writer.finish_bundle()?;
+        writer.finish_bundle()
     }
 }

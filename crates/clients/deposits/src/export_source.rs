@@ -108,6 +108,22 @@ impl ProofSource {
         Ok(HandoffProof { certificate, committee })
     }
 
+    /// Returns the proof of a checkpoint of the current chain that precedes the trusted term.
+    async fn fetch_history(&self, height: u64) -> Result<Option<HistoryProof>> {
+        let (trusted_term, first_height) = self.trusted_term;
+        if height >= first_height {
+            return Ok(None);
+        }
+        self.call_nodes(GetHistoryProof { height, trusted_term }).await.map(Some)
+    }
+
+    /// Returns the proofs of a checkpoint of the current chain, without deposits.
+    pub async fn fetch_checkpoint(&self, height: u64) -> Result<CheckpointProofs> {
+        let certificate = self.call_nodes(GetCertificate { height: Some(height) }).await?;
+        let history = self.fetch_history(height).await?;
+        Ok(CheckpointProofs { certificate, history, recovery: None, deposits: Vec::new() })
+    }
+
     async fn fetch_proof(&self, row: &TransferRow) -> Result<DepositProof> {
         let (transaction_hash, output_index) = row.get_key();
         let request = GetDepositProof {
@@ -176,12 +192,11 @@ impl ProofSource {
                 proofs.deposits.push(deposit);
                 continue;
             }
-            let (checkpoint, (trusted_term, first_height)) =
-                (&certificate.checkpoint, self.trusted_term);
-            let (height, mut history) = (checkpoint.height, None);
-            if recovery.is_none() && height < first_height {
-                history = Some(self.call_nodes(GetHistoryProof { height, trusted_term }).await?);
-            }
+            let checkpoint = &certificate.checkpoint;
+            let history = match recovery {
+                Some(_) => None,
+                None => self.fetch_history(checkpoint.height).await?,
+            };
             if recovery.is_none()
                 && (rows.len() - 1) * RECEIPTS_PER_PROOF > checkpoint.receipt_count as usize
             {

@@ -1,24 +1,27 @@
 //! Moves a database from a halted chain to its recovered successor. Rule V8.
 
 use std::{
+    collections::HashMap,
     io::{self, Write},
     path::PathBuf,
     sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
+use pawl_api::Deposit;
+use pawl_audit::format_time;
 use pawl_certificate::{BlockId, Hash};
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 
 use crate::{
     CheckpointName, ServiceConfig, TransferRow,
-    database::{CREDITS_TABLE, TRANSFER_TABLES},
+    database::{CREDITS_TABLE, TRANSFER_TABLES, get_transfer_key},
     position::Position,
     registry::clear_first_positions,
     row_audit::{RowCounts, count_rows},
     schema::LOST_REVIEW_VALUE,
     state::{HaltedChain, State},
-    store::Store,
+    store::{Store, parse_key},
 };
 
 /// Rows that are compared in one pass over the history: about 100 MB.
@@ -230,6 +233,39 @@ fn move_cursor(
         state.cursor.min_confirmation_delay_ms.max(new_cursor.min_confirmation_delay_ms);
     state.cursor = StreamCursor { min_confirmation_delay_ms, ..new_cursor };
     store.query_rows("DELETE FROM pawl_conflicts", &[]).map(drop)
+}
+
+/// Gives the rows of `transfers`, which are of a recovery history, their position and time in it. A row from a
+/// discarded branch has those of that branch, and a block that the history does not confirm.
+pub(crate) fn correct_positions(store: &mut Store, transfers: &[&Deposit]) -> Result<()> {
+    let transfers =
+        HashMap::<_, _>::from_iter(transfers.iter().map(|it| (get_transfer_key(it), it)));
+    let time_column = store.call_database(|it| it.format_time_expression("certified_at"));
+    for table in TRANSFER_TABLES {
+        let query = format!(
+            "SELECT transaction_hash, CAST(output_index AS text), CAST(id AS text), CAST(checkpoint_height AS text),
+                 CAST(receipt_index AS text), coalesce({time_column}, '')
+             FROM {table} WHERE transaction_hash = $1"
+        );
+        for row in store.query_each(&query, transfers.keys().map(|(hash, _)| *hash))? {
+            let Some(transfer) = transfers.get(&parse_key(&row[0], &row[1])?) else { continue };
+            let Deposit { checkpoint_height, index, certified_time_ms, .. } = transfer;
+            let time = certified_time_ms.map(format_time);
+            if (row[3].parse()?, row[4].parse()?) == (*checkpoint_height, *index)
+                && (row[5].is_empty() || time.as_ref() == Some(&row[5]))
+            {
+                continue;
+            }
+            let time = time.map_or("NULL".into(), |it| format!("'{it}'"));
+            let statement = format!(
+                "UPDATE {table} SET checkpoint_height = {checkpoint_height}, receipt_index = {index},
+                     certified_at = {time}, block_height = NULL, block_hash = NULL WHERE id = {}",
+                row[2]
+            );
+            store.query_rows(&statement, &[])?;
+        }
+    }
+    Ok(())
 }
 
 /// Prints each row whose transaction `history` lacks, and returns their number. `id_ranges` has, for each table,

@@ -9,7 +9,10 @@ use anyhow::Result;
 use pawl_certificate::BlockId;
 use serde::{Deserialize, Serialize};
 
-use crate::{TransferKey, database::CREDITS_TABLE, scan::Batch, state::State, store::Store};
+use crate::{
+    TransferKey, database::CREDITS_TABLE, scan::Batch, state::State, store::Store,
+    webhook_cursor::redeliver_credits,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RepeatedCredit {
@@ -45,20 +48,21 @@ impl State {
     }
 
     /// Compares the expected credits with `batch`, whose cursor has passed it.
-    pub fn settle_repeated_credits(&mut self, batch: &Batch) {
+    pub fn settle_repeated_credits(&mut self, store: &mut Store, batch: &Batch) -> Result<()> {
         let Some(pivot) = batch.pivots.last().filter(|_| !self.repeated_credits.is_empty()) else {
-            return;
+            return Ok(());
         };
         let receipts = batch.transfers.iter().flatten().map(|it| &it.receipt);
         let keys = HashSet::<TransferKey>::from_iter(
             receipts.map(|it| (it.transaction_hash, it.output_index.unwrap_or(0))),
         );
-        let mut lost_count = 0;
+        let (mut lost_count, mut regained_ids) = (0, Vec::new());
         self.repeated_credits.retain(|&RepeatedCredit { id, key, last_block_height }| {
             let (is_certified, was_lost) = (keys.contains(&key), self.lost_credit_ids.contains(&id));
             let key = format_args!("{}:{}", key.0, key.1);
             if is_certified && was_lost {
                 self.lost_credit_ids.remove(id..id + 1);
+                regained_ids.push(id);
                 tracing::warn!(id, %key, "a lost credit is final again; book it if you have reversed it");
             } else if !is_certified && !was_lost && pivot.height >= last_block_height {
                 self.lost_credit_ids.insert(id..id + 1);
@@ -68,5 +72,6 @@ impl State {
             !is_certified
         });
         self.record_missing_transfers(lost_count);
+        redeliver_credits(store, regained_ids)
     }
 }

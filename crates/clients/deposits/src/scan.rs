@@ -20,6 +20,7 @@ use crate::{
     CheckpointName, Role,
     credit_reviews::dispute_credits,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    recovery::correct_positions,
     registry::{Entry, load_entries, load_texts},
     staging::find_staged_addresses,
     state::State,
@@ -95,7 +96,7 @@ pub(crate) fn scan_batch(
     let height = batch.first_height;
     let start = state.find_position(CheckpointName { chain_id: Some(batch.chain_id), height })?;
     state.record_blocks(start, &batch);
-    state.settle_repeated_credits(&batch);
+    state.settle_repeated_credits(store, &batch)?;
     let Batch { transfers, pivots, .. } = batch;
     // On the built-in chain several blocks can have a transaction, and its pivot block makes it final.
     let find_block = |transfer: &Deposit| match transfer.receipt.output_index {
@@ -112,6 +113,11 @@ pub(crate) fn scan_batch(
     if start < end {
         state.unscanned.remove(start..end);
         state.descriptor_backlog.remove(start..end);
+    }
+
+    let is_history = start.chain_index < state.chain_index && pivots.is_empty();
+    if is_history && state.recovery_ids != [0; 2] && store.has_indexes {
+        correct_positions(store, &Vec::from_iter(candidates.iter().map(|(_, it)| it)))?;
     }
 
     let recipients =

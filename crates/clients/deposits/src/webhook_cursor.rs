@@ -76,13 +76,17 @@ pub(crate) fn replace_cursor(
     change_rows(store, &statement, &[&new.claim, id, &old.claim])
 }
 
-/// Moves each webhook back before the first credit of `addresses`, which pages have omitted while those had
-/// another role. It also voids the deliveries in progress, whose pages may omit them. Readers of the
-/// HTTP API keep their own position, so the credits get second ids for them.
+/// Delivers the credits of `addresses` again, which pages have omitted while those had another role.
 pub(crate) fn rewind_webhooks(store: &mut Store, addresses: Vec<Address>) -> Result<()> {
     let query = "SELECT CAST(id AS text) AS id_text FROM pawl_credits WHERE recipient = $1";
     let rows = store.query_each(query, addresses)?;
-    let mut ids = rows.iter().map(|row| row[0].parse()).collect::<Result<Vec<i64>, _>>()?;
+    redeliver_credits(store, rows.iter().map(|row| row[0].parse()).collect::<Result<_, _>>()?)
+}
+
+/// Moves each webhook back before the first of the credits `ids`, which have become valid again. It also voids the
+/// deliveries in progress, whose pages may omit them. Readers of the HTTP API keep their own position, so the credits
+/// get second ids for them.
+pub(crate) fn redeliver_credits(store: &mut Store, mut ids: Vec<i64>) -> Result<()> {
     ids.sort_unstable();
     let Some(id) = ids.first() else { return Ok(()) };
     repeat_credits(store, &ids)?;

@@ -14,6 +14,8 @@ test_on_each_database!(
     bundle_totals_the_valid_credits_of_its_period_for_any_trusted_term,
     export_refuses_an_incomplete_period_and_a_changed_row,
     rows_have_the_certified_block,
+    credits_without_a_time_are_exported_beside_an_earlier_one_with_it,
+    credits_of_both_histories_get_their_position_in_the_recovered_one,
 );
 
 const ADDRESSES: [&str; 2] =
@@ -107,14 +109,12 @@ fn bundle_totals_the_valid_credits_of_its_period_for_any_trusted_term(database: 
     setup.watch_recipients(&[2]);
     setup.run_until(&database, 10).unwrap();
     set_role(&database, 0, Role::Own);
-    let get_time =
-        |height: u64| Some(Time(get_start_ms() + 1000 * height..=get_start_ms() + 1000 * height));
     for (term, bounds, heights) in [
         (0, [None, None], 1..=10),
         (1, [None, None], 1..=10),
         (3, [None, Some(Height(7))], 1..=7),
         (0, [Some(Height(7)), Some(Height(9))], 7..=9),
-        (2, [get_time(3), get_time(6)], 3..=6),
+        (2, [create_time_bound(3), create_time_bound(6)], 3..=6),
         (0, [Some(Height(4)), Some(Height(4))], 4..=4),
     ] {
         let text = export(&setup, &database, term, bounds).unwrap();
@@ -294,4 +294,93 @@ fn bundle_is_verified_while_it_is_read() {
     let refusal =
         verify_bundle("bundle", &setup.chain.committees[0], BufReader::new(std::io::repeat(b' ')));
     assert!(refusal.unwrap_err().to_string().contains("a line exceeds"));
+}
+
+fn create_time_bound(height: u64) -> Option<PeriodBound> {
+    let time_ms = get_start_ms() + 1000 * height;
+    Some(Time(time_ms..=time_ms))
+}
+
+fn count_deposits(bundle: Result<String>) -> usize {
+    bundle.unwrap().matches("{\"deposit\":").count()
+}
+
+#[test]
+fn false_checkpoint_outside_the_period_removes_no_credit() {
+    let (setup, database) = (create_setup(), TestDatabase::create_sqlite());
+    setup.run_until(&database, 7).unwrap();
+    let mut chain = setup.chain.clone();
+    chain.entries[0].certificate.checkpoint.height = 8;
+    assert_error(export(&Setup::new(chain), &database, 0, [None, None]), "false proof");
+}
+
+#[test]
+fn period_with_skipped_checkpoints_is_refused_although_they_have_credits() {
+    let (setup, database) = (create_setup(), TestDatabase::create_sqlite());
+    setup.run_until(&database, 7).unwrap();
+    register(&database, 9, Role::Deposit, RegistrationStart::Earliest).unwrap();
+    open_operator(&database).skip_checkpoints(6.into()).unwrap();
+    setup.run_until(&database, 7).unwrap();
+    for from in [Some(Height(1)), create_time_bound(3), None] {
+        assert_error(export(&setup, &database, 0, [from, None]), "starts at checkpoint 6");
+    }
+    assert_eq!(count_deposits(export(&setup, &database, 0, [Some(Height(6)), None])), 5);
+    assert_eq!(count_deposits(export(&setup, &database, 0, [create_time_bound(7), None])), 3);
+}
+
+/// Checkpoint 4 has no credit, so only its certificate shows where the database starts.
+#[test]
+fn times_before_the_start_of_the_database_are_refused() {
+    let (setup, database) = (create_setup(), TestDatabase::create_sqlite());
+    run_with(ServiceConfig { start_height: Some(4), ..setup.create_config(&database, 7) }, |_| {})
+        .unwrap();
+    for term in [0, 3] {
+        let export_times = |heights: [Option<u64>; 2]| {
+            export(&setup, &database, term, heights.map(|it| it.and_then(create_time_bound)))
+        };
+        for heights in [[Some(1), Some(3)], [Some(3), None], [None, Some(3)]] {
+            assert_error(export_times(heights), "starts at checkpoint 4");
+        }
+        assert_eq!(count_deposits(export_times([Some(5), Some(6)])), 5002);
+    }
+}
+
+fn credits_without_a_time_are_exported_beside_an_earlier_one_with_it(database: TestDatabase) {
+    let setup = create_setup();
+    setup.run_until(&database, 3).unwrap();
+    // Release 0.2.0 stored no time, and a later backfill has written the credit of checkpoint 1.
+    database.execute_sql("UPDATE pawl_credits SET certified_at = NULL WHERE checkpoint_height > 1");
+    assert_eq!(count_deposits(export(&setup, &database, 0, [create_time_bound(3), None])), 3);
+}
+
+fn credits_of_both_histories_get_their_position_in_the_recovered_one(database: TestDatabase) {
+    let create_history = |ids: [Option<u64>; 3]| {
+        let create_checkpoint =
+            |height| Vec::from_iter(ids[height as usize - 1].map(create_receipt));
+        extend_chain(TestChain::new("export", SKEWED_STAKES, 3), 3, create_checkpoint)
+    };
+    let setup = crate::recovery::RecoverySetup::with_history(
+        create_history([Some(0), Some(1), None]),
+        |_, lines| {
+            crate::recovery::recover_chain(
+                &create_history([Some(1), None, Some(0)]),
+                3,
+                true,
+                lines,
+            )
+        },
+    );
+    let read_positions = |database: &TestDatabase| {
+        database.query_rows(
+            "SELECT CAST(checkpoint_height AS text), CAST(certified_at AS text), coalesce(block_hash, '')
+             FROM pawl_credits WHERE certified_at IS NOT NULL ORDER BY transaction_hash",
+        )
+    };
+    setup.previous.run_until(&database, 3).unwrap();
+    setup.run_recovery(&database, Some(0)).unwrap();
+    let actual = read_positions(&database);
+    database.execute_sql("DELETE FROM pawl_credits");
+    setup.run_recovery(&database, None).unwrap();
+    assert_eq!(actual, read_positions(&database));
+    assert!(actual.len() >= 2);
 }

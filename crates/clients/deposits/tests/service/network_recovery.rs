@@ -80,6 +80,32 @@ fn credit_above_the_anchor_is_invalid_while_the_new_network_has_replaced_it() {
 }
 
 #[test]
+fn lost_credit_that_is_final_again_is_delivered_again() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    previous.run_until(&database, 3).unwrap();
+    let next = create_successor(&previous, 2, &[&[30], &[], &[32], &[31], &[]]);
+    let create_config = |height| create_move_config([&previous, &next], &database, 2, height);
+    run_with(create_config(3), |_| {}).unwrap();
+    let last_id = read_state(&database)["credits"]["last_id"].as_i64().unwrap();
+    open_operator(&database).replay_webhook(&SecretUrl::new("http://127.0.0.1/"), last_id).unwrap();
+    run_with(create_config(4), |_| {}).unwrap();
+
+    let expected = create_receipt(31).transaction_hash.to_string();
+    let query = "SELECT transaction_hash FROM pawl_credits, pawl_webhooks
+        WHERE pawl_credits.id > last_credit_id ORDER BY pawl_credits.id LIMIT 1";
+    assert_eq!(database.query_rows(query), [[expected.clone()]]);
+    next.node.set_final_height(4);
+    let service = crate::http_api::Service::start(create_config(5));
+    service.wait_for_credits(6);
+    let page = service.get_json(&format!("/v1/credits?after_id={last_id}"));
+    let hashes = page["credits"].as_array().unwrap().iter().map(|it| &it["transaction_hash"]);
+    assert_eq!(Vec::from_iter(hashes), [&serde_json::json!(expected)]);
+    next.node.set_final_height(5);
+    service.wait_for_exit().unwrap();
+}
+
+#[test]
 fn new_database_on_a_recovered_network_needs_a_start_height() {
     let next = create_successor(&Setup::new(TestChain::create_sample(2)), 2, &[&[90]]);
     let database = TestDatabase::create_sqlite();
