@@ -39,6 +39,10 @@ A backup of the whole state directory restores the journal too. So a journal is 
 
 A database that is missing by accident looks like one that was deleted on purpose, and so does a backup from before the upgrade. It gets the journal of the same location and chain. One at another location, or on another chain, starts empty.
 
+## Copies
+
+Only the database at one location writes to a journal. [The bug](bugs/copy-of-the-database-changed-the-original.md) has the reasons.
+
 ## What went wrong on the way
 
 The model found both faults of the first version. It removed a journal from the list once another instance had imported it, so a later backup did not name it, and 2 of 12 seeds lost a registration.

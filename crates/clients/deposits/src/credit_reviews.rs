@@ -129,13 +129,23 @@ pub(crate) fn review_credit(
     if !is_disputed && !should_credit {
         return Ok(false);
     }
+    if is_disputed && should_credit {
+        rewind_webhooks(store, vec![recipient])?;
+    }
+    store_review(store, state, (hash, index), should_credit).map(|()| true)
+}
+
+/// Records a decision whether or not the credit is disputed.
+pub(crate) fn store_review(
+    store: &mut Store,
+    state: &mut State,
+    (hash, index): TransferKey,
+    should_credit: bool,
+) -> Result<()> {
     let statement = format!(
         "INSERT INTO {REVIEWS_TABLE} VALUES ('{hash}', {index}, $1)
          ON CONFLICT (transaction_hash, output_index) DO UPDATE SET decision = excluded.decision"
     );
     store.query_rows(&statement, &[if should_credit { "credit" } else { "internal" }])?;
-    if is_disputed && should_credit {
-        rewind_webhooks(store, vec![recipient])?;
-    }
-    count_pending_reviews(store, state).map(|()| true)
+    count_pending_reviews(store, state)
 }

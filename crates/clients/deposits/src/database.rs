@@ -52,8 +52,8 @@ pub(crate) trait Database {
         None
     }
 
-    /// Names the database independently of its content, without a secret.
-    fn describe_location(&self) -> String;
+    /// Names the tables independently of their content, without a secret.
+    fn query_location(&mut self) -> Result<String>;
 
     /// Returns the directory of a database that is a file.
     fn get_directory(&self) -> Option<&Path> {

@@ -70,7 +70,7 @@ const SELECT_RELATION: &str = "
 
 pub(crate) struct PostgresDatabase {
     session: Session,
-    location: String,
+    hosts: String,
     /// `None` until the first insertion.
     is_behind_pgpool: Option<bool>,
     /// The schema of the tables. Unless the operator names it, it is `None` until they are located.
@@ -83,12 +83,10 @@ impl PostgresDatabase {
         schema: Option<&str>,
         server: Option<&ServerIdentity>,
     ) -> Result<Self> {
-        let ConnectionSettings { common, servers, .. } = parse_url(url, None)?;
+        let ConnectionSettings { servers, .. } = parse_url(url, None)?;
         let hosts = Vec::from_iter(servers.iter().map(|it| (&it.host, it.port)));
-        let location =
-            format!("{hosts:?} {:?} {schema:?}", common.get_dbname().or(common.get_user()));
         Ok(Self {
-            location,
+            hosts: format!("{hosts:?}"),
             is_behind_pgpool: None,
             session: connect_session(url, server)?,
             schema: schema.map(Into::into),
@@ -226,13 +224,18 @@ impl Database for PostgresDatabase {
         Some(self.session.identity.clone())
     }
 
-    fn describe_location(&self) -> String {
-        self.location.clone()
+    fn query_location(&mut self) -> Result<String> {
+        let query = "SELECT current_database()::text, relnamespace::regnamespace::text
+            FROM pg_class WHERE oid = 'pawl_cursor'::regclass";
+        let names = self.query_rows(query, &[])?.concat();
+        Ok(format!("{} {names:?}", self.hosts))
     }
 
     fn query_incarnation(&mut self) -> Result<String> {
-        let table_id =
-            self.query_rows("SELECT 'pawl_cursor'::regclass::oid::text", &[])?.concat().concat();
+        // A database from a template keeps the object ids of the tables.
+        let query = "SELECT oid::text, 'pawl_cursor'::regclass::oid::text
+            FROM pg_database WHERE datname = current_database()";
+        let table_id = self.query_rows(query, &[])?.concat().join("/");
         let ServerIdentity { system_identifier, timeline, .. } = &self.session.identity;
         Ok(format!("{system_identifier}/{timeline}/{table_id}"))
     }

@@ -106,8 +106,8 @@ fn append_rows(
 }
 
 impl Database for SqliteDatabase {
-    fn describe_location(&self) -> String {
-        self.path.display().to_string()
+    fn query_location(&mut self) -> Result<String> {
+        Ok(fs::canonicalize(&self.path)?.display().to_string())
     }
 
     fn get_directory(&self) -> Option<&Path> {

@@ -8,8 +8,8 @@ use pawl_client::{ChainOrigin, RecoveryHistory, StreamCursor};
 use crate::{
     RescanRequest, Role, ServiceConfig,
     commands::{
-        Journal, import_listed_journals, preserve_registry, report_failed_preservation,
-        restore_commands,
+        Journal, import_listed_journals, import_unlogged_roles, preserve_registry,
+        report_failed_preservation, restore_commands,
     },
     migration::{find_rescan_start, mark_earlier_losses, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
@@ -250,8 +250,12 @@ impl Startup<'_> {
             .journal_directory
             .clone()
             .map_or_else(|| store.find_journal_directory(), Ok)?;
-        let origin = (store.call_database(|it| it.describe_location()), state.cursor.chain_id);
-        let mut journal = Journal::select(&directory, state.command_log.database_id, origin)?;
+        let origin = (store.call_database(|it| it.query_location())?, state.cursor.chain_id);
+        let incarnation = store.call_database(|it| it.query_incarnation())?;
+        let mut journal = Journal::select(&directory, &state.command_log, origin, &incarnation)?;
+        if has_no_journal {
+            import_unlogged_roles(store, state, &mut journal)?;
+        }
         if has_no_journal && state.is_unused() {
             journal.import_predecessor(state.cursor.chain_id, self.network_name.as_deref())?;
         }

@@ -8,7 +8,7 @@ use std::{fs::File, io, os::unix::fs::FileExt, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 
-use crate::{TemporaryFailure, database::CREDITS_TABLE, store::Store};
+use crate::{TemporaryFailure, commands::Journal, database::CREDITS_TABLE, store::Store};
 
 pub(crate) const REPEATS_TABLE: &str = "pawl_repeated_credits";
 pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint NOT NULL";
@@ -16,29 +16,38 @@ pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint
 /// Runs `access` on the file beside the journal that has the greatest id of a credit that the instance knows. It
 /// has no lock that a suspended process could hold.
 fn access_maximum<T: Default>(
-    store: &mut Store,
+    journal: Option<&mut Journal>,
     access: impl FnOnce(&File) -> io::Result<T>,
 ) -> Result<T> {
-    let Some(journal) = &mut store.journal else { return Ok(T::default()) };
+    let Some(journal) = journal else { return Ok(T::default()) };
     (journal.get_last_id_file().and_then(access))
         .map_err(|error| TemporaryFailure(error.to_string()))
         .with_context(|| format!("cannot use {}", journal.get_last_id_path().display()))
 }
 
 /// A new file is empty.
-fn read_maximum(store: &mut Store) -> Result<i64> {
+fn read_maximum(file: &File) -> io::Result<i64> {
     let mut bytes = [0; 8];
-    access_maximum(store, |file| file.read_at(&mut bytes, 0))?;
-    Ok(i64::from_be_bytes(bytes))
+    file.read_at(&mut bytes, 0).map(|_| i64::from_be_bytes(bytes))
+}
+
+fn raise_maximum(file: &File, id: i64) -> io::Result<()> {
+    if id <= read_maximum(file)? {
+        return Ok(());
+    }
+    file.write_all_at(&id.to_be_bytes(), 0).and_then(|()| file.sync_data())
 }
 
 /// Keeps `id` from being used again after a restore, whatever the clock shows.
 pub(crate) fn record_id(store: &mut Store, id: i64) -> Result<()> {
-    if id <= read_maximum(store)? {
-        return Ok(());
-    }
-    access_maximum(store, |file| {
-        file.write_all_at(&id.to_be_bytes(), 0).and_then(|()| file.sync_data())
+    access_maximum(store.journal.as_mut(), |file| raise_maximum(file, id))
+}
+
+/// Gives `target` the greatest id of `source`. A journal that was copied alone has none.
+pub(crate) fn copy_maximum(source: &Journal, target: &mut Journal) -> Result<()> {
+    access_maximum(Some(target), |file| match File::open(source.get_last_id_path()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        source => raise_maximum(file, read_maximum(&source?)?),
     })
 }
 
@@ -55,7 +64,8 @@ pub(crate) fn reserve_ids(
         (last_id + 1).max(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64);
     if table == CREDITS_TABLE {
         let [last_repeat_id] = store.find_last_ids([REPEATS_TABLE])?;
-        first_id = first_id.max(last_repeat_id.max(read_maximum(store)?) + 1);
+        let recorded_id = access_maximum(store.journal.as_mut(), read_maximum)?;
+        first_id = first_id.max(last_repeat_id.max(recorded_id) + 1);
         record_id(store, first_id + count as i64 - 1)?;
     }
     Ok(first_id)

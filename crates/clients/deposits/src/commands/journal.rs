@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     path::{self, Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -11,8 +11,8 @@ use pawl_certificate::Hash;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 
-use super::{log::LogPosition, succession::Succession};
-use crate::{failure::TemporaryFailure, sqlite::identify_file};
+use super::{CommandLog, log::LogPosition, succession::Succession};
+use crate::{failure::TemporaryFailure, sqlite::identify_file, transfer_ids::copy_maximum};
 
 const EXTENSION: &str = "commands";
 /// A process that is suspended within a write must not stop the crediting of another that shares the file.
@@ -23,8 +23,11 @@ pub(crate) struct Header {
     /// Counts the writes.
     revision: u64,
     database_id: u64,
-    /// The location of the database and the id of its chain, at the last start.
+    /// The location of the only database that writes to the journal, and the id of its chain at the last start.
     origin: Option<(String, Hash)>,
+    /// The Unix times at which an instance first and last used the journal.
+    #[serde(default)]
+    use_times: Option<(Duration, Duration)>,
     /// A log that has reached this position has every command of the journal.
     pub covering_position: Option<LogPosition>,
     /// The journal has every command of that log up to this id.
@@ -36,6 +39,15 @@ impl Header {
     /// Returns the header that a write of this one stores.
     pub fn get_successor(&self) -> Self {
         Self { revision: self.revision + 1, ..self.clone() }
+    }
+
+    pub(super) fn has_location(&self, location: &str) -> bool {
+        self.origin.as_ref().is_some_and(|it| it.0 == location)
+    }
+
+    fn record_use(&mut self) {
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.use_times = Some((self.use_times.map_or(time, |it| it.0), time));
     }
 }
 
@@ -114,12 +126,18 @@ impl Journal {
         open_connection().map_err(mark_temporary).with_context(|| describe_journal(path))
     }
 
-    /// Returns the journal in `directory` of the database `database_id`. A database that is new, or is a backup
-    /// from before the journal, has another id: it gets the journal of its predecessor at the same `origin`.
+    /// Returns the journal in `directory` of the database with `log` at `origin`. A database that is new, or is a
+    /// backup from before the journal, has another id: it gets the journal of its predecessor at the same `origin`.
+    /// A copy at another location gets a new journal.
     ///
     /// The caller holds the database's lock, so instances that share `directory` create one file.
-    pub fn select(directory: &Path, database_id: u64, origin: (String, Hash)) -> Result<Self> {
-        let (directory, origin) = (path::absolute(directory)?, Some(origin));
+    pub fn select(
+        directory: &Path,
+        log: &CommandLog,
+        origin: (String, Hash),
+        incarnation: &str,
+    ) -> Result<Self> {
+        let (directory, database_id) = (path::absolute(directory)?, log.database_id);
         let advice = || {
             format!(
                 "cannot write to {}; give another directory as --journal-directory",
@@ -128,22 +146,52 @@ impl Journal {
         };
         fs::create_dir_all(&directory).with_context(advice)?;
         let mut candidates = list_journals(&directory)?;
-        candidates.retain(|(_, it)| it.database_id == database_id || it.origin == origin);
-        candidates.sort_by_key(|(_, it)| it.database_id != database_id);
-        let mut candidates = candidates.into_iter().map(|(journal, _)| journal);
-        let create_journal =
-            || Self::open(&create_file(&directory).map_err(mark_temporary).with_context(advice)?);
-        let mut journal = candidates.next().map_or_else(create_journal, Ok)?;
-        candidates.try_for_each(|source| journal.import_commands(&source, 0))?;
-        journal
-            .change_header(|header| (header.database_id, header.origin) = (database_id, origin))?;
+        candidates
+            .retain(|(_, it)| it.database_id == database_id || it.origin.as_ref() == Some(&origin));
+        candidates.sort_by_key(|(_, it)| it.use_times);
+        let own_journals = candidates.iter().filter(|(_, it)| it.has_location(&origin.0));
+        let path = match own_journals.min_by_key(|(_, it)| it.database_id != database_id) {
+            Some((journal, _)) => journal.path.clone(),
+            None => create_file(&directory).map_err(mark_temporary).with_context(advice)?,
+        };
+        let mut journal = Self::open(&path)?;
         // A command of another user must not be the one to create it.
         File::options()
             .create(true)
             .append(true)
             .open(journal.get_last_id_path())
             .with_context(advice)?;
-        Ok(journal)
+
+        // A database that is moved or restored continues each location that has replaced an earlier one. A location
+        // that began while its predecessor remained in use is a copy.
+        let (is_restored, mut end_time) =
+            (!log.is_compared(&journal.file_id, incarnation), Duration::ZERO);
+        for (source, header) in &candidates {
+            let (first_time, last_time) = header.use_times.unwrap_or_default();
+            if header.has_location(&origin.0)
+                || log.has_journal(&source.file_id)
+                || (is_restored && first_time >= end_time)
+            {
+                end_time = end_time.max(last_time);
+                if source.path != path {
+                    tracing::info!(path = %source.path.display(), "taking the commands of another journal of this database");
+                    journal.import_commands(source, 0)?;
+                    copy_maximum(source, &mut journal)?;
+                }
+            }
+        }
+        journal.change_header(|header| {
+            (header.database_id, header.origin) = (database_id, Some(origin))
+        })?;
+        journal.record_use().map(|()| journal)
+    }
+
+    /// Has no effect while another process writes to the journal.
+    pub(super) fn record_use(&mut self) -> Result<()> {
+        let header = self.read_header()?;
+        let mut new = header.clone();
+        new.record_use();
+        self.write_commands(&header, new, &[]).map(drop)
     }
 
     /// See `transfer_ids`.
@@ -261,10 +309,16 @@ impl Journal {
         ids.retain(|id| *id > after_id && own_ids.binary_search(id).is_err());
         for chunk in ids.chunks(super::log::PAGE_COMMAND_COUNT) {
             let commands = chunk.iter().map(|id| Ok((*id, source.read_command(*id)?)));
-            let (commands, header) = (commands.collect::<Result<Vec<_>>>()?, self.read_header()?);
-            let new = Header { covering_position: None, ..header.clone() };
-            ensure!(self.write_commands(&header, new, &commands)?, self.create_busy_error());
+            self.add_commands(&commands.collect::<Result<Vec<_>>>()?)?;
         }
+        Ok(())
+    }
+
+    /// Adds `commands` that the log may lack.
+    pub(super) fn add_commands(&mut self, commands: &[(i64, String)]) -> Result<()> {
+        let header = self.read_header()?;
+        let new = Header { covering_position: None, ..header.clone() };
+        ensure!(self.write_commands(&header, new, commands)?, self.create_busy_error());
         Ok(())
     }
 }

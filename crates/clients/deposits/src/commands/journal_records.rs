@@ -59,6 +59,17 @@ impl JournalRecord {
     }
 }
 
+impl CommandLog {
+    pub(super) fn has_journal(&self, file_id: &str) -> bool {
+        self.journals.iter().any(|it| it.file_id == file_id)
+    }
+
+    /// Returns whether the journal `file_id` has been compared with the log of `incarnation`.
+    pub(super) fn is_compared(&self, file_id: &str, incarnation: &str) -> bool {
+        self.journals.iter().any(|it| it.file_id == file_id && it.is_compared(incarnation))
+    }
+}
+
 fn get_copied_position(header: &Header) -> Option<LogPosition> {
     header.covering_position.map(|it| LogPosition { last_id: header.copied_id, ..it })
 }
@@ -92,6 +103,7 @@ pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<PathBuf>> {
             && it.renewal_time_s.abs_diff(time_s) < RENEWAL_INTERVAL_S
     });
     if !is_recorded || !imported.is_empty() {
+        journal.record_use()?;
         ((), state) = store.update_state(|store, state| {
             let header = store.read_journal_header()?;
             let copied_position = header.as_ref().and_then(get_copied_position).unwrap_or_default();
@@ -133,16 +145,15 @@ pub(crate) fn import_listed_journals(journal: &mut Journal, state: &State) {
     }
 }
 
-/// Gives `store` an instance's journal that this process can write, if there is one. A copy of the database, such
-/// as one for tests, has another incarnation, and must not write to a journal outside its default directory.
+/// Gives `store` an instance's journal that this process can write, if there is one. A copy of the database lists
+/// the journals of the original, which have another location.
 pub(crate) fn select_listed_journal(store: &mut Store) -> Result<()> {
-    let default_directory = store.find_journal_directory().ok();
-    let (state, incarnation) = copy_log(store)?;
-    let records = state.command_log.journals.into_iter().rev();
-    let records = records.filter(|it| {
-        it.incarnation == incarnation || it.path.parent() == default_directory.as_deref()
-    });
-    let journal = records.filter_map(|it| Journal::open(&it.path).ok()).find(Journal::is_writable);
+    let (log, location) = store.read_state(|store, state| {
+        Ok((state.command_log, store.call_database(|it| it.query_location())?))
+    })?;
+    let journal = (log.journals.iter().rev().filter_map(|it| Journal::open(&it.path).ok()))
+        .filter(|it| it.read_header().is_ok_and(|it| it.has_location(&location)))
+        .find(Journal::is_writable);
     store.set_journal(journal);
     Ok(())
 }
@@ -174,7 +185,7 @@ pub(crate) fn confirm_commands(store: &mut Store, ids: &[i64]) -> Result<()> {
             start_time.elapsed() < CONFIRMATION_TIMEOUT,
             TemporaryFailure(format!(
                 "the command is committed, but no instance has copied it to its journal within {CONFIRMATION_TIMEOUT:?}, \
-                 so a restore could lose it; start the service, and repeat the command"
+                 so a restore could lose it; start the service, or give exactly its --database, and repeat the command"
             ))
         );
         thread::sleep(CONFIRMATION_POLL_INTERVAL);

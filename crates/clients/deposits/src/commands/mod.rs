@@ -7,13 +7,16 @@
 //!    command of the instance's journal. The commands are replayed first, in their original order.
 //! 4. The state lists the journals. After a restore or a promotion, no instance is ready until each of them has
 //!    been compared with the log.
+//! 5. Only the database at one location writes to a journal, so a copy cannot change the original.
 
+mod earlier_release;
 mod journal;
 mod journal_records;
 mod log;
 mod replay;
 mod succession;
 
+pub(crate) use earlier_release::import_unlogged_roles;
 pub(crate) use journal::{Header, Journal};
 pub(crate) use journal_records::{
     confirm_commands, import_listed_journals, select_listed_journal, update_journal,

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CheckpointName, ListedAddress, RegistrationStart, Role, TransferKey, WalletDescriptor,
-    database::{INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES},
+    credit_reviews::store_review,
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES},
     failure::Refusal,
     network_check::find_network,
     operator::{apply_decision, apply_registration, apply_role, find_row},
@@ -122,6 +123,10 @@ fn replay_decision(
     key: TransferKey,
     should_credit: bool,
 ) -> Result<bool> {
+    // The transfer was held or disputed when the command was confirmed, which this state may not show.
+    if !should_credit && find_row(store, CREDITS_TABLE, key)?.is_some() {
+        return store_review(store, state, key, false).map(|()| true);
+    }
     if let Some(row) = find_row(store, INTERNAL_TRANSFERS_TABLE, key)?
         && !load_entries(store, state, [row.recipient])?.values().any(|it| it.role == Role::Deposit)
     {

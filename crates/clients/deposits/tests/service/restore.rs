@@ -23,6 +23,10 @@ test_on_each_database!(
     api_reader_gets_the_credits_of_an_address_that_regains_its_role,
     conflict_that_another_instance_has_stored_stops_every_delivery,
     new_database_after_a_conflict_gets_the_registry,
+    commands_on_a_copy_never_reach_the_original,
+    backup_from_before_a_move_gets_the_commands_of_each_location,
+    credit_that_was_resolved_as_internal_stays_invalid_after_a_restore,
+    roles_that_were_set_after_a_rollback_survive_the_second_upgrade,
 );
 
 fn read_roles(database: &TestDatabase) -> Vec<String> {
@@ -424,4 +428,120 @@ fn running_instance_does_not_open_the_file_of_its_greatest_id_again() {
         setup.node.set_final_height(7);
     });
     assert_eq!(credits.unwrap(), receipts);
+}
+
+/// Returns a database at another location with the tables of `database`.
+fn copy_database(database: &TestDatabase) -> TestDatabase {
+    if !database.is_postgres() {
+        let copy = TestDatabase::create_sqlite();
+        database.execute_sql(&format!("VACUUM INTO '{}'", copy.location));
+        return copy;
+    }
+    let copy = TestDatabase::create_postgres();
+    let [source, target] = [database, &copy]
+        .map(|it| it.query_rows("SELECT current_database()::text").concat().concat());
+    let server = TestDatabase::open_postgres(std::env::var("PAWL_TEST_POSTGRES_URL").unwrap());
+    server.execute_sql(&format!("DROP DATABASE \"{target}\" WITH (FORCE)"));
+    server.execute_sql(&format!("CREATE DATABASE \"{target}\" TEMPLATE \"{source}\""));
+    copy
+}
+
+/// Runs the service on `copy` with the journal directory of `database`.
+fn run_copy(setup: &Setup, database: &TestDatabase, copy: &TestDatabase) {
+    let config = setup.create_config(database, 0);
+    run_with(ServiceConfig { database: create_database_config(copy), ..config }, |_| {}).unwrap();
+}
+
+fn commands_on_a_copy_never_reach_the_original(database: TestDatabase) {
+    let (setup, receipts) = create_transfers([(9, 0), (9, 1)]);
+    setup.run_until(&database, 0).unwrap();
+    let (copy, backup) = (copy_database(&database), copy_database(&database));
+    if !database.is_postgres() {
+        let [source, target] =
+            [&database, &copy].map(|it| it.get_directory().join("pawl-journals"));
+        std::os::unix::fs::symlink(source, target).unwrap();
+    }
+    thread::scope(|scope| {
+        let command = scope.spawn(|| set_role(&copy, 0, Role::Foreign));
+        wait_until(|| read_roles(&copy)[0] == "00 foreign");
+        run_copy(&setup, &database, &copy);
+        command.join().unwrap();
+    });
+    set_role(&copy, 1, Role::Foreign);
+    assert_eq!(setup.run_until(&database, 2).unwrap(), receipts);
+
+    // The original was used after the copy, so a backup at a third location continues the original.
+    set_role(&database, 2, Role::Own);
+    run_copy(&setup, &database, &backup);
+    assert_eq!(read_roles(&backup)[..3], ["00 deposit", "01 deposit", "02 own"]);
+}
+
+fn backup_from_before_a_move_gets_the_commands_of_each_location(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(1));
+    setup.run_until(&database, 0).unwrap();
+    let [first, second] = [(); 2].map(|()| copy_database(&database));
+    set_role(&database, 0, Role::Own);
+    run_copy(&setup, &database, &first);
+    set_role(&first, 1, Role::Own);
+    run_copy(&setup, &database, &second);
+    assert_eq!(read_roles(&second)[..2], ["00 own", "01 own"]);
+}
+
+fn credit_that_was_resolved_as_internal_stays_invalid_after_a_restore(database: TestDatabase) {
+    let (setup, [sweep]) = create_transfers([(5, 1)]);
+    setup.run_until(&database, 1).unwrap();
+    create_backup(&database, 0);
+    setup.list_own_addresses(&[5]);
+    setup.run_until(&database, 1).unwrap();
+    open_operator(&database).resolve_transfer(get_transfer_key(&sweep), false).unwrap();
+    restore_backup(&database, 0);
+    setup.list_own_addresses(&[]);
+    setup.run_until(&database, 1).unwrap();
+    assert_eq!(database.read_transfers("pawl_invalid_credits"), [sweep]);
+    assert_eq!(read_state(&database)["credit_reviews"]["pending_count"], 0);
+}
+
+fn roles_that_were_set_after_a_rollback_survive_the_second_upgrade(database: TestDatabase) {
+    let (setup, mut wallet) = (create_deposits(&[&[]]), create_wallet(5));
+    let run_service = || {
+        let address_file = Some(setup.address_file.path().into());
+        let config = create_config(&setup, &database, 1, 5);
+        run_with(ServiceConfig { address_file, descriptors: Vec::new(), ..config }, |_| {})
+            .unwrap();
+    };
+    let remove_log = || {
+        database.execute_sql("DROP TABLE pawl_commands; UPDATE pawl_cursor SET version = 5");
+        edit_state(&database, |state| drop(state.as_object_mut().unwrap().remove("command_log")));
+    };
+    run_with(create_config(&setup, &database, 1, 5), |_| {}).unwrap();
+    let mut set_roles = |role| {
+        run_service();
+        set_role(&database, 0, role);
+        wallet[0].role = role;
+        open_operator(&database).set_descriptor_roles(&wallet).unwrap();
+        run_service();
+    };
+    set_roles(Role::Own);
+    create_backup(&database, 0);
+    set_role(&database, 1, Role::Own);
+
+    // The journal gets none of the commands of the earlier release.
+    let directory = database.get_directory().join("pawl-journals");
+    let saved_directory = directory.with_extension("saved");
+    fs::rename(&directory, &saved_directory).unwrap();
+    restore_backup(&database, 0);
+    remove_log();
+    set_roles(Role::Deposit);
+    // The cursor advances.
+    let later_time =
+        pawl_audit::format_time(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
+    database.execute_sql(&format!("UPDATE pawl_cursor SET updated_at = '{later_time}'"));
+    remove_log();
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(saved_directory, directory).unwrap();
+
+    run_service();
+    let roles = read_roles(&database);
+    assert!(["00 deposit", "01 own"].iter().all(|it| roles.contains(&it.to_string())), "{roles:?}");
+    assert_eq!(read_state(&database)["descriptors"][0]["role"], "deposit");
 }
