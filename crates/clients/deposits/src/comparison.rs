@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, io::BufRead, path::Path};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use pawl_certificate::Hash;
 use pawl_text_file::open_text_file;
 use serde::Serialize;
@@ -13,7 +13,6 @@ use crate::{
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     migration::require_checked_credit,
     spreadsheet::resembles_address,
-    state::count_checkpoints,
     store::{CHUNK_ROW_COUNT, parse_key},
 };
 
@@ -113,14 +112,11 @@ impl Operator {
             for key in unmatched {
                 let is_internal = internal_keys.contains(&key);
                 // The caller would reverse a credit that the backfill is about to write again.
-                ensure!(
-                    is_internal || state.require_scanned().is_ok(),
-                    "{}:{} has no row, but {} checkpoints are unscanned and {} addresses are to be derived; repeat the comparison after the backfill",
-                    key.0,
-                    key.1,
-                    count_checkpoints(state.unscanned.iter().cloned()),
-                    state.count_missing_addresses()
-                );
+                if !is_internal {
+                    state.require_scanned().with_context(|| {
+                        format!("{}:{} has no row; repeat the comparison after the backfill", key.0, key.1)
+                    })?;
+                }
                 add_difference(if is_internal { DifferenceKind::Internal } else { DifferenceKind::Absent }, key);
             }
             Ok(())

@@ -10,6 +10,11 @@ use tokio_postgres::error::{Severity, SqlState};
 #[error("{0}")]
 pub struct TemporaryFailure(pub String);
 
+/// A temporary failure of a report that needs the rows of unscanned checkpoints.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct IncompleteBackfill(pub String);
+
 /// A request that has changed nothing, and that a repetition would not help.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Refusal {
@@ -63,6 +68,7 @@ fn is_temporary_cause(cause: &(dyn Error + 'static)) -> bool {
     let sqlite_code = cause.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
     let io_kind = cause.downcast_ref().map(std::io::Error::kind);
     cause.is::<TemporaryFailure>()
+        || cause.is::<IncompleteBackfill>()
         || matches!(
             io_kind,
             Some(std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)

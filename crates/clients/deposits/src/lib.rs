@@ -18,6 +18,7 @@ mod address_file;
 mod address_filter;
 mod ambiguous_rows;
 mod backfill;
+mod backfill_wait;
 mod block_range;
 mod commands;
 mod comparison;

@@ -174,7 +174,8 @@ pub(crate) fn move_to_recovered_network(
     store
         .require_no_conflict()
         .context("after a conflict, use a new database instead of --previous-chain")?;
-    let height = state.cursor.checkpoint_height;
+    let (height, mut last_height, mut anchor_height) =
+        (state.cursor.checkpoint_height, last_height, None);
     match state.block_range.last_block {
         Some(block) if block.height < anchor.height => {
             let block_count = anchor.height - block.height;
@@ -194,7 +195,12 @@ pub(crate) fn move_to_recovered_network(
             block.hash,
             anchor.hash
         ),
-        Some(block) => state.expect_repeated_credits(store, last_height, anchor, block)?,
+        Some(block) => {
+            // The operator may give the height of the cursor, whose block is above the anchor.
+            (last_height, anchor_height) =
+                (last_height.min(height.saturating_sub(1)), Some(anchor.height));
+            state.expect_repeated_credits(store, last_height, anchor, block)?;
+        }
         // A migrated database does not know its block until it passes a checkpoint.
         None => ensure!(
             height >= last_height,
@@ -207,7 +213,7 @@ pub(crate) fn move_to_recovered_network(
     let chain = HaltedChain::new(state.cursor.chain_id, last_height.min(height));
     state.has_previous_network = true;
     move_cursor(
-        vec![HaltedChain { last_cursor: Some(state.cursor), ..chain }],
+        vec![HaltedChain { last_cursor: Some(state.cursor), anchor_height, ..chain }],
         new_cursor,
         store,
         state,

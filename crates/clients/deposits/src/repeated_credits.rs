@@ -49,7 +49,9 @@ impl State {
 
     /// Compares the expected credits with `batch`, whose cursor has passed it.
     pub fn settle_repeated_credits(&mut self, store: &mut Store, batch: &Batch) -> Result<()> {
-        let Some(pivot) = batch.pivots.last().filter(|_| !self.repeated_credits.is_empty()) else {
+        // A halted network has certified them too.
+        let is_due = batch.chain_id == self.cursor.chain_id && !self.repeated_credits.is_empty();
+        let Some(pivot) = batch.pivots.last().filter(|_| is_due) else {
             return Ok(());
         };
         let receipts = batch.transfers.iter().flatten().map(|it| &it.receipt);

@@ -97,7 +97,14 @@ pub(crate) fn scan_batch(
     let start = state.find_position(CheckpointName { chain_id: Some(batch.chain_id), height })?;
     state.record_blocks(start, &batch);
     state.settle_repeated_credits(store, &batch)?;
-    let Batch { transfers, pivots, .. } = batch;
+    let Batch { chain_id, mut transfers, pivots, .. } = batch;
+    // Only the next network can make a block above its anchor final.
+    let halted_chain = state.halted_chains.iter().find(|it| it.chain_id == chain_id);
+    if let Some(anchor_height) = halted_chain.and_then(|it| it.anchor_height) {
+        let discarded =
+            transfers.iter_mut().zip(&pivots).filter(|(_, pivot)| pivot.height > anchor_height);
+        discarded.for_each(|(transfers, _)| transfers.clear());
+    }
     // On the built-in chain several blocks can have a transaction, and its pivot block makes it final.
     let find_block = |transfer: &Deposit| match transfer.receipt.output_index {
         Some(_) => transfer.receipt.block.as_deref().copied(),

@@ -15,7 +15,7 @@ use crate::{
     commands::CommandLog,
     credit_limit::CreditLimit,
     credit_reviews::CreditReviews,
-    failure::TemporaryFailure,
+    failure::IncompleteBackfill,
     lookahead::DescriptorRecord,
     position::{CheckpointName, Position},
     repeated_credits::RepeatedCredit,
@@ -112,6 +112,9 @@ pub(crate) struct HaltedChain {
     pub last_height: u64,
     /// The database's last position on a network that `--previous-chain` has left.
     pub last_cursor: Option<StreamCursor>,
+    /// The block after which the next network starts, if `last_cursor` is above it.
+    #[serde(default)]
+    pub anchor_height: Option<u64>,
     /// Whether the entry stands for all chains since the start of a migrated database, whose lengths
     /// only a history shows. `last_height` is then the height of that start.
     pub is_placeholder: bool,
@@ -128,7 +131,13 @@ pub(crate) enum UnknownStart {
 
 impl HaltedChain {
     pub fn new(chain_id: Hash, last_height: u64) -> Self {
-        Self { chain_id, last_height, last_cursor: None, is_placeholder: false }
+        Self {
+            chain_id,
+            last_height,
+            last_cursor: None,
+            anchor_height: None,
+            is_placeholder: false,
+        }
     }
 }
 
@@ -228,16 +237,15 @@ impl State {
     }
 
     /// Fails while a transfer that the database covers may lack its row.
-    pub fn require_scanned(&self) -> Result<(), TemporaryFailure> {
-        match count_checkpoints(self.unscanned.iter().cloned()) {
-            0 if self.has_incomplete_descriptor() => Err(TemporaryFailure(
-                "a descriptor is being registered; try again after its backfill".into(),
-            )),
-            0 => Ok(()),
-            count => Err(TemporaryFailure(format!(
-                "{count} checkpoints are unscanned; try again after the backfill"
-            ))),
-        }
+    pub fn require_scanned(&self) -> Result<(), IncompleteBackfill> {
+        let reason = match count_checkpoints(self.unscanned.iter().cloned()) {
+            0 if self.has_incomplete_descriptor() => {
+                "a descriptor is being registered; try again after its backfill".into()
+            }
+            0 => return Ok(()),
+            count => format!("{count} checkpoints are unscanned; try again after the backfill"),
+        };
+        Err(IncompleteBackfill(reason))
     }
 
     /// Makes the positions from `start` unscanned for new addresses. Under the wildcard, every recipient but a

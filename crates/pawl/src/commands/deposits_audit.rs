@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use pawl_bitcoin_driver::{CallError, identify_network};
 use pawl_client::SecretUrl;
-use pawl_deposits::{PeriodBound, TemporaryFailure};
+use pawl_deposits::{Operator, PeriodBound, TemporaryFailure};
 use pawl_node::parse_timestamp;
 
 use super::deposits_operator::{DIFFERENCE_STATUS, DatabaseArguments};
@@ -59,10 +59,11 @@ fn parse_bound(text: &str) -> Result<PeriodBound, String> {
 
 pub fn export_bundle(arguments: ExportArguments) -> Result<ExitCode> {
     let ExportArguments { committee, rpc_urls, from, to, database } = arguments;
-    let (committee, output) =
-        (pawl_audit::read_committee(&committee)?, BufWriter::new(io::stdout().lock()));
-    let credit_count =
-        database.open_operator()?.export_bundle(&rpc_urls, &committee, [from, to], output)?;
+    let committee = pawl_audit::read_committee(&committee)?;
+    let credit_count = database.open_operator()?.wait_for_backfill(|operator| {
+        let output = BufWriter::new(io::stdout().lock());
+        operator.export_bundle(&rpc_urls, &committee, [from.clone(), to.clone()], output)
+    })?;
     tracing::info!(credit_count, "the bundle is complete");
     Ok(ExitCode::SUCCESS)
 }
@@ -98,16 +99,18 @@ pub fn reconcile_wallets(arguments: ReconcileArguments) -> Result<ExitCode> {
         Vec::from_iter(arguments.wallets.iter().map(|name| client.select_wallet(name)));
     wallets.extend(wallets.is_empty().then(|| client.clone()));
     let runtime = tokio::runtime::Runtime::new()?;
-    let mut create_statement = || {
+    let create_statement = |operator: &mut Operator| {
         let network = runtime.block_on(identify_network(&client))?;
         let history = runtime.block_on(read_history(wallets.clone(), network, &blocks))?;
         operator.reconcile_wallet(network, &blocks, &history, |it| {
             runtime.block_on(read_outputs(&wallets, &it))
         })
     };
-    let statement = create_statement().map_err(|error| match error.downcast_ref() {
-        Some(CallError::Unavailable(_)) => TemporaryFailure(format!("{error:#}")).into(),
-        _ => error,
+    let statement = operator.wait_for_backfill(create_statement).map_err(|error| {
+        match error.downcast_ref() {
+            Some(CallError::Unavailable(_)) => TemporaryFailure(format!("{error:#}")).into(),
+            _ => error,
+        }
     })?;
     let mut output = BufWriter::new(io::stdout().lock());
     match arguments.json {

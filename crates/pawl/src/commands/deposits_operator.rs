@@ -241,7 +241,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Compare { file, last_id, database } => {
             let keys = read_transfer_keys(&file)
                 .with_context(|| format!("cannot read keys from {}", file.display()))?;
-            let differences = database.open_operator()?.compare_keys(&keys, last_id)?;
+            let differences = database
+                .open_operator()?
+                .wait_for_backfill(|it| it.compare_keys(&keys, last_id))?;
             print_json_lines(&differences)?;
             if !differences.is_empty() {
                 return Ok(DIFFERENCE_STATUS.into());

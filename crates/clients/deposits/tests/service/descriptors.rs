@@ -105,7 +105,8 @@ fn run_wallet(setup: &Setup, database: &TestDatabase, height: u64, lookahead: u3
 fn edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond(
     database: TestDatabase,
 ) {
-    let setup = create_deposits(&[&[14, 9, 4], &[19], &[64], &[109]]);
+    // Index 30 is the first beyond the lookahead and its reserve.
+    let setup = create_deposits(&[&[14, 9, 4, 30], &[19], &[64], &[109]]);
     assert_eq!(run_wallet(&setup, &database, 1, 5), [4, 9, 14]);
     assert_eq!(run_wallet(&setup, &database, 4, 5), [19]);
     let rescan = Some(RescanRequest::Complete);
@@ -113,10 +114,10 @@ fn edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond(
         run_config(ServiceConfig { rescan, ..create_config(&setup, &database, 4, 5) }).unwrap(),
         [0; 0]
     );
-    assert_eq!(run_wallet(&setup, &database, 4, 45), [64, 109]);
+    assert_eq!(run_wallet(&setup, &database, 4, 45), [30, 64, 109]);
     let query = "SELECT descriptor_label, CAST(count(*) AS text) FROM pawl_credits JOIN pawl_addresses USING (recipient)
         WHERE CAST(derivation_index AS text) = CAST(amount AS text) AND address LIKE 'rltc1q%' GROUP BY descriptor_label";
-    assert_eq!(database.query_rows(query), [["main", "6"]]);
+    assert_eq!(database.query_rows(query), [["main", "7"]]);
 }
 
 fn registered_or_listed_address_counts_as_used(database: TestDatabase) {

@@ -384,3 +384,22 @@ fn credits_of_both_histories_get_their_position_in_the_recovered_one(database: T
     assert_eq!(actual, read_positions(&database));
     assert!(actual.len() >= 2);
 }
+
+#[test]
+fn export_waits_for_the_backfill() {
+    let (setup, database) = (create_setup(), TestDatabase::create_sqlite());
+    setup.watch_recipients(&[0]);
+    setup.run_until(&database, 3).unwrap();
+    register(&database, 2, Role::Deposit, RegistrationStart::Earliest).unwrap();
+    let mut is_first_attempt = true;
+    let bundle = open_operator(&database).wait_for_backfill(|_| {
+        let result = export(&setup, &database, 0, [None, None]);
+        if std::mem::take(&mut is_first_attempt) {
+            assert!(result.as_ref().is_err_and(is_temporary_failure));
+            setup.run_until(&database, 3).unwrap();
+        }
+        result
+    });
+    let expected = setup.list_receipts(3).into_iter().filter(|it| it.recipient.0[0] % 2 == 0);
+    assert_eq!(count_deposits(bundle), expected.count());
+}

@@ -206,7 +206,18 @@ fn refused_request_changes_nothing(database: TestDatabase) {
     let service = Service::start(create_config(&setup, &database, 2, 5));
     service.wait_for_credits(1);
     assert_eq!(service.post_json("/v1/addresses", create_registration(7, "first")).0, 200);
-    let (state, new) = (read_state(&database), json!({"address": Address([1; 32])}));
+    // The credit starts a backfill for the descriptor's reserve.
+    open_operator(&database)
+        .wait_for_backfill(|it| it.compare_keys(&[(pawl_certificate::Hash::ZERO, 0)], Some(0)))
+        .unwrap();
+    // The worker records its journal and the network's proof at any time.
+    let read_stable_state = || {
+        let mut state = read_state(&database);
+        state["command_log"]["journals"].take();
+        state["is_network_proven"].take();
+        state
+    };
+    let (state, new) = (read_stable_state(), json!({"address": Address([1; 32])}));
     let add_address = |address: Value| json!({"role": "deposit", "addresses": [new, address]});
     for (body, expected_status, expected_text) in [
         (
@@ -282,7 +293,7 @@ fn refused_request_changes_nothing(database: TestDatabase) {
     }
     let (_, document) = send_text(&service.address, "GET /openapi.json HTTP/1.0\r\n\r\n");
     assert_eq!(serde_json::from_str::<Value>(&document).unwrap(), create_openapi_document());
-    assert_eq!(read_state(&database), state);
+    assert_eq!(read_stable_state(), state);
     setup.node.set_final_height(2);
     service.wait_for_exit().unwrap();
 }

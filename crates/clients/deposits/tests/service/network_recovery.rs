@@ -105,6 +105,32 @@ fn lost_credit_that_is_final_again_is_delivered_again() {
     service.wait_for_exit().unwrap();
 }
 
+/// The operator's height is that of the database, and its checkpoint is above the anchor.
+#[test]
+fn backfill_credits_nothing_from_above_the_anchor_of_a_halted_network() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    previous.watch_recipients(&[3]);
+    previous.run_until(&database, 3).unwrap();
+    let history_file = NamedTempFile::new().unwrap();
+    let (urls, committee) = ([SecretUrl::new(&previous.node.url)], &previous.chain.committees[0]);
+    pawl_deposits::export_history(&urls, committee, 3, history_file.as_file()).unwrap();
+    let next = create_successor(&previous, 2, &[&[], &[], &[]]);
+    let config = ServiceConfig {
+        previous_history_files: vec![history_file.path().into()],
+        ..create_move_config([&previous, &next], &database, 3, 3)
+    };
+    for recipients in [&[3][..], &[0, 1, 2, 3]] {
+        next.watch_recipients(recipients);
+        run_with(config.clone(), |_| {}).unwrap();
+        let keys = [get_transfer_key(&create_receipt(31))];
+        let differences = open_operator(&database).compare_keys(&keys, Some(0)).unwrap();
+        assert!(differences.iter().map(|it| it.difference).eq([DifferenceKind::Invalid]));
+    }
+    let expected = [previous.list_receipts(2), vec![create_receipt(31)]].concat();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
 #[test]
 fn new_database_on_a_recovered_network_needs_a_start_height() {
     let next = create_successor(&Setup::new(TestChain::create_sample(2)), 2, &[&[90]]);

@@ -1,6 +1,10 @@
 //! No credit, limit or hold rests on the unverified answer of one node.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::{
+    io,
+    net::TcpStream,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use pawl_bitcoin_types::Network;
 
@@ -91,19 +95,26 @@ fn claim_of_pruning_lifts_no_hold_while_another_node_is_silent() {
     let honest_node = setup.runtime.block_on(MockNode::start_honest(&setup.chain));
     let silent_node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let silent_url = format!("http://{}", silent_node.local_addr().unwrap());
-    thread::spawn(move || silent_node.incoming().for_each(drop));
+    let (honest_address, (sender, receiver)) =
+        (honest_node.url.replace("http://", ""), mpsc::channel());
+    // It closes each connection until it is told to forward them to the honest node.
+    thread::spawn(move || {
+        for client in silent_node.incoming().flatten().skip_while(|_| receiver.try_recv().is_err())
+        {
+            let Ok(server) = TcpStream::connect(&honest_address) else { return };
+            for pair in [[&client, &server], [&server, &client]] {
+                let [mut source, mut target] = pair.map(|it| it.try_clone().unwrap());
+                thread::spawn(move || io::copy(&mut source, &mut target));
+            }
+        }
+    });
     config.rpc_urls.push(SecretUrl::new(&silent_url));
-    let mut second_config = config.clone();
     let service = thread::spawn(move || run_with(config, |_| {}));
     wait_until(|| read_state(&database)["descriptors"][0]["registered_count"].as_u64() > Some(0));
     thread::sleep(QUIET_PERIOD);
     assert_eq!(database.read_credits(), []);
-    second_config.rpc_urls = vec![SecretUrl::new(&honest_node.url)];
-    run_with(second_config, |_| {}).unwrap();
-    // The first instance may finish while the second still has a backfill.
-    if let result @ Err(_) = service.join().unwrap() {
-        assert_error(result, "are unscanned");
-    }
+    sender.send(()).unwrap();
+    assert_eq!(service.join().unwrap().unwrap().len(), 13);
     assert_eq!(read_state(&database)["held_count"], 1);
 }
 
