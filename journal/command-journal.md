@@ -34,6 +34,7 @@ After a change, `/ready` fails until each listed journal has been compared, or i
 Crediting continues meanwhile, because a failover that takes one instance with it would otherwise stop all deposits until a person acts. If only that instance had a `set-role own`, a credit is wrong until it returns.
 
 A backup of the whole state directory restores the journal too. So a journal is identified by its inode and creation time, and a copy does not count as the listed one. A snapshot of the whole machine preserves those, and stays a limit.
+A copy does count if the database and the journal both have new paths and the original is gone, which is a move (`database_that_is_moved_with_its_journal_awaits_no_other`). A restore of both to new paths looks the same.
 
 ## A new database
 

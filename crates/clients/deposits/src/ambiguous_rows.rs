@@ -83,7 +83,8 @@ pub(crate) fn check_single_address(record: &ByteRecord, address_index: usize) ->
     let has_address = |(index, field): (usize, &[u8])| {
         index != address_index
             && field.len() >= *BASE58_LENGTHS.start()
-            && parse_field(field).is_some()
+            && parse_field(field)
+                .is_some_and(|it| record.get(address_index).and_then(parse_field) != Some(it))
     };
     ensure!(
         record.len() == 1 || !record.iter().enumerate().any(has_address),

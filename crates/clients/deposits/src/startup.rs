@@ -252,7 +252,8 @@ impl Startup<'_> {
             .map_or_else(|| store.find_journal_directory(), Ok)?;
         let origin = (store.call_database(|it| it.query_location())?, state.cursor.chain_id);
         let incarnation = store.call_database(|it| it.query_incarnation())?;
-        let mut journal = Journal::select(&directory, &state.command_log, origin, &incarnation)?;
+        let mut journal =
+            Journal::select(&directory, &mut state.command_log, origin, &incarnation)?;
         if has_no_journal {
             import_unlogged_roles(store, state, &mut journal)?;
         }

@@ -381,4 +381,6 @@ fn second_column_of_addresses_is_an_error_although_the_first_row_leaves_it_empty
         read_addresses(&format!("customer,address,refund\n{rows}")).unwrap(),
         [first, second]
     );
+    let rows = format!("a,{first},\nb,{second},{second}\n");
+    assert_eq!(read_addresses(&rows).unwrap(), [first, second]);
 }

@@ -133,7 +133,7 @@ impl Journal {
     /// The caller holds the database's lock, so instances that share `directory` create one file.
     pub fn select(
         directory: &Path,
-        log: &CommandLog,
+        log: &mut CommandLog,
         origin: (String, Hash),
         incarnation: &str,
     ) -> Result<Self> {
@@ -167,6 +167,9 @@ impl Journal {
         let (is_restored, mut end_time) =
             (!log.is_compared(&journal.file_id, incarnation), Duration::ZERO);
         for (source, header) in &candidates {
+            if !header.has_location(&origin.0) {
+                log.follow_moved_journal(source, header);
+            }
             let (first_time, last_time) = header.use_times.unwrap_or_default();
             if header.has_location(&origin.0)
                 || log.has_journal(&source.file_id)

@@ -60,6 +60,19 @@ impl JournalRecord {
 }
 
 impl CommandLog {
+    /// Lists `journal` in place of its original, if that is gone from another directory. Call it only for a database
+    /// that has moved too: in a restore, a copy of the journal may lack commands.
+    pub(super) fn follow_moved_journal(&mut self, journal: &Journal, header: &Header) {
+        for record in &mut self.journals {
+            if record.path.file_name() == journal.path.file_name()
+                && !record.path.exists()
+                && header.copied_id >= record.copied_position.last_id
+            {
+                (record.path, record.file_id) = (journal.path.clone(), journal.file_id.clone());
+            }
+        }
+    }
+
     pub(super) fn has_journal(&self, file_id: &str) -> bool {
         self.journals.iter().any(|it| it.file_id == file_id)
     }

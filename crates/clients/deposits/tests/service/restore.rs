@@ -545,3 +545,20 @@ fn roles_that_were_set_after_a_rollback_survive_the_second_upgrade(database: Tes
     assert!(["00 deposit", "01 own"].iter().all(|it| roles.contains(&it.to_string())), "{roles:?}");
     assert_eq!(read_state(&database)["descriptors"][0]["role"], "deposit");
 }
+
+#[test]
+fn database_that_is_moved_with_its_journal_awaits_no_other() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    set_role(&database, 0, Role::Own);
+    let moved = copy_database(&database);
+    let [source, target] = [&database, &moved].map(|it| it.get_directory().join("pawl-journals"));
+    fs::create_dir(&target).unwrap();
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
+    }
+    drop(database);
+    setup.run_until(&moved, 1).unwrap();
+    assert_eq!(read_roles(&moved)[0], "00 own");
+}
