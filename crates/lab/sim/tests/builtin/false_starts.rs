@@ -1,8 +1,11 @@
 //! Honest networks that must not start defense. The example `false_start_figures` measures more cases.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
+use pawl_engine::Message;
 use pawl_sim::{Action, Config, NodeConfig, Simulation};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 const SIGNER_COUNT: usize = 4;
@@ -29,4 +32,32 @@ fn honest_miner_that_lags_by_5_seconds_starts_no_defense() {
     let seeds: Vec<_> =
         (0..8).into_par_iter().filter(|&seed| starts_defense_beside_lagging_miner(seed)).collect();
     assert!(seeds.is_empty(), "defense started without an attacker for the seeds {seeds:?}");
+}
+
+/// Returns whether defense starts while each of 24 signers, which all mine, receives the chain's messages
+/// later by a fixed and a random part of 2.5 s.
+fn starts_defense_under_gossip_lag(seed: u64) -> bool {
+    let config = Config { seed, ..Config::with_equal_signers(24, Duration::from_secs(180)) };
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut draw_lag = move || Duration::from_secs_f64(2.5 * rng.random::<f64>());
+    let fixed_lags = Vec::from_iter(config.nodes.iter().map(|_| draw_lag()));
+    let (mut simulation, mut release_times) = (Simulation::new(config), BTreeMap::new());
+    simulation.set_frame_filter(Some(Box::new(move |now, sender, receiver, message| {
+        if !matches!(message, Message::Chain(_)) || !(30..400).contains(&now.as_secs()) {
+            return Some(Duration::ZERO);
+        }
+        let release_time = release_times.entry((sender, receiver)).or_insert(now);
+        *release_time = (now + fixed_lags[receiver] + draw_lag()).max(*release_time);
+        Some(*release_time - now)
+    })));
+    simulation.run_for(Duration::from_secs(420));
+    simulation.finish().defense_start.is_some()
+}
+
+#[test]
+#[ignore = "honest forks then split the signers for the grace, which counts as a dispute"]
+#[should_panic(expected = "under gossip lag")]
+fn open_defect_gossip_lag_of_5_seconds_starts_no_defense() {
+    let seed = (0..24).into_par_iter().find_any(|&seed| starts_defense_under_gossip_lag(seed));
+    assert_eq!(seed, None, "defense started under gossip lag");
 }
