@@ -52,3 +52,14 @@ fn memory_grows_by_one_record_per_block_in_a_finality_pause() {
         "the heap grew by {byte_count} bytes per block"
     );
 }
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the heap grows in a pause")]
+fn open_defect_memory_does_not_grow_in_a_finality_pause() {
+    let byte_count = measure_growth(true, 0.0);
+    assert!(
+        byte_count < MAX_BYTES_PER_BLOCK,
+        "the heap grows in a pause by {byte_count} bytes per block"
+    );
+}

@@ -10,6 +10,7 @@ mod keys;
 mod lifecycle;
 mod logging;
 mod node_pairs;
+mod open_defects;
 mod payments;
 mod peers;
 mod pruning;

@@ -3,3 +3,4 @@
 mod call_permits;
 mod failed_flush;
 mod node_limits;
+mod open_defects;

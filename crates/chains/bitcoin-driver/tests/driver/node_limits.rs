@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 /// Returns a client of a server that answers each call with `create_reply` of it.
-fn start_mock(mut create_reply: impl FnMut(&Value) -> Value + Send + 'static) -> RpcClient {
+pub fn start_mock(mut create_reply: impl FnMut(&Value) -> Value + Send + 'static) -> RpcClient {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://user:password@{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {

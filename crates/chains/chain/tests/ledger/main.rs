@@ -17,6 +17,7 @@ mod inclusion;
 mod mempool;
 mod model;
 mod node;
+mod open_defects;
 mod overflow_cost;
 mod pairing_cost;
 mod recovery_slices;

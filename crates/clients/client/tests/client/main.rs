@@ -1,4 +1,5 @@
 //! Streams and subscriptions beside mock nodes.
 
+mod open_defects;
 mod stream;
 mod subscription;

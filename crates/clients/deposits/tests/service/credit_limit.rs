@@ -72,7 +72,7 @@ impl StockNode for MockStockNode {
     }
 }
 
-fn add_limit(config: ServiceConfig, node: &Arc<MockStockNode>, amount: u64) -> ServiceConfig {
+pub fn add_limit(config: ServiceConfig, node: &Arc<MockStockNode>, amount: u64) -> ServiceConfig {
     ServiceConfig {
         stock_node: Some(node.clone()),
         min_confirmation_count: Some(MIN_CONFIRMATION_COUNT),

@@ -13,6 +13,7 @@ mod model;
 mod monitoring;
 mod network_recovery;
 mod node_claims;
+mod open_defects;
 mod own_coins;
 mod pending;
 mod postgres_sessions;

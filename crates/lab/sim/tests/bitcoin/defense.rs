@@ -52,7 +52,7 @@ fn censor_delays_no_deposit_by_20_seconds_and_no_invalid_block_is_required() {
 }
 
 /// The parameters that `pawl genesis new` gives Litecoin.
-fn create_slow_config(censor_share: f64) -> BitcoinConfig {
+pub fn create_slow_config(censor_share: f64) -> BitcoinConfig {
     let mut config = create_config(seconds(600), 1);
     set_miners(&mut config, seconds(150), censor_share);
     config.base.parameters = Network::Litecoin.create_default_parameters();

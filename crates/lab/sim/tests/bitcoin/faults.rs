@@ -149,7 +149,7 @@ fn node_that_was_refilled_is_flushed() {
 }
 
 /// Returns the simulation as the node of machine 4 starts, and that machine's status before.
-fn reindex_node_with_displaced_branch() -> (BitcoinSimulation, Status) {
+pub fn reindex_node_with_displaced_branch() -> (BitcoinSimulation, Status) {
     let mut config = create_config(seconds(3), 1);
     (config.base.nodes[4].block_rate, config.machines[4].bypasses_gateway) = (20.0, true);
     let mut simulation = BitcoinSimulation::new(config);

@@ -10,6 +10,7 @@ mod exclusion;
 mod faults;
 mod gateway;
 mod node_status;
+mod open_defects;
 mod outbox;
 mod peers;
 mod relay_slots;

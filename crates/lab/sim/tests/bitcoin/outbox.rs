@@ -1,6 +1,7 @@
 //! The delivery of transactions (rules O1 to O6). Only a test mines blocks here.
 
 mod mweb;
+mod open_defects;
 
 use std::time::Duration;
 

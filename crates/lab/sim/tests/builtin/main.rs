@@ -15,6 +15,7 @@ mod lease_proofs;
 mod lost_guards;
 mod lost_required_block;
 mod mass_restart;
+mod open_defects;
 mod overload;
 mod paced_dials;
 mod parameters;

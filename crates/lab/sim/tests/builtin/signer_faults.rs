@@ -10,7 +10,7 @@ use pawl_sim::{Action, Config, Medium, Outage, Outcome, SignerFaults, Simulation
 const DELAY: Duration = Duration::from_secs(40);
 
 /// Two of seven signers have `behavior` from `start_s` on.
-fn create_faults(behavior: Behavior, start_s: u64) -> SignerFaults {
+pub fn create_faults(behavior: Behavior, start_s: u64) -> SignerFaults {
     let start = Duration::from_secs(start_s);
     SignerFaults {
         signer_count: 7,
@@ -22,12 +22,12 @@ fn create_faults(behavior: Behavior, start_s: u64) -> SignerFaults {
     }
 }
 
-fn create_outages(node_count: usize, disk: Medium) -> Vec<Outage> {
+pub fn create_outages(node_count: usize, disk: Medium) -> Vec<Outage> {
     let period = Duration::from_secs(50)..Duration::from_secs(80);
     vec![Outage { nodes: 0..node_count, period, disk }]
 }
 
-fn run_checked(faults: &SignerFaults) -> Outcome {
+pub fn run_checked(faults: &SignerFaults) -> Outcome {
     let outcome = faults.run_simulation();
     assert_eq!(outcome.list_failures(), Vec::<String>::new());
     let mut reports = outcome.adversary_reports.iter();

@@ -129,7 +129,7 @@ fn member_that_cannot_vote_can_stop() {
     assert_eq!([0, 1].map(|node| get_can_stop(&mut simulation, node)), [true, false]);
 }
 
-fn get_stop_safety(simulation: &mut Simulation, node: usize) -> StopSafety {
+pub fn get_stop_safety(simulation: &mut Simulation, node: usize) -> StopSafety {
     get_status(simulation, node).signer.unwrap().stop_safety
 }
 
@@ -206,7 +206,7 @@ fn member_whose_process_or_disk_hangs_stops_counting() {
     }
 }
 
-fn start_idle_simulation() -> Simulation {
+pub fn start_idle_simulation() -> Simulation {
     let mut config = create_config();
     config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
     config.traffic.deposits_per_second = 0.0;

@@ -17,7 +17,7 @@ use pawl_store::{Batch, Entry, MemoryStore, Snapshot, Store, StoreReader, StoreR
 
 use crate::{network::*, snapshots::*};
 
-fn accept_gap(config: &mut EngineConfig) {
+pub fn accept_gap(config: &mut EngineConfig) {
     config.retention = Some(Duration::from_secs(36_525 * 24 * 3600));
 }
 

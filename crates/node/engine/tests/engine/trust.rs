@@ -193,10 +193,10 @@ fn signer_does_not_sign_below_the_trusted_checkpoint() {
     assert_eq!(get_checkpoint_id(&network, 6), get_checkpoint_id(&source, 6));
 }
 
-const GENESIS_TIME: Duration = Duration::from_secs(1_800_000_000);
+pub const GENESIS_TIME: Duration = Duration::from_secs(1_800_000_000);
 
 /// Returns a network of one node after `seconds`, with a trusting period of 20 s.
-fn create_timed_history(seed: u8, seconds: f64) -> Network {
+pub fn create_timed_history(seed: u8, seconds: f64) -> Network {
     let mut network = Network::new(0);
     network.genesis.time_ms = GENESIS_TIME.as_millis() as u64;
     network.genesis.parameters.stake.trusting_period_ms = 20_000;

@@ -1,0 +1,26 @@
+//! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
+
+use pawl_chain::{ledger::StateView, mempool::TransactionState};
+
+use crate::node::*;
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "evidence against a released stake is pending")]
+fn open_defect_evidence_against_a_released_stake_gets_an_outcome() {
+    let mut node = Node::new(Limits::default());
+    node.submit(&node.sign(0, 0, create_unlock(0))).unwrap();
+    node.end_term(&[0], &[]);
+    let evidence = node.sign(2, 0, node.create_evidence(0, 1));
+    node.submit(&evidence).unwrap();
+    // No block has the evidence before the release.
+    for _ in 0..=EVIDENCE_TERMS {
+        let tip = node.extend(node.dag.get_tip().hash, 1, &[]);
+        node.finalize(tip, Some(&create_handoff(Vec::new(), Vec::new())));
+        node.update();
+    }
+    assert_eq!(node.ledger.get_stake(&get_public_key(0), StateView::Final), Ok(None));
+    (0..=EVIDENCE_TERMS).for_each(|_| drop(node.end_term(&[], &[])));
+    let is_pending = node.get_state(&evidence) == Some(TransactionState::Pending);
+    assert!(!is_pending, "evidence against a released stake is pending");
+}

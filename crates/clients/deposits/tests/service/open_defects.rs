@@ -1,0 +1,180 @@
+//! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use pawl_audit::verify_bundle;
+use pawl_certificate::hash_value;
+use pawl_deposits::{export_history, read_address_list};
+use serde_json::Value;
+
+use crate::{
+    credit_limit::{MockStockNode, add_limit},
+    descriptors::{CUSTOMER, create_payment},
+    roles::create_transfers,
+    *,
+};
+
+/// Returns a network that follows checkpoint 5 of `previous`, and has one empty checkpoint.
+fn create_successor(previous: &Setup) -> Setup {
+    let mut chain = TestChain::with_previous_network(&previous.chain, 5, SKEWED_STAKES, 3);
+    chain.append_checkpoint(Vec::new());
+    let next = Setup::new(chain);
+    next.node.set_network("litecoin-regtest");
+    next
+}
+
+/// Commit b94fd333 wrote the fixture. It credited recipient 0 up to checkpoint 5, and then moved to the successor.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the added address lacks its deposits of the halted network")]
+fn open_defect_address_added_after_an_earlier_move_gets_its_deposits() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
+    let (next, history_file) = (create_successor(&previous), NamedTempFile::new().unwrap());
+    let urls = [SecretUrl::new(&previous.node.url)];
+    export_history(&urls, &previous.chain.committees[0], 5, &history_file).unwrap();
+    migration::restore_fixture(&database, "4-previous-network");
+    let mut config = next.create_config(&database, 1);
+    run_with(config.clone(), |_| {}).unwrap();
+    config.previous_history_files = vec![history_file.path().into()];
+    let result = run_with(config, |_| {});
+    assert_eq!(
+        sort_receipts(database.read_credits()),
+        sort_receipts(previous.list_receipts(5)),
+        "the added address lacks its deposits of the halted network: {result:?}"
+    );
+}
+
+/// The stock node confirms nothing, and the exchange's books keep the credit that the restore loses.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the reported credits exceed the limit")]
+fn open_defect_limit_counts_credits_that_a_restore_has_lost() {
+    const LIMIT: u64 = 1500;
+    let ((setup, [_, lost]), database) =
+        (create_transfers([(9, 2), (9, 1)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    let create_config = |height| add_limit(setup.create_config(&database, height), &node, LIMIT);
+    setup.watch_recipients(&[1]);
+    run_with(create_config(0), |_| {}).unwrap();
+    create_backup(&database, 0);
+    assert_eq!(run_with(create_config(2), |_| {}).unwrap(), std::slice::from_ref(&lost));
+    restore_backup(&database, 0);
+    setup.watch_recipients(&[1, 2]);
+    let (config, (sender, result)) = (create_config(1), mpsc::channel());
+    thread::spawn(move || sender.send(run_with(config, |_| {}).unwrap()));
+    // A service that applies the limit does not return.
+    let credits = result.recv_timeout(Duration::from_secs(120)).unwrap_or_default();
+    let amount: u64 = credits.iter().chain([&lost]).map(|it| it.amount.0).sum();
+    assert!(amount <= LIMIT, "the reported credits exceed the limit: {amount} > {LIMIT}");
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a transfer from an unregistered address is held")]
+fn open_defect_interrupted_address_file_holds_no_transfer() {
+    let create_address = |index: u32| Address(hash_value("test/address", &index).0);
+    let addresses = Vec::from_iter(BTreeSet::from_iter((0..5000).map(create_address)));
+    let sender = addresses[4999];
+    let mut chain = TestChain::create_sample(0);
+    chain.append_checkpoint(vec![Receipt { sender, ..create_receipt(0) }]);
+    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    let end_fault = registration_model::fail_at_address(&database, addresses[0]);
+    write_addresses(&setup.address_file, addresses);
+    assert_error(setup.run_until(&database, 0), "crash");
+    database.execute_sql(end_fault);
+    setup.watch_recipients(&[0]);
+    setup.run_until(&database, 1).unwrap();
+    let query = format!("SELECT role FROM pawl_address_roles WHERE address = '{sender}'");
+    let is_registered = !database.query_rows(&query).is_empty();
+    let is_held = !database.read_transfers("pawl_held_transfers").is_empty();
+    assert!(is_registered || !is_held, "a transfer from an unregistered address is held");
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the credit is held; is_row_lost is true")]
+fn open_defect_lost_credit_returns_although_its_sender_was_registered() {
+    for is_row_lost in [false, true] {
+        let ((setup, receipts), database) =
+            (create_transfers([(5, 1)]), TestDatabase::create_sqlite());
+        assert_eq!(setup.run_until(&database, 1).unwrap(), receipts);
+        if is_row_lost {
+            delete_credit(&database, 0);
+        }
+        setup.watch_recipients(&[5]);
+        setup.run_until(&database, 1).unwrap();
+        let held = database.read_transfers("pawl_held_transfers");
+        assert!(held.is_empty(), "the credit is held; is_row_lost is {is_row_lost}");
+    }
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a bundle without one of its deposits verifies")]
+fn open_defect_bundle_with_a_missing_line_and_a_lowered_count_is_refused() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(3)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 3).unwrap();
+    let (urls, committee, mut bytes) =
+        ([SecretUrl::new(&setup.node.url)], &setup.chain.committees[0], Vec::new());
+    open_operator(&database).export_bundle(&urls, committee, [None, None], &mut bytes).unwrap();
+    verify_bundle("bundle", committee, &bytes[..]).unwrap();
+    let text = String::from_utf8(bytes).unwrap();
+    let mut lines: Vec<Value> = text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    assert!(lines.remove(2)["deposit"].is_object());
+    let count = &mut lines.last_mut().unwrap()["end"]["deposit_count"];
+    *count = (count.as_u64().unwrap() - 1).into();
+    let text = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
+    let result = verify_bundle("bundle", committee, text.as_bytes());
+    assert!(result.is_err(), "a bundle without one of its deposits verifies");
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the address of a commented row is listed")]
+fn open_defect_commented_row_with_a_number_is_not_watched() {
+    let ([commented, other], file) =
+        ([1, 2].map(|byte| Address([byte; 32])), NamedTempFile::new().unwrap());
+    fs::write(&file, format!("name,address\n#1001,{commented}\nAlice,{other}\n")).unwrap();
+    let listed = read_address_list(file.path()).unwrap_or_default();
+    assert!(!listed.iter().any(|it| it.0 == commented), "the address of a commented row is listed");
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the address of a valid row gets no credit")]
+fn open_defect_commented_row_blocks_no_other_address() {
+    let ((setup, receipts), database) = (create_transfers([(9, 6)]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    let [commented, added] = [5, 6].map(|byte| Address([byte; 32]));
+    fs::write(&setup.address_file, format!("name,address\nAlice,{added}\n#tag,{commented}\n"))
+        .unwrap();
+    let result = setup.run_until(&database, 1);
+    assert_eq!(
+        database.read_credits(),
+        receipts,
+        "the address of a valid row gets no credit: {result:?}"
+    );
+}
+
+/// The scan for the descriptor takes one commit for each of 30 terms.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a new deposit waits for the whole scan")]
+fn open_defect_crediting_continues_while_a_descriptor_is_added() {
+    const SCANNED_HEIGHT: u64 = 90;
+    let create_deposit = |height| create_payment(CUSTOMER, 0, 0, height);
+    let new_deposit = Receipt { recipient: Address([0; 32]), ..create_deposit(0) };
+    let deposits = (1..=SCANNED_HEIGHT).map(create_deposit).chain([new_deposit.clone()]);
+    let (setup, database) =
+        (descriptors::create_setup(deposits.map(|it| vec![it])), TestDatabase::create_sqlite());
+    setup.run_until(&database, SCANNED_HEIGHT).unwrap();
+    let descriptors = descriptors::create_wallet(5);
+    let config =
+        ServiceConfig { descriptors, ..setup.create_config(&database, SCANNED_HEIGHT + 1) };
+    let credits = run_with(config, |_| {}).unwrap();
+    assert_eq!(credits.len() as u64, SCANNED_HEIGHT + 1);
+    assert!(credits.last() != Some(&new_deposit), "a new deposit waits for the whole scan");
+}

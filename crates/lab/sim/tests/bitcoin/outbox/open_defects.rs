@@ -1,0 +1,60 @@
+//! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
+
+use pawl_api::BorderState;
+
+use super::*;
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a payment of the public chain is reported as failed")]
+fn open_defect_payment_that_the_diverged_public_chain_has_mined_is_not_failed() {
+    let mut network = Network::new();
+    let payment = network.create_payment();
+    let conflict = create_conflict(&payment, FEE);
+    network.acknowledge(&payment);
+    let bodies = vec![vec![payment.clone()], Vec::new(), Vec::new()];
+    network.mine_unread_fork(NodeRole::Border, vec![conflict.clone()], bodies);
+    network.start_pawl(PAYER);
+    network.run_for(30);
+    let status = get_status(&network.simulation, PAYER).work_chain.unwrap();
+    assert_eq!(status.border_state, BorderState::Diverged);
+    assert_ne!(
+        network.get_answer(&payment),
+        create_failure(&conflict),
+        "a payment of the public chain is reported as failed"
+    );
+}
+
+/// The miner's node does not accept replacements.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the replaced payment is paid")]
+fn open_defect_replaced_payment_is_not_paid() {
+    let mut network = Network::new();
+    let policy = MempoolPolicy { has_replacement: true, ..MempoolPolicy::default() };
+    network.simulation.apply_action(BitcoinAction::SetMempoolPolicy { machine: PAYER, policy });
+    let payment = network.create_payment();
+    network.acknowledge(&payment);
+    network.run_for(10);
+    network.acknowledge(&create_conflict(&payment, 10 * FEE));
+    network.finalize_mempool(3);
+    assert_ne!(network.get_answer(&payment), Answer::Final, "the replaced payment is paid");
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the payment is pending after 10 final blocks")]
+fn open_defect_payment_with_the_lock_time_of_a_displaced_branch_gets_an_outcome() {
+    let mut network = Network::new();
+    network.mine_unread_fork(NodeRole::Enforcing, Vec::new(), vec![Vec::new(); 700]);
+    let payment = network.create_payment();
+    network.send_to_node(PAYER, NodeRole::Enforcing, &payment);
+    network.start_pawl(PAYER);
+    network.finalize_mempool(10);
+    assert_eq!(get_status(&network.simulation, PAYER).finalized_hash, network.get_tip(MINER).hash);
+    assert_ne!(
+        network.get_answer(&payment),
+        PENDING,
+        "the payment is pending after 10 final blocks"
+    );
+}

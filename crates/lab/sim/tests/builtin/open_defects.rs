@@ -1,0 +1,79 @@
+//! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
+
+use std::time::Duration;
+
+use pawl_adversary::Behavior;
+use pawl_api::StopSafety;
+use pawl_sim::{Action, Config, Medium, NodeConfig, Partition, SignerFaults, Simulation};
+
+use crate::{
+    signer_faults::{create_faults, create_outages, run_checked},
+    status::{get_stop_safety, start_idle_simulation},
+};
+
+/// Three of seven signers restart, and two others report false pivot times.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a deposit waits for the downtime")]
+fn open_defect_false_times_do_not_extend_the_delay_of_three_restarted_signers() {
+    for seed in 0..8 {
+        let outages = create_outages(3, Medium::Intact);
+        let faults = SignerFaults { seed, outages, ..create_faults(Behavior::FalsePivotTimes, 0) };
+        // These deposits are due after the quorum has returned.
+        let wait_s = run_checked(&faults).report.compute_excess_wait(40_000_000..).max;
+        assert!(wait_s < 10.0, "a deposit waits for the downtime: {wait_s} s with seed {seed}");
+    }
+}
+
+/// The observer's links to members hold under 100 seats, so it needs lease proofs.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the observer is never current; round_trip_ms is 2400")]
+fn open_defect_observer_is_current_with_a_round_trip_of_2400_ms() {
+    const SIGNER_COUNT: usize = 30;
+    for round_trip_ms in [200, 2400] {
+        let mut config = Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(180));
+        config.nodes.resize(SIGNER_COUNT + 10, NodeConfig::create_observer());
+        config.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+        config.traffic.deposits_per_second = 0.0;
+        config.site_delays = vec![vec![Duration::from_millis(round_trip_ms / 2)]];
+        let mut simulation = Simulation::new(config);
+        simulation.run_for(Duration::from_secs(60));
+        assert!(simulation.query_status(0).unwrap().is_current());
+        let is_current = |it: &mut Simulation| it.query_status(SIGNER_COUNT).unwrap().is_current();
+        assert!(
+            simulation.wait_until(Duration::from_secs(60), is_current),
+            "the observer is never current; round_trip_ms is {round_trip_ms}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "stop_safety is unknown")]
+fn open_defect_stop_safety_is_known_with_a_round_trip_of_4400_ms() {
+    let mut simulation = start_idle_simulation();
+    simulation.apply_action(Action::SetNodeLag { node: 1, lag: Duration::from_millis(2200) });
+    simulation.run_for(Duration::from_secs(30));
+    let is_unknown = |it: &mut Simulation| get_stop_safety(it, 1) == StopSafety::Unknown;
+    assert!(!simulation.wait_until(Duration::from_secs(60), is_unknown), "stop_safety is unknown");
+}
+
+/// An honest miner with 70% is cut off.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "defense has started without an attacker")]
+fn open_defect_partition_of_45_s_starts_no_defense() {
+    let mut config = Config::with_equal_signers(4, Duration::from_secs(180));
+    let total_block_rate: f64 = config.nodes.iter().map(|node| node.block_rate).sum();
+    config.nodes.iter_mut().for_each(|node| node.block_rate *= 0.3);
+    config
+        .nodes
+        .push(NodeConfig { block_rate: 0.7 * total_block_rate, ..NodeConfig::create_observer() });
+    let mut simulation = Simulation::new(config);
+    for (time_s, partition) in [(200, Some(Partition::isolate_group(5, &[4]))), (245, None)] {
+        simulation.schedule_action(Duration::from_secs(time_s), Action::SetPartition(partition));
+    }
+    simulation.run_for(Duration::from_secs(500));
+    assert_eq!(simulation.finish().defense_start, None, "defense has started without an attacker");
+}
