@@ -30,3 +30,11 @@ In `crates/node/engine/tests/engine/archives.rs`, both of these failed before th
 
 - `bootstrap_peer_confirms_only_the_same_history_and_only_if_it_serves_its_blocks`. It replaces `archive_of_another_history_confirms_nothing`, whose last step required this defect.
 - `one_of_two_archives_permits_no_deletion_until_the_other_returns_or_is_removed`.
+
+## What a second tester found (N170, N171)
+
+An independent tester (a model) tried the fix on processes.
+
+**N170, a regression.** A checkpoint may repeat its parent's pivot block. If that was the genesis, a pruning node panicked, which two seeds showed too. If it was the block of the node's snapshot, whose header is a placeholder, no archive could pass, and the node never pruned. The challenge now starts above a repeated pivot block. Tests: `repeated_pivot_block_is_not_sampled`, and the seeds 88100125 and 88100157.
+
+**N171 is open.** One archive that is listed at two addresses counts as two copies, because archives are keyed by address. Test: `open_defect_archive_with_two_addresses`.

@@ -13,14 +13,12 @@ use crate::{BlockOutline, DagMessage, Request, Response};
 const MAX_SEARCHED_EPOCHS: usize = 64;
 
 /// Returns requests for the first epoch of `pivot_heights` and for the first body with transactions,
-/// each with its only valid response.
+/// each with its only valid response. `pivot_heights` starts above the genesis.
 pub(crate) fn create_history_challenges(
     store: &dyn StoreReader,
     pivot_heights: RangeInclusive<u64>,
     id: RequestId,
 ) -> StoreResult<Vec<[DagMessage; 2]>> {
-    // A checkpoint that names a required block may repeat the genesis pivot, which has no epoch to request.
-    let pivot_heights = *pivot_heights.start().max(&1)..=*pivot_heights.end();
     if pivot_heights.is_empty() {
         return Ok(Vec::new());
     }

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use borsh::BorshSerialize;
-use pawl_certificate::{Hash, hash_value};
+use pawl_certificate::{Checkpoint, Hash, hash_value};
 use pawl_finality::retention::load_archived_heights;
 use pawl_peers::ConnectionId;
 use pawl_store::{StoreReader, StoreResult};
@@ -40,6 +40,12 @@ fn hash_response(response: &impl BorshSerialize) -> Hash {
     hash_value("pawl/history-challenge", response)
 }
 
+/// Returns the heights from that of the pivot block that `checkpoint` or a successor has made final. A repeated
+/// pivot block (rule I5) may be the genesis or that of a snapshot, of which the node has no epoch.
+fn list_pivot_heights(checkpoint: &Checkpoint, last_pivot_height: u64) -> RangeInclusive<u64> {
+    checkpoint.pivot_height + u64::from(checkpoint.block_count == 0)..=last_pivot_height
+}
+
 impl<M: BorshSerialize + Clone> Challenger<M> {
     pub fn new(create_challenges: CreateChallenges<M>, random_seed: &[u8; 32]) -> Self {
         let rng = ChaCha8Rng::from_seed(hash_value("pawl/history-challenge-seed", random_seed).0);
@@ -68,7 +74,7 @@ impl<M: BorshSerialize + Clone> Challenger<M> {
                 .map(|()| self.rng.random_range(first_height..=last_height));
             for height in [first_height].into_iter().chain(random_heights) {
                 let pivot_heights =
-                    load_checkpoint(chain, height)?.pivot_height..=last_pivot_height;
+                    list_pivot_heights(&load_checkpoint(chain, height)?, last_pivot_height);
                 for [request, response] in
                     (self.create_challenges)(store, pivot_heights, CHALLENGE_REQUEST_ID)?
                 {
@@ -105,5 +111,20 @@ impl<M: BorshSerialize + Clone> Challenge<M> {
 
     pub fn is_complete(&self) -> bool {
         self.requests.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_pivot_block_is_not_sampled() {
+        let chain = pawl_fixtures::TestChain::create_sample(1);
+        let checkpoint = chain.get_certificate(1).checkpoint;
+        assert_eq!(list_pivot_heights(&checkpoint, 9), 2..=9);
+        let repetition = Checkpoint { block_count: 0, ..checkpoint };
+        assert_eq!(list_pivot_heights(&repetition, 9), 3..=9);
+        assert!(list_pivot_heights(&repetition, 2).is_empty());
     }
 }
