@@ -21,7 +21,9 @@ use tokio::time::timeout;
 const NETWORK: Network = Network::LitecoinRegtest;
 
 /// Returns a client of a server that runs `handle_request` on a thread per connection.
-fn start_server(handle_request: impl Fn(Value, TcpStream) + Clone + Send + 'static) -> RpcClient {
+pub fn start_server(
+    handle_request: impl Fn(Value, TcpStream) + Clone + Send + 'static,
+) -> RpcClient {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://user:password@{}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -40,7 +42,7 @@ fn start_server(handle_request: impl Fn(Value, TcpStream) + Clone + Send + 'stat
     RpcClient::new(&url, None).unwrap()
 }
 
-fn send_response(mut stream: TcpStream, status: u16, body: impl ToString) {
+pub fn send_response(mut stream: TcpStream, status: u16, body: impl ToString) {
     let body = body.to_string();
     let head =
         format!("HTTP/1.1 {status} X\r\nConnection: close\r\nContent-Length: {}", body.len());

@@ -1,11 +1,16 @@
 //! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
 
+use std::time::Duration;
+
 use pawl_bitcoin::{Network, NodeRequest};
 use pawl_bitcoin_driver::{NodeHash, execute_request};
 use pawl_certificate::Hash;
 use serde_json::json;
 
-use crate::node_limits::start_mock;
+use crate::{
+    call_permits::{send_response, start_server},
+    node_limits::start_mock,
+};
 
 /// Bitcoin Knots after 29.4 has headers of 164 bytes.
 #[tokio::test]
@@ -19,4 +24,27 @@ async fn open_defect_header_of_164_bytes_is_refused_with_its_cause() {
     let result = execute_request(&client, Network::Bitcoin, NodeRequest::GetHeaders(vec![1])).await;
     let error = result.unwrap_err().to_string();
     assert!(error.contains("164 bytes"), "the error does not name the header's length: {error}");
+}
+
+/// Returns the error of a call that the node has lost, while it lists `active_commands`.
+async fn wait_for_lost_call(active_commands: serde_json::Value) -> String {
+    let client = start_server(move |call, mut stream| match call["method"].as_str() {
+        Some("getrpcinfo") => {
+            send_response(stream, 200, json!({ "result": { "active_commands": active_commands } }))
+        }
+        _ => drop(std::io::copy(&mut stream, &mut std::io::sink())),
+    });
+    client.call::<u64>("getblockcount", ()).await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+#[ignore = "open defect"]
+#[should_panic(expected = "another client's call hides the lost one")]
+async fn open_defect_lost_call_is_noticed_beside_a_newer_call_of_another_client() {
+    let other_call = json!([{ "method": "getblockcount", "duration": 0 }]);
+    let hidden_call = tokio::spawn(wait_for_lost_call(other_call));
+    let error = wait_for_lost_call(json!([])).await;
+    assert!(error.contains("the connection is lost"), "{error}");
+    let result = tokio::time::timeout(Duration::from_secs(5), hidden_call).await;
+    assert!(result.is_ok(), "another client's call hides the lost one");
 }

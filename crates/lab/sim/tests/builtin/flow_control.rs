@@ -9,7 +9,7 @@ use pawl_sim::{Action, Config, FrameFilter, Hardware, NodeConfig, Partition, Sim
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(6);
 const SIGNER_COUNT: usize = 4;
 /// The node after the signers.
-const MINER: usize = SIGNER_COUNT;
+pub const MINER: usize = SIGNER_COUNT;
 const TRAFFIC_START: Duration = Duration::from_secs(3);
 
 const fn seconds(count: u64) -> Duration {
@@ -17,7 +17,7 @@ const fn seconds(count: u64) -> Duration {
 }
 
 /// `miner_share` of 4 blocks per second goes to [`MINER`], and the rest to the signers.
-fn create_config(miner_share: f64) -> Config {
+pub fn create_config(miner_share: f64) -> Config {
     let mut config = Config::with_equal_signers(SIGNER_COUNT, CONFIRMATION_DELAY);
     config.nodes.iter_mut().for_each(|node| node.block_rate = 1.0 - miner_share);
     config
@@ -28,14 +28,18 @@ fn create_config(miner_share: f64) -> Config {
     config
 }
 
-fn start_traffic(config: Config, entry_nodes: &[usize], deposits_per_second: f64) -> Simulation {
+pub fn start_traffic(
+    config: Config,
+    entry_nodes: &[usize],
+    deposits_per_second: f64,
+) -> Simulation {
     let mut simulation = Simulation::new(config);
     simulation.set_entry_nodes(entry_nodes);
     simulation.schedule_action(TRAFFIC_START, Action::SetDepositRate { deposits_per_second });
     simulation
 }
 
-fn get_count(simulation: &Simulation, name: &str) -> u64 {
+pub fn get_count(simulation: &Simulation, name: &str) -> u64 {
     assert_eq!(simulation.get_outcome().list_failures(), Vec::<String>::new());
     simulation.get_outcome().coverage.get_count(name)
 }

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use pawl_adversary::Behavior;
 use pawl_api::StopSafety;
+use pawl_engine::{DagMessage, Message};
 use pawl_sim::{Action, Config, Medium, NodeConfig, Partition, SignerFaults, Simulation};
 
 use crate::{
+    flow_control::{MINER, create_config, get_count, start_traffic},
     signer_faults::{create_faults, create_outages, run_checked},
     status::{get_stop_safety, start_idle_simulation},
 };
@@ -76,4 +78,37 @@ fn open_defect_partition_of_45_s_starts_no_defense() {
     }
     simulation.run_for(Duration::from_secs(500));
     assert_eq!(simulation.finish().defense_start, None, "defense has started without an attacker");
+}
+
+/// Signers 0 and 1 hold 99 seats, and are the only members that the only miner reaches. An observer relays its
+/// blocks to the others.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the miner is limited; is_withheld is true")]
+fn open_defect_members_that_withhold_acknowledgements_limit_no_miner() {
+    for is_withheld in [false, true] {
+        let mut config = create_config(1.0);
+        config
+            .nodes
+            .iter_mut()
+            .zip([49, 50, 100, 101])
+            .for_each(|(node, stake)| node.stake = stake);
+        config.nodes.push(NodeConfig::create_observer());
+        let mut simulation = start_traffic(config, &[MINER], 2000.0);
+        simulation.set_frame_filter(Some(Box::new(move |_, sender, receiver, message| {
+            let is_cut = matches!((sender, receiver), (MINER, 2 | 3) | (2 | 3, MINER));
+            let is_block = matches!(
+                message,
+                Message::Chain(DagMessage::Announce(_) | DagMessage::Response { .. })
+            );
+            let is_dropped = is_cut || (is_withheld && is_block && receiver < 2);
+            (!is_dropped).then_some(Duration::ZERO)
+        })));
+        simulation.run_for(Duration::from_secs(19));
+        let mined_count = get_count(&simulation, "mined_transactions");
+        assert!(
+            mined_count > 28_000,
+            "the miner is limited; is_withheld is {is_withheld}, and {mined_count} of 32,000 transfers are mined"
+        );
+    }
 }

@@ -155,3 +155,33 @@ fn open_defect_member_directs_no_dial_to_a_private_host() {
         "a member has directed a dial to {address}"
     );
 }
+
+/// The block's body arrives 20 s after its announcement.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a restart has lowered the finality lag")]
+fn open_defect_restart_keeps_the_finality_lag() {
+    let mut network = Network::with_fake_signatures();
+    network.signer_count = 0;
+    network.add_node(|config| config.hash_rate = 0.0);
+    let link = RawPeers::new(&mut network).open_link(&mut network, 0, None);
+    let parent = network.engines[0].get_dag().get_tip();
+    let block = create_block(parent, &[], vec![network.create_transfer(0, 1)]);
+    link.send_message(&mut network, create_announcement(&block));
+    for (_, message) in collect_messages(&mut network, 20.0) {
+        if let Message::Chain(DagMessage::Request { id, request }) = message {
+            let response = create_response(&request, std::slice::from_ref(&block));
+            link.send_message(&mut network, DagMessage::Response { id, response });
+        }
+    }
+    network.run_for(1.0);
+    let index = copy_node(&mut network, 0, |_| {});
+    network.run_for(1.0);
+    let [expected, status] = [0, index].map(|it| network.get_status(it));
+    assert_eq!((expected.tip_height, status.tip_height), (1, 1));
+    let (lag_ms, expected_ms) = (status.finality_lag_ms, expected.finality_lag_ms);
+    assert!(
+        lag_ms + 2000 > expected_ms,
+        "a restart has lowered the finality lag from {expected_ms} to {lag_ms} ms"
+    );
+}

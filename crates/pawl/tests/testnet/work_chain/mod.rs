@@ -18,6 +18,7 @@ mod mweb;
 mod mweb_conflicts;
 mod node_checks;
 mod node_faults;
+mod open_defects;
 mod operator;
 mod outbox;
 mod outbox_migration;

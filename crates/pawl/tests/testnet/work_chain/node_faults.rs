@@ -44,7 +44,7 @@ fn insert_proxy(cluster: &Cluster, address: SocketAddr) -> LossyProxy {
 }
 
 /// Starts `node` with the chain's history and `arguments`.
-fn start_with_arguments(cluster: &Cluster, node: &WorkNode, arguments: &[&str]) -> Process {
+pub fn start_with_arguments(cluster: &Cluster, node: &WorkNode, arguments: &[&str]) -> Process {
     stop_processes(vec![cluster.start_node(node)]);
     start_work_node(&cluster.launcher, node, arguments)
 }
@@ -62,7 +62,7 @@ fn get_node_status(cluster: &Cluster, role: WorkNodeRole) -> Option<WorkNodeStat
 }
 
 #[track_caller]
-fn wait_for_state(cluster: &Cluster, role: WorkNodeRole, state: WorkNodeState, reason: &str) {
+pub fn wait_for_state(cluster: &Cluster, role: WorkNodeRole, state: WorkNodeState, reason: &str) {
     let mut last_reason = None;
     wait_until(&format!("the {role:?} node is {state:?} with {reason:?}"), || {
         let Some(status) = get_node_status(cluster, role) else { return false };
