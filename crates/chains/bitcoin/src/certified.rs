@@ -70,7 +70,7 @@ impl CertifiedBlocks {
         let (checkpoints, tree) = (&context.checkpoints, &mut mirror.tree);
         let (executed, certificates) = (checkpoints.get_executed(), checkpoints.get_certificates());
         while self.pivots.pop_front_if(|(height, _)| *height <= executed.height).is_some() {}
-        if let Some(block) = self.signed_block.filter(|it| it.height > tree.get_base().height) {
+        if let Some(block) = self.get_missing_signed_block(tree) {
             self.pivots.push_front((executed.height, block));
         }
         let next_height = self.pivots.back().map_or(executed.height, |(height, _)| *height) + 1;
@@ -93,6 +93,11 @@ impl CertifiedBlocks {
         while self.path.pop_front_if(|block| block.height <= tree.get_base().height).is_some() {}
         self.update_catch_up(context);
         Ok(())
+    }
+
+    /// Returns the signed block of a recovery, until it is the base or an ancestor of the base.
+    pub fn get_missing_signed_block(&self, tree: &BlockTree) -> Option<BlockId> {
+        self.signed_block.filter(|it| it.height > tree.get_base().height)
     }
 
     fn apply_signed_block(&self, tree: &mut BlockTree) {

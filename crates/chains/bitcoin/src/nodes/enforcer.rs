@@ -21,6 +21,7 @@ use super::{
     locator::{Location, Locator},
     probe::{ProbeRequest, ProbeStep, Prober},
     rejection::RejectionRecord,
+    signed_block::SignedBlockSearch,
     sweeper::Sweeper,
 };
 use crate::{
@@ -66,6 +67,7 @@ struct SessionState {
     /// Requests that precede all others.
     queued_requests: VecDeque<NodeRequest>,
     sweeper: Sweeper,
+    signed_block_search: SignedBlockSearch,
     /// The newest invalidated block of the active chain, and when that may be repeated.
     invalidation: Option<(Hash, Duration)>,
     /// Whether the newest read of the active chain's next blocks has added none to the mirror.
@@ -215,6 +217,12 @@ impl Enforcer {
                 if let Some(&(hash, _)) = self.state.imports.front() {
                     self.import_blocks(step, &[hash], vec![block])?;
                 }
+            }
+            (_, NodeResponse::Blocks(mut blocks))
+                if self.state.signed_block_search.is_reading() =>
+            {
+                let hashes = self.state.signed_block_search.add_block(step, blocks.pop().flatten());
+                self.state.imports.extend(hashes.into_iter().map(|it| (it, Source::Node(ROLE))));
             }
             (NodeRequest::GetBlocks(hashes), NodeResponse::Blocks(blocks)) => {
                 self.import_blocks(step, &hashes, blocks)?;
@@ -413,6 +421,9 @@ impl Enforcer {
         if may_retry
             && let Some(request) = self.submit_certified(step, common.height.min(base.height))?
         {
+            return Ok(Some(request));
+        }
+        if let Some(request) = self.state.signed_block_search.select_request(step) {
             return Ok(Some(request));
         }
         if !admits_uncertified || !is_tip || common.height < base.height {

@@ -17,6 +17,7 @@ mod miner_admission;
 mod probe;
 mod rejection;
 mod session;
+mod signed_block;
 mod stall_detector;
 mod sweeper;
 

@@ -91,10 +91,16 @@ impl SoleSigner {
     fn certify_anchor(&self) -> (Process, String) {
         let signer = self.start_signer();
         self.finalize_block();
-        let certificate = call_pawl(&self.url, GetCertificate { height: Some(1) }).unwrap();
+        (signer, self.save_certificate(1).1)
+    }
+
+    /// Returns the pivot height of the checkpoint at `height`, and the command that recovers from it.
+    fn save_certificate(&self, height: u64) -> (u64, String) {
+        let certificate = call_pawl(&self.url, GetCertificate { height: Some(height) }).unwrap();
         fs::write(self.get_path().join("last.json"), json!(certificate).to_string()).unwrap();
-        let options = "--last-certificate last.json --anchor-height 104";
-        (signer, format!("{NEW_GENESIS} {options} --stake-file first-stake.json"))
+        let anchor_height = certificate.checkpoint.pivot_height;
+        let options = format!("--last-certificate last.json --anchor-height {anchor_height}");
+        (anchor_height, format!("{NEW_GENESIS} {options} --stake-file first-stake.json"))
     }
 
     /// Renews the guard of `first` for the genesis `name`, and gives its node that file and no data.
@@ -131,15 +137,18 @@ fn recovery_keeps_a_signed_block_against_a_heavier_fork() {
     ));
     network.select_genesis("replaced.json");
 
-    let ports = reserve_ports(5).unwrap();
+    let ports = reserve_ports(8).unwrap();
     let other_node = WorkNode::new("other".into(), "other".into(), ports.base_port + 2, 1);
     let _other_process = start_work_node(&create_launcher(directory), &other_node, &[]);
     copy_blocks(node, &other_node, 1);
     call_node(node, "invalidateblock", json!([signed_hash]));
     network.mine_blocks(3);
-    call_node(node, "reconsiderblock", json!([signed_hash]));
+    // The signer's node gets the fork, and never the signed block.
+    let signer_node = WorkNode::new("forked".into(), "forked".into(), ports.base_port + 5, 1);
+    let _forked_process = start_work_node(&create_launcher(directory), &signer_node, &[]);
+    copy_blocks(node, &signer_node, 1);
 
-    let _signer = network.start_signer();
+    let _signer = start_pawl(directory, "first", &signer_node, network.ports.base_port, None);
     wait_until("the signer has read the fork", || {
         call_pawl(url, GetStatus {}).is_ok_and(|it| it.tip_height == 107)
     });
@@ -152,7 +161,38 @@ fn recovery_keeps_a_signed_block_against_a_heavier_fork() {
     wait_until("the network has a certificate", || {
         call_pawl(url, GetStatus {}).is_ok_and(|it| it.checkpoint_height > 0)
     });
-    assert_eq!(call_node(node, "getbestblockhash", json!([])), signed_hash);
+    assert_eq!(call_node(&signer_node, "getbestblockhash", json!([])), signed_hash);
+    let address = call_node(node, "getnewaddress", json!([]));
+    call_node(&signer_node, "generatetoaddress", json!([1, address]));
+    wait_for_finality(&signer_node, url);
+}
+
+#[test]
+#[ignore = "needs litecoind"]
+fn recovery_reads_its_signed_block_from_a_side_branch() {
+    let (_slot, network) = (acquire_network_slot(), SoleSigner::new("60days"));
+    drop(network.certify_anchor());
+    // These are mined while the signer is stopped, so that a checkpoint covers several blocks.
+    let signed_hash = network.mine_blocks(3)[2].take();
+    let signer = network.start_signer();
+    wait_for_finality(&network.node, &network.url);
+    let height = call_pawl(&network.url, GetStatus {}).unwrap().checkpoint_height;
+    let (anchor_height, command) = network.save_certificate(height - 1);
+    let first_hash = call_node(&network.node, "getblockhash", json!([anchor_height + 1]));
+    drop(signer);
+    network.run_pawl(&format_key_command("first", "export-guard export.json"));
+    network.run_pawl(&format!("{command} --guard export.json --output recovered.json"));
+    network.select_genesis("recovered.json");
+    call_node(&network.node, "invalidateblock", json!([first_hash]));
+    network.mine_blocks(5);
+    call_node(&network.node, "reconsiderblock", json!([first_hash]));
+    assert_ne!(call_node(&network.node, "getbestblockhash", json!([])), signed_hash);
+
+    let _signer = network.start_signer();
+    wait_until("the network has a certificate", || {
+        call_pawl(&network.url, GetStatus {}).is_ok_and(|it| it.checkpoint_height > 0)
+    });
+    assert_eq!(call_node(&network.node, "getbestblockhash", json!([])), signed_hash);
     network.finalize_block();
 }
 
