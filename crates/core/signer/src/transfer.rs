@@ -72,19 +72,21 @@ pub enum RenewalProof<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GuardExport {
     pub record: GuardRecord,
-    /// Whether the record has a valid signature of its key. Otherwise anyone may have written it.
-    pub is_signed: bool,
+    /// The agreed time of the recovery for which the key has signed the record. Without a signature,
+    /// anyone may have written it.
+    pub recovery_time_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SignedExport {
     record: GuardRecord,
+    recovery_time_ms: u64,
     signature: Signature,
 }
 
-fn compute_signing_hash(record: &GuardRecord) -> Hash {
-    hash_value("pawl/signed-guard-export", record)
+fn compute_signing_hash(record: &GuardRecord, recovery_time_ms: u64) -> Hash {
+    hash_value("pawl/signed-guard-export", &(record, recovery_time_ms))
 }
 
 /// Returns the guard as JSON, after marking the stored copy as exported so that it never signs
@@ -96,14 +98,16 @@ pub fn export_guard(
     Ok(format_json(&mark_exported(store, public_key)?))
 }
 
-/// Like [`export_guard`], with a signature of `key`, so that a recovery can rely on the record.
+/// Like [`export_guard`], with a signature of `key`, so that the recovery with the agreed time
+/// `recovery_time_ms` can rely on the record. No other can: the signer may resume if this one is cancelled.
 pub fn export_signed_guard(
     store: &mut dyn GuardStore,
     key: &dyn SecretKey,
+    recovery_time_ms: u64,
 ) -> Result<String, TransferError> {
     let record = mark_exported(store, &key.get_public_key())?;
-    let signature = key.sign_message(&compute_signing_hash(&record).0);
-    Ok(format_json(&SignedExport { record, signature }))
+    let signature = key.sign_message(&compute_signing_hash(&record, recovery_time_ms).0);
+    Ok(format_json(&SignedExport { record, recovery_time_ms, signature }))
 }
 
 /// Makes a missing or stale guard exportable for a recovery, as a record that no import accepts. `nonce`
@@ -165,12 +169,13 @@ pub fn parse_export(json: &str) -> Result<GuardExport, TransferError> {
     }
     if header.record.is_none() {
         let record = serde_json::from_str(json).map_err(describe)?;
-        return Ok(GuardExport { record, is_signed: false });
+        return Ok(GuardExport { record, recovery_time_ms: None });
     }
-    let SignedExport { record, signature } = serde_json::from_str(json).map_err(describe)?;
-    let message = compute_signing_hash(&record);
+    let SignedExport { record, recovery_time_ms, signature } =
+        serde_json::from_str(json).map_err(describe)?;
+    let message = compute_signing_hash(&record, recovery_time_ms);
     match Bls::default().verify_aggregate(&[&record.public_key], &message.0, &signature) {
-        true => Ok(GuardExport { record, is_signed: true }),
+        true => Ok(GuardExport { record, recovery_time_ms: Some(recovery_time_ms) }),
         false => Err(TransferError::InvalidSignature),
     }
 }

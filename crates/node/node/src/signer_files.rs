@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use pawl_certificate::{Hash, PublicKey};
 use pawl_disk::{SqliteGuardStore, create_private_directory, sync_directory};
+use pawl_finality::signer_policy::format_time;
 use pawl_signer::{
     BlsSecretKey, GuardExport, GuardRecord, GuardStore, RenewalProof, SecretKey, Signer,
 };
@@ -126,11 +127,11 @@ pub fn read_guard(public_key: &PublicKey, guard_directory: &Path) -> Result<Opti
 }
 
 /// Bars `guard_directory` from signing, and only then writes its guard to `output_file`.
-/// The export is signed if `secret_key`, which belongs to `public_key`, is given. Returns whether the guard
+/// `signing` has the secret key of `public_key` and the agreed time of a recovery. Returns whether the guard
 /// is lost, in which case the export serves only a recovery.
 pub fn export_guard(
     public_key: &PublicKey,
-    secret_key: Option<&BlsSecretKey>,
+    signing: Option<&(BlsSecretKey, u64)>,
     guard_directory: &Path,
     output_file: &Path,
 ) -> Result<bool> {
@@ -139,8 +140,8 @@ pub fn export_guard(
     metadata.with_context(|| format!("guard_directory {}", guard_directory.display()))?;
     let store = &mut SqliteGuardStore::open(guard_directory)?;
     let is_lost = pawl_signer::mark_guard_lost(store, public_key, rand::random())?;
-    let json = match secret_key {
-        Some(key) => pawl_signer::export_signed_guard(store, key)?,
+    let json = match signing {
+        Some((key, time_ms)) => pawl_signer::export_signed_guard(store, key, *time_ms)?,
         None => pawl_signer::export_guard(store, public_key)?,
     };
     write_private_file(output_file, json.as_bytes())
@@ -159,10 +160,20 @@ pub fn import_guard(
     Ok(pawl_signer::import_guard(&mut SqliteGuardStore::open(guard_directory)?, public_key, &json)?)
 }
 
-/// Reads a file of [`export_guard`].
-pub fn read_guard_export(path: &Path) -> Result<GuardExport> {
+/// Reads a file of [`export_guard`] for the recovery with the agreed time `time_ms`. Rule V6.
+pub fn read_guard_export(path: &Path, time_ms: u64) -> Result<GuardExport> {
     let read_record = || anyhow::Ok(pawl_signer::parse_export(&read_text_file(path)?)?);
-    read_record().with_context(|| format!("cannot read {}", path.display()))
+    let export = read_record().with_context(|| format!("cannot read {}", path.display()))?;
+    let signed_time_ms = export.recovery_time_ms.unwrap_or(time_ms);
+    ensure!(
+        signed_time_ms == time_ms,
+        "{} is signed for the recovery at {}, but --time is {}. Its signer may have resumed since, so ask \
+         for a new export with this --recovery-time",
+        path.display(),
+        format_time(signed_time_ms),
+        format_time(time_ms)
+    );
+    Ok(export)
 }
 
 /// Returns what shows that a guard has never signed on the chain of `genesis`.

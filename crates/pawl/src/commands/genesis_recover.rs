@@ -101,7 +101,7 @@ pub fn recover_genesis(arguments: &Arguments) -> Result<Genesis> {
         guard_exports: arguments
             .guard_files
             .iter()
-            .map(|path| read_guard_export(path))
+            .map(|path| read_guard_export(path, time_ms))
             .collect::<Result<_>>()?,
         registrations: arguments
             .registration_files
@@ -184,7 +184,7 @@ fn print_report(result: &RecoveryResult) {
     }
     for public_key in &result.unsigned_keys {
         eprintln!(
-            "UNSIGNED: the export of {public_key} proves nothing about this chain. That takes a guard that has voted, and `pawl key export-guard --sign`."
+            "UNSIGNED: the export of {public_key} proves nothing about this chain. That takes a guard that has voted, and `pawl key export-guard --recovery-time`."
         );
     }
     match &result.coverage {

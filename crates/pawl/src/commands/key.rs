@@ -3,6 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     process::ExitCode,
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -10,7 +11,7 @@ use pawl_certificate::{Address, PublicKey};
 use pawl_node::{
     format_state,
     keystore::{KdfCost, Keystore},
-    read_any_genesis_file, read_json_file,
+    parse_timestamp, read_any_genesis_file, read_json_file,
     signer_files::{
         create_signer_files, export_guard, import_guard, read_guard, read_new_password,
         read_password, renew_guard, unlock_keystore, write_keystore, write_private_file,
@@ -86,11 +87,12 @@ enum Command {
     ExportGuard {
         /// The file to create
         output_file: PathBuf,
-        /// Sign the export, for a recovery. --password-file implies it. Do not sign the export of a move
-        #[arg(long)]
-        sign: bool,
-        #[command(flatten)]
-        password: Password,
+        /// Sign the export for the recovery with this agreed --time, such as 2027-01-31T12:00:00Z
+        #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+        recovery_time: Option<SystemTime>,
+        /// With --recovery-time: read the keystore's password from this file instead of prompting
+        #[arg(long, value_name = "FILE", requires = "recovery_time")]
+        password_file: Option<PathBuf>,
         #[command(flatten)]
         guard: Guard,
     },
@@ -173,23 +175,29 @@ pub fn run(Arguments { command, keystore_file }: Arguments) -> Result<ExitCode> 
             write_private_file(&output, format!("{file:#}\n").as_bytes())?;
             eprintln!("Created {}. It holds no secret.", output.display());
         }
-        Command::ExportGuard { output_file, sign, password, guard: Guard { guard_directory } } => {
-            let password_file = password.password_file.as_deref();
-            let secret_key = (sign || password_file.is_some())
-                .then(|| unlock_keystore(&keystore_file, password_file).map(|(_, key)| key))
-                .transpose()?;
+        Command::ExportGuard {
+            output_file,
+            recovery_time,
+            password_file,
+            guard: Guard { guard_directory },
+        } => {
+            let unlock_key = |time: SystemTime| {
+                let (_, key) = unlock_keystore(&keystore_file, password_file.as_deref())?;
+                anyhow::Ok((key, time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?))
+            };
+            let signing = recovery_time.map(unlock_key).transpose()?;
             let is_lost = export_guard(
                 &read_public_key()?,
-                secret_key.as_ref(),
+                signing.as_ref(),
                 &guard_directory,
                 &output_file,
             )?;
-            let usage = match secret_key {
+            let usage = match signing {
                 _ if is_lost => {
                     "the guard is missing or stale, so the file only admits the key to a recovery"
                 }
                 Some(_) => "publish it for the recovery",
-                None => "import it once, or repeat with --sign for a recovery",
+                None => "import it once, or repeat with --recovery-time for a recovery",
             };
             eprintln!(
                 "Created {}; {usage}. {} will not sign again.",

@@ -93,8 +93,13 @@ pub async fn check_against_chain(
         "block {anchor_height} of {client} is {actual}, but the anchor is {expected}"
     );
     if let Some(recovery) = &genesis.recovery {
+        let mut expected = read_immature_receipts(client, genesis).await?;
+        // A genesis that an earlier release built names no block.
+        if recovery.immature_receipts.values().flatten().all(|it| it.block.is_none()) {
+            expected.values_mut().flatten().for_each(|it| it.block = None);
+        }
         ensure!(
-            recovery.immature_receipts == read_immature_receipts(client, genesis).await?,
+            recovery.immature_receipts == expected,
             "recovery.immature_receipts differs from the coinbase transactions of {client}"
         );
         if let Some(block) = recovery.signed_block {

@@ -12,9 +12,11 @@ use pawl_bitcoin::{
     create_receipts,
 };
 use pawl_bitcoin_driver::{NodeHash, RpcClient, get_tip, has_active_block};
-use pawl_certificate::{Address, BlockId, Certificate, Hash, PublicKey, Receipt, Seats};
+use pawl_certificate::{
+    Address, BlockId, Certificate, Hash, ProtocolVersion, PublicKey, Receipt, Seats,
+};
 use pawl_node::{STANDARD_ERROR, read_json_file, signer_files::read_guard_export};
-use pawl_signer::{GuardRecord, GuardStatus};
+use pawl_signer::{GuardExport, GuardRecord, GuardStatus};
 use serde::de::IgnoredAny;
 
 use super::StakeFile;
@@ -88,7 +90,15 @@ impl RecoveryOptions {
             blocks.extend(replaced.get_signed_block().map(create_entry));
         }
         for path in &self.guard_files {
-            let (record, name) = (read_guard_export(path)?.record, path.display());
+            let GuardExport { record, recovery_time_ms } =
+                read_guard_export(path, genesis.time_ms)?;
+            let name = path.display();
+            if recovery_time_ms.is_none() {
+                STANDARD_ERROR.write_line(format_args!(
+                    "UNSIGNED: anyone may have removed a signed block from {name}. Ask its signer for an export \
+                     with --recovery-time."
+                ));
+            }
             let GuardRecord { status, public_key, .. } = record;
             ensure!(
                 status == GuardStatus::Exported,
@@ -190,11 +200,12 @@ fn check_exported_seats(
     Ok(())
 }
 
-async fn read_block_transactions(client: &RpcClient, height: u64) -> Result<Vec<BlockTransaction>> {
+async fn read_block(client: &RpcClient, height: u64) -> Result<(BlockId, Vec<BlockTransaction>)> {
     let hash: NodeHash = client.call("getblockhash", [height]).await?;
     let digits: String = client.call("getblock", (hash, 0)).await?;
     let transactions = RawBlock(const_hex::decode(digits)?.into()).decode_transactions();
-    transactions.with_context(|| format!("cannot decode block {height}"))
+    let transactions = transactions.with_context(|| format!("cannot decode block {height}"))?;
+    Ok((BlockId { height, hash: hash.0 }, transactions))
 }
 
 pub async fn read_immature_receipts(
@@ -203,9 +214,10 @@ pub async fn read_immature_receipts(
 ) -> Result<BTreeMap<u64, Vec<Receipt>>> {
     let mut receipts = BTreeMap::new();
     for height in genesis.get_immature_heights() {
-        let transactions = read_block_transactions(client, height).await?;
+        let (block, transactions) = read_block(client, height).await?;
+        let block = ProtocolVersion(genesis.version).has_receipt_blocks().then(|| Box::new(block));
         let rewards = transactions.iter().take(1).flat_map(|it| create_receipts(it, Address::ZERO));
-        receipts.insert(height, rewards.collect());
+        receipts.insert(height, rewards.map(|it| Receipt { block: block.clone(), ..it }).collect());
     }
     Ok(receipts)
 }
@@ -233,7 +245,7 @@ pub async fn was_unspent_at_anchor(
     let parameters = (NodeHash(stake.transaction_hash), stake.output_index, false);
     let is_unspent = client.call::<Option<IgnoredAny>>("gettxout", parameters).await?.is_some();
     for height in anchor_height + 1..=get_tip(client).await?.height {
-        for transaction in read_block_transactions(client, height).await? {
+        for transaction in read_block(client, height).await?.1 {
             if transaction.hash == stake.transaction_hash {
                 return Ok(false);
             }

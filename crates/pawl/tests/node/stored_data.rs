@@ -375,8 +375,10 @@ fn database_that_changed_after_its_migration_is_kept() {
 
 /// Returns the command that recovers the chain with the export.
 fn export_guard(fixture: &Fixture) -> String {
-    fixture.run_pawl("key export-guard export.json --password-file password.txt");
     let time = humantime::format_rfc3339_seconds(std::time::SystemTime::now());
+    fixture.run_pawl(&format!(
+        "key export-guard export.json --recovery-time {time} --password-file password.txt"
+    ));
     format!("genesis recover --guard export.json --time {time}")
 }
 
@@ -603,6 +605,24 @@ fn only_a_signed_and_unchanged_guard_export_proves_a_recovery() {
     let report = read_standard_error(&fixture, &command);
     assert!(report.contains("UNSIGNED") && report.contains("RESTS ON TRUST"), "{report}");
     assert!(!report.contains("PROVEN"), "{report}");
+}
+
+#[test]
+fn signed_export_of_a_cancelled_recovery_proves_no_later_one() {
+    let fixture = extract_archive(THIRD_ARCHIVE_PATH);
+    export_guard(&fixture);
+    fixture.run_pawl("key import-guard export.json");
+    let time = std::time::SystemTime::now() + std::time::Duration::from_secs(1);
+    let time_text = humantime::format_rfc3339_millis(time);
+    let command = format!("genesis recover --guard export.json --time {time_text}");
+    fixture.expect_failure(&command, "export.json is signed for the recovery at");
+
+    let mut export: Value = serde_json::from_str(&fixture.read_file("export.json")).unwrap();
+    let time_ms = time.duration_since(std::time::UNIX_EPOCH).unwrap().as_millis() as u64;
+    export["recovery_time_ms"] = time_ms.into();
+    fixture.write_file("export.json", &export.to_string());
+    fixture.expect_failure(&command, "the signature of the guard export is invalid");
+    assert!(!fixture.get_path("recovery").exists());
 }
 
 #[test]

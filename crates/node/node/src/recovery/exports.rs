@@ -39,7 +39,7 @@ impl GuardExports {
     pub fn new(chain_id: Hash, exports: Vec<GuardExport>) -> Result<Self> {
         let (mut records, mut unmatched) = (BTreeMap::new(), Vec::new());
         let mut unsigned_keys = BTreeSet::new();
-        for GuardExport { record, is_signed } in exports {
+        for GuardExport { record, recovery_time_ms } in exports {
             let (key, actual) = (record.public_key, record.chain_id.unwrap_or(chain_id));
             ensure!(
                 actual == chain_id,
@@ -51,7 +51,7 @@ impl GuardExports {
                 record.status
             );
             // A signed record without a chain id may stem from the recovery of an earlier chain.
-            if !is_signed || record.chain_id.is_none() {
+            if recovery_time_ms.is_none() || record.chain_id.is_none() {
                 unsigned_keys.insert(key);
             }
             let parent = record.parent_certificate.iter().map(|it| &it.checkpoint);
@@ -208,7 +208,7 @@ impl fmt::Display for Coverage {
             ),
             _ => write!(
                 formatter,
-                "PROVEN: no later checkpoint is certified, even if {max_faulty_seats} seats are malicious, provided that no signer has resumed since its export."
+                "PROVEN: no later checkpoint is certified, even if {max_faulty_seats} seats are malicious, provided that no signer has resumed since it first signed an export for this --time."
             ),
         }
     }
@@ -237,7 +237,7 @@ mod tests {
                 "parent_certificate": certificate.take(), "prepared": null, "lock": null,
                 "signed": null, "term_signature": null,
             });
-            GuardExport { record: serde_json::from_value(record).unwrap(), is_signed: true }
+            GuardExport { record: serde_json::from_value(record).unwrap(), recovery_time_ms: Some(1) }
         });
         let mut exports =
             GuardExports::new(committee.get_record().chain_id, records.collect()).unwrap();

@@ -40,6 +40,7 @@ pub struct RecoveryRequest<'a> {
     pub data_directory: &'a Path,
     /// An empty directory for the replayed state.
     pub scratch_directory: &'a Path,
+    /// From [`crate::signer_files::read_guard_export`] with `time_ms`.
     pub guard_exports: Vec<GuardExport>,
     /// With their owners, for the keys that were staked after the genesis.
     pub registrations: Vec<(Address, StakeRegistration)>,

@@ -105,8 +105,8 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
         new.replace("last.json", "early.json")
     );
     assert_refused(directory, node, &early, "may be behind");
-    let export =
-        pawl_node::signer_files::read_guard_export(&directory.join("export.json")).unwrap().record;
+    let export: pawl_signer::GuardRecord =
+        pawl_node::read_json_file(&directory.join("export.json")).unwrap();
     let [certified, signed] =
         [export.parent_certificate.unwrap().checkpoint, export.signed.unwrap().checkpoint]
             .map(|it| it.pivot_hash);
@@ -114,6 +114,7 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
     call_node(node, "reconsiderblock", first_missing);
     run_with_wallet(directory, node, &format!("{new} {anchor_height}"), 0);
     run_with_wallet(directory, node, "genesis check", 0);
+    check_receipts_without_blocks(directory, node);
     assert_refused(
         directory,
         node,
@@ -127,6 +128,22 @@ pub fn recover_network(directory: &Path, signers: [(&WorkNode, Process); 2], url
         credit_deposits(directory, url, "--database new.sqlite --start-height 1"),
         to_set(&[&late_hash, &block["tx"][0]])
     );
+    let query = "SELECT block_height FROM pawl_credits ORDER BY block_height LIMIT 1";
+    let database = rusqlite::Connection::open(directory.join("new.sqlite")).unwrap();
+    let block_height = database.query_row(query, [], |row| row.get::<_, Option<i64>>(0)).unwrap();
+    assert_eq!(block_height, block["height"].as_i64(), "the block of the coinbase credit");
+}
+
+/// Checks that `genesis check` accepts `genesis.json` as earlier releases built it.
+fn check_receipts_without_blocks(directory: &Path, node: &WorkNode) {
+    let mut genesis: pawl_bitcoin::BitcoinGenesis =
+        pawl_node::read_json_file(&directory.join("genesis.json")).unwrap();
+    let receipts = genesis.recovery.as_mut().unwrap().immature_receipts.values_mut().flatten();
+    receipts.for_each(|receipt| receipt.block = None);
+    let legacy_directory = directory.join("legacy");
+    fs::create_dir(&legacy_directory).unwrap();
+    fs::write(legacy_directory.join("genesis.json"), json!(genesis).to_string()).unwrap();
+    run_with_wallet(&legacy_directory, node, "genesis check", 0);
 }
 
 /// The lost signer has a quorum, and certifies a deposit in a checkpoint that only the exchange receives.

@@ -198,6 +198,27 @@ fn recovery_reads_its_signed_block_from_a_side_branch() {
 
 #[test]
 #[ignore = "needs litecoind"]
+fn recovery_reports_an_unsigned_export_and_refuses_one_for_another_time() {
+    let (_slot, network) = (acquire_network_slot(), SoleSigner::new("60days"));
+    let (signer, command) = network.certify_anchor();
+    drop(signer);
+    let [cancelled_time, time] = [60, 0]
+        .map(|age| humantime::format_rfc3339_seconds(SystemTime::now() - Duration::from_secs(age)));
+    let format_signing = |time| format!("--password-file password.txt --recovery-time {time}");
+    let export_guard = |name: &str, options: &str| {
+        network.run_pawl(&format_key_command("first", &format!("export-guard {name} {options}")));
+        format!("{command} --time {time} --guard {name} --output {name}.json")
+    };
+    let report = network.run_pawl(&export_guard("unsigned", ""));
+    assert!(report.contains("UNSIGNED"), "{report}");
+    let report = network.run_pawl(&export_guard("signed", &format_signing(&time)));
+    assert!(!report.contains("UNSIGNED"), "{report}");
+    let arguments = export_guard("cancelled", &format_signing(&cancelled_time));
+    network.assert_refused(&arguments, "is signed for the recovery at");
+}
+
+#[test]
+#[ignore = "needs litecoind"]
 fn recovery_admits_a_lost_guard_and_is_replaced_if_it_gets_no_certificate() {
     let (_slot, network) = (acquire_network_slot(), SoleSigner::new("60days"));
     let (signer, command) = network.certify_anchor();
