@@ -56,3 +56,17 @@ def read_metrics(port: int) -> dict[str, float]:
 
 def require_within(predicate: Any, timeout_s: float, description: str) -> None:
     support.require_setup(support.wait_until(predicate, timeout_s), f"timeout after {timeout_s} s: {description}")
+
+
+def list_reports(service: support.Process, metrics_port: int, log_name: str = "deposits") -> list[str]:
+    """Return each signal by which `service` reports a problem: its exit, /ready, an alert's gauge or a warning."""
+    if service.poll() is not None:
+        return [f"exit_status={service.returncode}: {support.read_last_line(log_name)}"]
+    status, body = support.send_request(f"http://127.0.0.1:{metrics_port}/ready")
+    reports = [f"/ready is 503: {body.decode()}"] if status == 503 else []
+    metrics = read_metrics(metrics_port)
+    gauge_names = ("missing_rows", "invalid_address_files", "unavailable_checkpoints", "held_transfers")
+    reports += [f"{name}={metrics[name]}" for name in gauge_names if metrics.get(name)]
+    # Every failover logs the unreachable host, also one that has lost nothing.
+    lines = [line for line in support.read_log(log_name).splitlines() if "skipped database host" not in line]
+    return reports + [line for line in lines if " WARN " in line or " ERROR " in line]

@@ -13,10 +13,10 @@ With --control, the stock node stops one block earlier, below the deposit's chec
 It needs litecoind and prometheus, and runs from the repository's root.
 """
 
+import credits_support as credits
 import exchange_support as exchange
 import operator_support
 import support
-import suspected_credits_support as credits
 
 support.CHECK_TIMEOUT_S = 330
 
