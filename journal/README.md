@@ -167,6 +167,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Tests
 
+- [Tests of the known issues](tests-of-known-issues.md)
 - [Remote guards and standbys in the simulator's random runs](standbys-in-random-runs.md)
 - [The simulator and its checkers](simulator.md)
 - [Time for computation in the simulator](simulator-time.md) (partly replaced by [One simulator host for both chains](one-simulator-host.md))
@@ -198,6 +199,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Reviews
 
+- [The bugs that are open after the first fixes of 0.4.0](open-bugs.md)
 - [Review of the outbox, the gateway, activation and the supervision of nodes](review-of-the-litecoin-features.md)
 - [Check of the manual of release 0.4.0](release-0.4.0-manual-check.md)
 - [An independent check of release 0.4.0 on the built-in chain](release-0.4.0-check-built-in.md)

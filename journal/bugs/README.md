@@ -23,6 +23,7 @@ The [journal](../README.md) has the design decisions.
 - [A false `Approval` failure in the simulator](approval-check.md)
 - [The automatic rescan wrote wrong credits](automatic-rescan-faults.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
 - [In a conflict, the backfill credited another history than the cursor's (N114)](backfill-read-another-history.md)
+- [A backfill made a lost credit valid again (N152)](backfill-revived-a-lost-credit.md)
 - [A backlog leaves at the rate of new transfers](backlog-relay.md)
 - [An upgraded database reported a stall before its first checkpoint](block-interval-after-upgrade.md)
 - [The metric for the block interval ignored a change](block-interval-metric-ignored-a-change.md)
@@ -52,6 +53,7 @@ The [journal](../README.md) has the design decisions.
 - [A conflict was forgotten during a database outage](conflict-lost-with-connection.md)
 - [After a conflict, `genesis new` demanded an anchor that skipped a deposit](conflict-recovery-anchor-skips-deposit.md)
 - [Nothing was credited behind Pgpool-II (N38)](copy-hung-behind-pgpool.md)
+- [A command on a copy of the database changed the original (N140)](copy-of-the-database-changed-the-original.md)
 - [A credit lacked its `address`](credit-lacks-address-text.md)
 - [Credits were delivered after a conflict (N115)](credits-delivered-after-a-conflict.md)
 - [Damage to the last synced write passed for a power loss](damage-to-the-last-synced-write.md)
@@ -70,6 +72,7 @@ The [journal](../README.md) has the design decisions.
 - [Two failures had the wrong exit status](deposits-exit-statuses.md)
 - [A descriptor after `--all-addresses` ignored the used indexes (N24)](descriptor-after-the-wildcard-ignored-used-indexes.md)
 - [A high `range` stopped all crediting for good (N35)](descriptor-range-stopped-crediting.md)
+- [A shortage of file descriptors ended the service with status 1 (N143)](descriptor-shortage-stopped-the-service.md)
 - [A flood of dials evicted a miner's link again and again](dial-flood-evicts-miner.md) (partly replaced by [Reserved handshakes, links and buffers](../reserved-links.md))
 - [Acknowledged evidence got 1004](displaced-evidence-has-a-state.md)
 - [K35: a displaced transaction expired, or lost its only valid copy](displaced-transaction-expired-or-lost-its-copy.md)
@@ -86,6 +89,7 @@ The [journal](../README.md) has the design decisions.
 - [An evicted transaction was not submitted again](evicted-transaction-was-not-submitted-again.md)
 - [Evidence against a reorged lock stayed `pending`](evidence-against-a-reorged-lock.md)
 - [Signers dropped their evidence while 512 stake transactions were pending](evidence-dropped-at-pairing-limit.md)
+- [`export` gave valid bundles that lacked credits (N132, N43, N44, N130, N116)](export-omitted-credits.md)
 - [A restore made the service ignore `--external-senders`](external-sender-ignored-after-restore.md)
 - [A failed backup blocked its retry](failed-backup-blocked-its-retry.md)
 - [A replacement was acknowledged although the mempool save failed](failed-mempool-save-was-acknowledged.md) (replaced by [An outbox that only finality empties](../outbox.md))
@@ -99,6 +103,7 @@ The [journal](../README.md) has the design decisions.
 - [A flood starved the signers' event loops](flood-starved-the-signers.md)
 - [Seven of the gateway's methods failed under the guide's whitelist (N77)](gateway-methods-missing-from-whitelist.md)
 - [The gateway was ready while it gave no template (N69)](gateway-ready-without-templates.md)
+- [Gossip lag starts defense (K61, open)](gossip-lag-starts-defense.md)
 - [A miner with a round trip above 6 s mined no transaction](gossip-timeout-below-the-round-trip.md)
 - [Finds in the new limits, descriptors and wallet checks](finds-in-new-limits-and-descriptors.md)
 - [A halted network's deposits bypassed the credit limit (K14)](halted-network-bypassed-the-credit-limit.md)
@@ -132,11 +137,15 @@ The [journal](../README.md) has the design decisions.
 - [Raising the count of confirmations exceeded the credit limit](raised-count-exceeded-the-credit-limit.md)
 - [A reader of ids missed credits (K8)](reader-of-ids-missed-credits.md)
 - [Four readers ignored or misread a part of their file (N26, N32, N33, N34)](readers-ignored-input.md)
+- [A coinbase that matured after a recovery was credited without its block (N53)](recovered-coinbase-without-block.md)
 - [A recovery beside Litecoin reverted a block that a survivor had signed (N121)](recovery-reverted-a-signed-block.md)
 - [Lost guards blocked a recovery (N122, N124)](recovery-without-a-guard.md)
 - [N66: a backlog of refused payments starved every new withdrawal](refused-backlog-starved-withdrawals.md)
+- [A lost credit that was final again reached no reader (N142)](regained-credit-reached-no-reader.md)
 - [A repeated `pawl stake send` of a final withdrawal failed (N126)](repeated-withdrawal-send-failed.md)
 - [A genesis that replaced an expired one never activated (N94)](replaced-genesis-never-activated.md)
+- [A replay dropped `resolve KEY internal` (N141)](replay-dropped-an-internal-decision.md)
+- [`export` failed right after an ordinary deposit](reports-failed-after-an-ordinary-deposit.md)
 - [A restart forgot that the final-only node had another peer (N79)](restart-forgot-final-only-peer.md)
 - [A node that restarted in a pause said `waiting` (N96, and part of K87)](restart-hid-a-pause.md)
 - [Restarts and additions starved the backfill (K16)](restarts-starved-the-backfill.md)
@@ -145,9 +154,12 @@ The [journal](../README.md) has the design decisions.
 - [The role `foreign` erased an address's label and index (N25)](role-foreign-erased-the-label.md)
 - [A second instance stayed behind the stored cursor (N41)](second-instance-stayed-behind-the-cursor.md)
 - [A second `invalidateblock` reported a valid block as rejected (N81, K43)](second-invalidation-reported-rejection.md)
+- [A second upgrade replayed a stale role (N144)](second-upgrade-replayed-a-stale-role.md)
 - [N83: a sent coinbase never left the outbox](sent-coinbase-never-left-the-outbox.md)
 - [K25: a side block made a transaction from before the anchor `pending` for 14 days](side-block-made-a-paid-transaction-pending.md)
+- [A recovery waited for a signed block that its own node had (N153)](signed-block-on-a-side-branch.md)
 - [Before version 5, a returning node installed a snapshot without proof (K82)](snapshot-without-proof-before-version-5.md)
+- [The signed export of a cancelled recovery proved a later one (N151)](stale-signed-guard-export.md)
 - [Starting the standby stopped a recovered signer for good (N88)](standby-stopped-a-recovered-signer.md)
 - [A standby without a lease never replaced an isolated node (N89)](standby-without-a-lease.md)
 - [N64: a withdrawal whose copy was stripped was never delivered](stripped-copy-was-acknowledged.md)
