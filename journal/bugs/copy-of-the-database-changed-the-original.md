@@ -6,12 +6,10 @@
 
 **Fix.** Only the database at one location writes to a journal. The location is the canonical path, or the hosts, the database and the schema that has the tables. A service at another location starts a journal of its own, with the commands and the greatest id of the listed ones. The incarnation now has the database's object id.
 
-A move looks like a copy, and a backup from before a move does not list the newer journal. So each journal has the times of its first and last use. A moved or restored database also takes each journal that began after the last use of its predecessor. One that began earlier is a copy.
+A move looks like a copy, and a backup from before a move does not list the newer journal. The first fix told them apart by the times of each journal's first and last use. That [lost commands](restore-skipped-the-journal-of-another-url.md), and was removed.
 
 **Rejected.** A stricter incarnation alone: a physical copy of a server keeps all of it.
 
-**Cost.** A subcommand that names the server differently from the service needs a running instance. An instance writes its journal's header once more after a command, and every 5 minutes.
-
-**What remains.** If a service runs on a copy with the original's journal directory, and the original is restored before it has recorded another use, the copy is taken for a move. A restore in place, after a move away and back, is taken for a restart. The evidence is the same in each pair of cases.
+**Cost.** A subcommand that names the server differently from the service needs a running instance.
 
 **Tests.** `commands_on_a_copy_never_reach_the_original`. `backup_from_before_a_move_gets_the_commands_of_each_location` also passed before, and guards what the fix could have lost.

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    path::PathBuf,
     sync::{Mutex, MutexGuard},
     time::{Duration, Instant},
 };
@@ -43,7 +42,7 @@ pub(crate) struct Values {
     pub suspension_reason: Option<String>,
     pub webhook: Option<WebhookStatus>,
     /// The journals that may have commands which a restore has lost.
-    pub uncompared_journals: Vec<PathBuf>,
+    pub uncompared_journals: Vec<String>,
     /// For each interface, when it has last worked, and how long it may take to do so again.
     interface_times: BTreeMap<&'static str, (Instant, Duration)>,
 }
@@ -103,13 +102,7 @@ impl Metrics {
     }
 
     pub fn describe_uncompared_journals(&self) -> Option<String> {
-        self.lock_values().uncompared_journals.first().map(|path| {
-            format!(
-                "the database was restored, moved or promoted, and may lack commands of the journal {}; start its instance, \
-                 or repeat the lost commands and run `pawl deposits forget-journals`",
-                path.display()
-            )
-        })
+        self.lock_values().uncompared_journals.first().cloned()
     }
 
     pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {

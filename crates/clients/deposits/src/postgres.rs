@@ -70,7 +70,8 @@ const SELECT_RELATION: &str = "
 
 pub(crate) struct PostgresDatabase {
     session: Session,
-    hosts: String,
+    /// The hosts and the database name of the URL. A pooler can map two names to equally named databases.
+    endpoint: String,
     /// `None` until the first insertion.
     is_behind_pgpool: Option<bool>,
     /// The schema of the tables. Unless the operator names it, it is `None` until they are located.
@@ -83,10 +84,10 @@ impl PostgresDatabase {
         schema: Option<&str>,
         server: Option<&ServerIdentity>,
     ) -> Result<Self> {
-        let ConnectionSettings { servers, .. } = parse_url(url, None)?;
+        let ConnectionSettings { common, servers, .. } = parse_url(url, None)?;
         let hosts = Vec::from_iter(servers.iter().map(|it| (&it.host, it.port)));
         Ok(Self {
-            hosts: format!("{hosts:?}"),
+            endpoint: format!("{hosts:?} {:?}", common.get_dbname().or(common.get_user())),
             is_behind_pgpool: None,
             session: connect_session(url, server)?,
             schema: schema.map(Into::into),
@@ -228,7 +229,7 @@ impl Database for PostgresDatabase {
         let query = "SELECT current_database()::text, relnamespace::regnamespace::text
             FROM pg_class WHERE oid = 'pawl_cursor'::regclass";
         let names = self.query_rows(query, &[])?.concat();
-        Ok(format!("{} {names:?}", self.hosts))
+        Ok(format!("{} {names:?}", self.endpoint))
     }
 
     fn query_incarnation(&mut self) -> Result<String> {

@@ -9,7 +9,7 @@ use crate::{
     RescanRequest, Role, ServiceConfig,
     commands::{
         Journal, import_listed_journals, import_unlogged_roles, preserve_registry,
-        report_failed_preservation, restore_commands,
+        record_unassigned_journals, report_failed_preservation, restore_commands,
     },
     migration::{find_rescan_start, mark_earlier_losses, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
@@ -251,9 +251,7 @@ impl Startup<'_> {
             .clone()
             .map_or_else(|| store.find_journal_directory(), Ok)?;
         let origin = (store.call_database(|it| it.query_location())?, state.cursor.chain_id);
-        let incarnation = store.call_database(|it| it.query_incarnation())?;
-        let mut journal =
-            Journal::select(&directory, &mut state.command_log, origin, &incarnation)?;
+        let mut journal = Journal::select(&directory, &mut state.command_log, origin)?;
         if has_no_journal {
             import_unlogged_roles(store, state, &mut journal)?;
         }
@@ -262,7 +260,9 @@ impl Startup<'_> {
         }
         import_listed_journals(&mut journal, state);
         store.set_journal(Some(journal));
-        restore_commands(store, state)
+        let is_upgrade = has_no_journal && store.load_state_text()?.is_some();
+        restore_commands(store, state)?;
+        record_unassigned_journals(store, state, is_upgrade)
     }
 
     /// Moves `state` to the chain of the record. Returns whether a recovery history has added chains to it, or

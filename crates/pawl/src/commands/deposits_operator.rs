@@ -124,7 +124,14 @@ pub enum Command {
         #[command(flatten)]
         database: DatabaseArguments,
     },
-    /// After a restore or a failover, give up the journals of instances that will not start again, and print them
+    /// After a restore, replay a journal that this database has written at another location
+    AcceptJournal {
+        /// The path that /ready names
+        path: PathBuf,
+        #[command(flatten)]
+        database: DatabaseArguments,
+    },
+    /// Give up the journals of copies or, if /ready names none, of instances that will not start again, and print them
     ForgetJournals {
         #[command(flatten)]
         database: DatabaseArguments,
@@ -234,6 +241,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Skip { below, database } => {
             let count = database.open_operator()?.skip_checkpoints(below)?;
             writeln!(io::stdout(), "skipped {count} unscanned checkpoints")?;
+        }
+        Command::AcceptJournal { path, database } => {
+            database.open_operator()?.accept_journal(&path)?;
+            writeln!(io::stdout(), "accepted {}; the service replays it", path.display())?;
         }
         Command::ForgetJournals { database } => {
             print_json_lines(&database.open_operator()?.forget_journals()?)?;

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     path::{self, Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -22,12 +22,9 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Header {
     /// Counts the writes.
     revision: u64,
-    database_id: u64,
+    pub(super) database_id: u64,
     /// The location of the only database that writes to the journal, and the id of its chain at the last start.
-    origin: Option<(String, Hash)>,
-    /// The Unix times at which an instance first and last used the journal.
-    #[serde(default)]
-    use_times: Option<(Duration, Duration)>,
+    pub(super) origin: Option<(String, Hash)>,
     /// A log that has reached this position has every command of the journal.
     pub covering_position: Option<LogPosition>,
     /// The journal has every command of that log up to this id.
@@ -43,11 +40,6 @@ impl Header {
 
     pub(super) fn has_location(&self, location: &str) -> bool {
         self.origin.as_ref().is_some_and(|it| it.0 == location)
-    }
-
-    fn record_use(&mut self) {
-        let time = UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.use_times = Some((self.use_times.map_or(time, |it| it.0), time));
     }
 }
 
@@ -128,15 +120,10 @@ impl Journal {
 
     /// Returns the journal in `directory` of the database with `log` at `origin`. A database that is new, or is a
     /// backup from before the journal, has another id: it gets the journal of its predecessor at the same `origin`.
-    /// A copy at another location gets a new journal.
+    /// A database at another location gets a new journal, with the commands of those that `log` lists.
     ///
     /// The caller holds the database's lock, so instances that share `directory` create one file.
-    pub fn select(
-        directory: &Path,
-        log: &mut CommandLog,
-        origin: (String, Hash),
-        incarnation: &str,
-    ) -> Result<Self> {
+    pub fn select(directory: &Path, log: &mut CommandLog, origin: (String, Hash)) -> Result<Self> {
         let (directory, database_id) = (path::absolute(directory)?, log.database_id);
         let advice = || {
             format!(
@@ -148,7 +135,6 @@ impl Journal {
         let mut candidates = list_journals(&directory)?;
         candidates
             .retain(|(_, it)| it.database_id == database_id || it.origin.as_ref() == Some(&origin));
-        candidates.sort_by_key(|(_, it)| it.use_times);
         let own_journals = candidates.iter().filter(|(_, it)| it.has_location(&origin.0));
         let path = match own_journals.min_by_key(|(_, it)| it.database_id != database_id) {
             Some((journal, _)) => journal.path.clone(),
@@ -162,39 +148,26 @@ impl Journal {
             .open(journal.get_last_id_path())
             .with_context(advice)?;
 
-        // A database that is moved or restored continues each location that has replaced an earlier one. A location
-        // that began while its predecessor remained in use is a copy.
-        let (is_restored, mut end_time) =
-            (!log.is_compared(&journal.file_id, incarnation), Duration::ZERO);
-        for (source, header) in &candidates {
+        for (source, header) in candidates.iter().filter(|(it, _)| it.path != path) {
             if !header.has_location(&origin.0) {
                 log.follow_moved_journal(source, header);
             }
-            let (first_time, last_time) = header.use_times.unwrap_or_default();
-            if header.has_location(&origin.0)
-                || log.has_journal(&source.file_id)
-                || (is_restored && first_time >= end_time)
-            {
-                end_time = end_time.max(last_time);
-                if source.path != path {
-                    tracing::info!(path = %source.path.display(), "taking the commands of another journal of this database");
-                    journal.import_commands(source, 0)?;
-                    copy_maximum(source, &mut journal)?;
-                }
+            if header.has_location(&origin.0) || log.has_journal(&source.file_id) {
+                tracing::info!(path = %source.path.display(), "taking the commands of another journal of this database");
+                journal.import_commands(source, 0)?;
             }
+            // A greater id is harmless if `source` belongs to a copy.
+            copy_maximum(source, &mut journal)?;
         }
         journal.change_header(|header| {
             (header.database_id, header.origin) = (database_id, Some(origin))
         })?;
-        journal.record_use().map(|()| journal)
+        Ok(journal)
     }
 
-    /// Has no effect while another process writes to the journal.
-    pub(super) fn record_use(&mut self) -> Result<()> {
-        let header = self.read_header()?;
-        let mut new = header.clone();
-        new.record_use();
-        self.write_commands(&header, new, &[]).map(drop)
+    /// Returns the journals in the directory of this one, which is among them.
+    pub(super) fn list_siblings(&self) -> Result<Vec<(Self, Header)>> {
+        list_journals(self.path.parent().expect("the path is absolute"))
     }
 
     /// See `transfer_ids`.
@@ -228,9 +201,7 @@ impl Journal {
 
     /// Adds the registry of the last database in this directory that a conflict has stopped on the same network.
     pub fn import_predecessor(&mut self, chain_id: Hash, network_name: Option<&str>) -> Result<()> {
-        let journals =
-            list_journals(self.path.parent().expect("the path is absolute"))?.into_iter();
-        let predecessors = journals.filter_map(|(journal, header)| {
+        let predecessors = self.list_siblings()?.into_iter().filter_map(|(journal, header)| {
             Some((
                 header.succession.filter(|it| it.applies_to(chain_id, network_name))?.after_id,
                 journal,

@@ -2,12 +2,12 @@
 //! instance which journals may have commands that a restore has lost.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -29,7 +29,7 @@ const RECORD_LIFETIME_S: u64 = 3 * RENEWAL_INTERVAL_S;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct JournalRecord {
     /// On the host of its instance.
     path: PathBuf,
@@ -76,11 +76,6 @@ impl CommandLog {
     pub(super) fn has_journal(&self, file_id: &str) -> bool {
         self.journals.iter().any(|it| it.file_id == file_id)
     }
-
-    /// Returns whether the journal `file_id` has been compared with the log of `incarnation`.
-    pub(super) fn is_compared(&self, file_id: &str, incarnation: &str) -> bool {
-        self.journals.iter().any(|it| it.file_id == file_id && it.is_compared(incarnation))
-    }
 }
 
 fn get_copied_position(header: &Header) -> Option<LogPosition> {
@@ -95,9 +90,9 @@ fn copy_log(store: &mut Store) -> Result<(State, String)> {
     })
 }
 
-/// Compares the instance's journal with the log, and records that. Returns the journals that are on other hosts,
-/// and await a comparison.
-pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<PathBuf>> {
+/// Compares the instance's journal with the log, and records that. Returns a message for each journal that awaits
+/// the operator's decision, or is on another host and awaits a comparison.
+pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<String>> {
     let (mut state, incarnation) = copy_log(store)?;
     record_id(store, state.credits.last_id)?;
     let journal = store.journal.as_mut().expect("an instance has a journal");
@@ -116,7 +111,6 @@ pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<PathBuf>> {
             && it.renewal_time_s.abs_diff(time_s) < RENEWAL_INTERVAL_S
     });
     if !is_recorded || !imported.is_empty() {
-        journal.record_use()?;
         ((), state) = store.update_state(|store, state| {
             let header = store.read_journal_header()?;
             let copied_position = header.as_ref().and_then(get_copied_position).unwrap_or_default();
@@ -146,7 +140,53 @@ pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<PathBuf>> {
             Ok(())
         })?;
     }
-    Ok(list_uncompared(&state).into_iter().map(|it| it.path).collect())
+    let unassigned = state.command_log.unassigned_journals.iter().map(|it| {
+        let path = it.path.display();
+        format!(
+            "the database lacks commands of the journal {path}, which was written at another location; if that was this \
+             database before a restore, run `pawl deposits accept-journal {path}`; if it was a copy or another database, \
+             run `pawl deposits forget-journals`"
+        )
+    });
+    let uncompared = list_uncompared(&state).into_iter().map(|it| {
+        format!(
+            "the database was restored, moved or promoted, and may lack commands of the journal {}; start its instance, \
+             or repeat the lost commands and run `pawl deposits forget-journals`",
+            it.path.display()
+        )
+    });
+    Ok(unassigned.chain(uncompared).collect())
+}
+
+/// Records the unlisted journals beside that of `store` that have the database's id, and a command that the complete
+/// log lacks. If `is_upgrade`, the database has just got its id, so every journal of its chain can be its own.
+pub(crate) fn record_unassigned_journals(
+    store: &mut Store,
+    state: &mut State,
+    is_upgrade: bool,
+) -> Result<()> {
+    let (log, chain_id) = (&mut state.command_log, state.cursor.chain_id);
+    let journal = store.journal.as_ref().expect("an instance has a journal");
+    let (own_file_id, own_ids) = (journal.file_id.clone(), journal.list_ids()?);
+    log.unassigned_journals.retain(|it| it.file_id != own_file_id);
+    for (source, header) in journal.list_siblings()? {
+        let is_related = header.database_id == log.database_id
+            || (is_upgrade && header.origin.as_ref().is_some_and(|it| it.1 == chain_id));
+        let is_known = log.has_journal(&source.file_id)
+            || log.foreign_journal_ids.contains(&source.file_id)
+            || log.unassigned_journals.iter().any(|it| it.file_id == source.file_id);
+        if !is_related || is_known {
+            continue;
+        }
+        let mut ids = source.list_ids()?;
+        ids.retain(|id| own_ids.binary_search(id).is_err());
+        if !ids.is_empty() && !has_commands(store, &ids)? {
+            let Journal { path, file_id, .. } = source;
+            tracing::warn!(path = %path.display(), "a journal of another location has commands that the database lacks; run `pawl deposits accept-journal` or `forget-journals`");
+            log.unassigned_journals.push(JournalRecord { path, file_id, ..Default::default() });
+        }
+    }
+    Ok(())
 }
 
 /// Adds the commands of the other journals on this host to `journal`. Not every restore changes the incarnation.
@@ -159,12 +199,15 @@ pub(crate) fn import_listed_journals(journal: &mut Journal, state: &State) {
 }
 
 /// Gives `store` an instance's journal that this process can write, if there is one. A copy of the database lists
-/// the journals of the original, which have another location.
+/// the journals of the original, which have another location, or another server behind the same one.
 pub(crate) fn select_listed_journal(store: &mut Store) -> Result<()> {
     let (log, location) = store.read_state(|store, state| {
         Ok((state.command_log, store.call_database(|it| it.query_location())?))
     })?;
-    let journal = (log.journals.iter().rev().filter_map(|it| Journal::open(&it.path).ok()))
+    let server = store.call_database(|it| it.get_server());
+    let prefix = server.map_or_else(String::new, |it| format!("{}/", it.system_identifier));
+    let journal = (log.journals.iter().rev().filter(|it| it.incarnation.starts_with(&prefix)))
+        .filter_map(|it| Journal::open(&it.path).ok())
         .filter(|it| it.read_header().is_ok_and(|it| it.has_location(&location)))
         .find(Journal::is_writable);
     store.set_journal(journal);
@@ -206,13 +249,33 @@ pub(crate) fn confirm_commands(store: &mut Store, ids: &[i64]) -> Result<()> {
 }
 
 impl Operator {
-    /// Gives up the journals that await a comparison, and returns their paths.
+    /// Lists the unassigned journal at `path`, so that an instance replays its commands.
+    pub fn accept_journal(&mut self, path: &Path) -> Result<()> {
+        let has_name = |it: &JournalRecord| it.path.file_name() == path.file_name();
+        let accept = |_: &mut Store, state: &mut State| {
+            let log = &mut state.command_log;
+            log.journals.extend(log.unassigned_journals.extract_if(.., |it| has_name(it)));
+            log.journals.iter().any(has_name).then_some(()).with_context(|| {
+                format!(
+                    "the journal {} awaits no decision; give the path that /ready names",
+                    path.display()
+                )
+            })
+        };
+        self.store.update_state(accept).map(drop)
+    }
+
+    /// Gives up the unassigned journals or, if there are none, those that await a comparison. Returns their paths.
     pub fn forget_journals(&mut self) -> Result<Vec<PathBuf>> {
         let forget = |store: &mut Store, state: &mut State| {
             let incarnation = store.call_database(|it| it.query_incarnation())?;
-            let records =
-                state.command_log.journals.extract_if(.., |it| !it.is_compared(&incarnation));
-            Ok(Vec::from_iter(records.map(|it| it.path)))
+            let log = &mut state.command_log;
+            let mut records = std::mem::take(&mut log.unassigned_journals);
+            log.foreign_journal_ids.extend(records.iter().map(|it| it.file_id.clone()));
+            if records.is_empty() {
+                records.extend(log.journals.extract_if(.., |it| !it.is_compared(&incarnation)));
+            }
+            Ok(Vec::from_iter(records.into_iter().map(|it| it.path)))
         };
         Ok(self.store.update_state(forget)?.0)
     }

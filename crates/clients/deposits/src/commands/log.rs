@@ -46,6 +46,12 @@ pub(crate) struct CommandLog {
     /// Replayed commands that wait for a row, a descriptor or a chain, in order.
     pub(super) deferred_commands: Vec<Command>,
     pub(super) journals: Vec<JournalRecord>,
+    /// The journals that may belong to this database or to a copy, until the operator decides.
+    #[serde(default)]
+    pub(super) unassigned_journals: Vec<JournalRecord>,
+    /// The `file_id` of each journal that the operator has assigned to a copy.
+    #[serde(default)]
+    pub(super) foreign_journal_ids: Vec<String>,
     pub(super) succession: Option<Succession>,
 }
 

@@ -8,6 +8,8 @@
 //! 4. The state lists the journals. After a restore or a promotion, no instance is ready until each of them has
 //!    been compared with the log.
 //! 5. Only the database at one location writes to a journal, so a copy cannot change the original.
+//! 6. A journal of another location is replayed only if the state lists it. If an unlisted one may belong to this
+//!    database and has a command that the log lacks, no instance is ready until the operator has assigned it.
 
 mod earlier_release;
 mod journal;
@@ -19,7 +21,8 @@ mod succession;
 pub(crate) use earlier_release::import_unlogged_roles;
 pub(crate) use journal::{Header, Journal};
 pub(crate) use journal_records::{
-    confirm_commands, import_listed_journals, select_listed_journal, update_journal,
+    confirm_commands, import_listed_journals, record_unassigned_journals, select_listed_journal,
+    update_journal,
 };
 pub(crate) use log::{
     COMMAND_COLUMNS, COMMANDS_TABLE, CommandLog, ReplayScope, append_command, is_log_complete,

@@ -1,6 +1,10 @@
 //! Confirmed commands, and databases that go back in time.
 
-use std::{collections::BTreeSet, path::Path, time::Duration};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use pawl_deposits::is_temporary_failure;
 
@@ -25,6 +29,7 @@ test_on_each_database!(
     new_database_after_a_conflict_gets_the_registry,
     commands_on_a_copy_never_reach_the_original,
     backup_from_before_a_move_gets_the_commands_of_each_location,
+    backup_from_before_the_upgrade_is_not_ready_at_another_location,
     credit_that_was_resolved_as_internal_stays_invalid_after_a_restore,
     roles_that_were_set_after_a_rollback_survive_the_second_upgrade,
 );
@@ -447,9 +452,22 @@ fn copy_database(database: &TestDatabase) -> TestDatabase {
 }
 
 /// Runs the service on `copy` with the journal directory of `database`.
-fn run_copy(setup: &Setup, database: &TestDatabase, copy: &TestDatabase) {
-    let config = setup.create_config(database, 0);
-    run_with(ServiceConfig { database: create_database_config(copy), ..config }, |_| {}).unwrap();
+fn run_copy(setup: &Setup, database: &TestDatabase, copy: &TestDatabase) -> Result<()> {
+    let config = setup.create_config(database, 1);
+    run_with(ServiceConfig { database: create_database_config(copy), ..config }, |_| {}).map(drop)
+}
+
+/// Returns the path of the journal for which the failed run with `result` requests a decision.
+fn get_unassigned_path<T: Debug>(result: Result<T>) -> PathBuf {
+    let message = format!("{:#}", result.unwrap_err());
+    let (_, suffix) = message.split_once("accept-journal ").expect(&message);
+    suffix.split('`').next().unwrap().into()
+}
+
+/// Converts `database` to the schema of release 0.4.0.
+fn remove_log(database: &TestDatabase) {
+    database.execute_sql("DROP TABLE pawl_commands; UPDATE pawl_cursor SET version = 5");
+    edit_state(database, |state| drop(state.as_object_mut().unwrap().remove("command_log")));
 }
 
 fn commands_on_a_copy_never_reach_the_original(database: TestDatabase) {
@@ -464,15 +482,19 @@ fn commands_on_a_copy_never_reach_the_original(database: TestDatabase) {
     thread::scope(|scope| {
         let command = scope.spawn(|| set_role(&copy, 0, Role::Foreign));
         wait_until(|| read_roles(&copy)[0] == "00 foreign");
-        run_copy(&setup, &database, &copy);
+        run_copy(&setup, &database, &copy).unwrap();
         command.join().unwrap();
     });
     set_role(&copy, 1, Role::Foreign);
-    assert_eq!(setup.run_until(&database, 2).unwrap(), receipts);
+    let path = get_unassigned_path(setup.run_until(&database, 2));
+    assert_eq!(database.read_credits(), receipts);
+    assert_eq!(open_operator(&database).forget_journals().unwrap(), [path.as_path()]);
+    setup.run_until(&database, 2).unwrap();
+    assert_error(open_operator(&database).accept_journal(&path), "awaits no decision");
 
-    // The original was used after the copy, so a backup at a third location continues the original.
+    // A backup at a third location lists only the journal of the original.
     set_role(&database, 2, Role::Own);
-    run_copy(&setup, &database, &backup);
+    assert_eq!(get_unassigned_path(run_copy(&setup, &database, &backup)), path);
     assert_eq!(read_roles(&backup)[..3], ["00 deposit", "01 deposit", "02 own"]);
 }
 
@@ -480,11 +502,81 @@ fn backup_from_before_a_move_gets_the_commands_of_each_location(database: TestDa
     let setup = Setup::new(TestChain::create_sample(1));
     setup.run_until(&database, 0).unwrap();
     let [first, second] = [(); 2].map(|()| copy_database(&database));
+    run_copy(&setup, &database, &first).unwrap();
+    // The first location is still in use, as during a rolling change of the URL.
+    setup.run_until(&database, 1).unwrap();
     set_role(&database, 0, Role::Own);
-    run_copy(&setup, &database, &first);
     set_role(&first, 1, Role::Own);
-    run_copy(&setup, &database, &second);
-    assert_eq!(read_roles(&second)[..2], ["00 own", "01 own"]);
+    let path = get_unassigned_path(run_copy(&setup, &database, &second));
+    assert_eq!(get_unassigned_path(run_copy(&setup, &database, &second)), path);
+    assert_eq!(read_roles(&second)[..2], ["00 own", "01 deposit"]);
+    for _ in 0..2 {
+        open_operator(&second).accept_journal(&path).unwrap();
+        run_copy(&setup, &database, &second).unwrap();
+        assert_eq!(read_roles(&second)[..2], ["00 own", "01 own"]);
+    }
+}
+
+fn backup_from_before_the_upgrade_is_not_ready_at_another_location(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(1));
+    setup.run_until(&database, 1).unwrap();
+    let backup = copy_database(&database);
+    remove_log(&backup);
+    set_role(&database, 0, Role::Own);
+    let path = get_unassigned_path(run_copy(&setup, &database, &backup));
+    open_operator(&backup).accept_journal(&path).unwrap();
+    run_copy(&setup, &database, &backup).unwrap();
+    assert_eq!(read_roles(&backup)[0], "00 own");
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a command of the copy was replayed")]
+fn open_defect_restore_at_the_location_of_a_copy_replays_none_of_its_commands() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    let copy = copy_database(&database);
+    run_copy(&setup, &database, &copy).unwrap();
+    set_role(&copy, 0, Role::Foreign);
+    fs::remove_file(&copy.location).unwrap();
+    database.execute_sql(&format!("VACUUM INTO '{}'", copy.location));
+    _ = run_copy(&setup, &database, &copy);
+    assert_eq!(read_roles(&copy)[0], "00 deposit", "a command of the copy was replayed");
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a confirmed command is lost silently")]
+fn open_defect_restore_reports_the_journal_of_a_later_instance() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    let journal_directory = Some(database.get_directory().join("other-host"));
+    run_with(ServiceConfig { journal_directory, ..setup.create_config(&database, 0) }, |_| {})
+        .unwrap();
+    set_role(&database, 0, Role::Own);
+    restore_backup(&database, 0);
+    let is_reported = setup.run_until(&database, 0).is_err();
+    assert!(
+        is_reported || read_roles(&database)[0] == "00 own",
+        "a confirmed command is lost silently"
+    );
+}
+
+/// The identifier that the state records stands for another server behind the same URL.
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn command_on_another_server_at_the_same_location_writes_no_journal() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_postgres());
+    setup.run_until(&database, 0).unwrap();
+    edit_state(&database, |state| {
+        state["command_log"]["journals"][0]["incarnation"] = "1/1/1".into()
+    });
+    let result = open_operator(&database).set_role((Address([0; 32]), None), Role::Own);
+    assert_error(result, "no instance has copied it");
 }
 
 fn credit_that_was_resolved_as_internal_stays_invalid_after_a_restore(database: TestDatabase) {
@@ -509,10 +601,6 @@ fn roles_that_were_set_after_a_rollback_survive_the_second_upgrade(database: Tes
         run_with(ServiceConfig { address_file, descriptors: Vec::new(), ..config }, |_| {})
             .unwrap();
     };
-    let remove_log = || {
-        database.execute_sql("DROP TABLE pawl_commands; UPDATE pawl_cursor SET version = 5");
-        edit_state(&database, |state| drop(state.as_object_mut().unwrap().remove("command_log")));
-    };
     run_with(create_config(&setup, &database, 1, 5), |_| {}).unwrap();
     let mut set_roles = |role| {
         run_service();
@@ -530,13 +618,13 @@ fn roles_that_were_set_after_a_rollback_survive_the_second_upgrade(database: Tes
     let saved_directory = directory.with_extension("saved");
     fs::rename(&directory, &saved_directory).unwrap();
     restore_backup(&database, 0);
-    remove_log();
+    remove_log(&database);
     set_roles(Role::Deposit);
     // The cursor advances.
     let later_time =
         pawl_audit::format_time(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64);
     database.execute_sql(&format!("UPDATE pawl_cursor SET updated_at = '{later_time}'"));
-    remove_log();
+    remove_log(&database);
     fs::remove_dir_all(&directory).unwrap();
     fs::rename(saved_directory, directory).unwrap();
 
