@@ -11,12 +11,16 @@ A Bitcoin-family node has a fixed number of RPC threads, and cannot cancel a cal
 | Event | The caller gets | The permit is released |
 |---|---|---|
 | The node answers | The answer | At once |
-| The connection closes, or a proxy answers 502 or 504 | The error | Once `getrpcinfo` does not list the method, or fails |
+| The connection closes, or a proxy answers 502 or 504 | The error | Once `getrpcinfo` lists no call of the method from before that, or fails |
 | `getrpcinfo` gets no answer | The error | When the node answers, or `getrpcinfo` does not list the method |
 | `getrpcinfo` has not listed the method for 10 s | The error | At once |
 | 600 s pass, except in a flush | The error | At once, since a node that forbids `getrpcinfo` never shows a loss |
 
 Callers that wait for a permit are supervised too, so they fail within 15 s if the node is gone. All share one open `getrpcinfo`, whose number would otherwise grow with theirs.
+
+## Which listed call belongs to a request
+
+`getrpcinfo` gives only a method and a duration. The first version took any younger call of the method, so later calls kept a permit for 600 s (`bugs/later-calls-kept-permits.md`). `command_matcher.rs` now has the rule for every budget: a request of N calls matches at most N successive commands, and none that starts over 1 s after its connection has closed.
 
 ## Options
 
@@ -30,3 +34,5 @@ Callers that wait for a permit are supervised too, so they fail within 15 s if t
 ## What remains
 
 Permits are in memory, so each restart of pawl can start one more scan.
+
+The node completes an interrupted batch, whose permit is released with its current call. A batch that is lost without notice cannot be told from later calls of its method, until it has matched one per call.

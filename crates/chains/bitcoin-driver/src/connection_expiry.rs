@@ -37,10 +37,11 @@ impl ConnectionExpiry {
     /// Returns the time at which a new connection must replace it: at once, if no permit was
     /// available within `PERMIT_TIMEOUT` and nothing is scheduled.
     pub async fn schedule_disconnection(&self, client: &RpcClient, peer_id: u64) -> Instant {
-        let Ok(permit) = timeout(PERMIT_TIMEOUT, self.permits.clone().acquire_owned()).await else {
+        let Ok(Ok(permit)) = timeout(PERMIT_TIMEOUT, self.permits.clone().acquire_owned()).await
+        else {
             return Instant::now();
         };
-        let batch_client = client.clone().with_budget(CallBudget::Expiry);
+        let batch_client = client.clone().with_reserved_permit(permit);
         // `getblockcount` suspends the countdown while the node holds the lock that a handshake needs.
         let step = [("waitforblockheight", json!([i32::MAX, 1000])), ("getblockcount", json!([]))];
         let steps = std::iter::repeat_n(step, CONNECTION_LIFETIME_S).flatten();
@@ -49,7 +50,6 @@ impl ConnectionExpiry {
             if let Err(error) = batch_client.call_methods(calls).await {
                 debug!(peer_id, error = error.to_string(), "a scheduled disconnection has failed");
             }
-            drop(permit);
         });
         let renewal_time = Instant::now() + RENEWAL_INTERVAL;
         _ = timeout(BATCH_START_TIMEOUT, self.wait_for_batches(client)).await;

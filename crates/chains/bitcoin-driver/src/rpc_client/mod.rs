@@ -1,5 +1,6 @@
 //! A client for the JSON-RPC 1.0 server of a Bitcoin-family node.
 
+mod command_matcher;
 mod open_request;
 
 use std::{
@@ -27,7 +28,7 @@ use pawl_text_file::open_text_file;
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
-use tokio::time::sleep;
+use tokio::{sync::OwnedSemaphorePermit, time::sleep};
 use url::{Position, Url};
 
 use crate::{
@@ -131,6 +132,8 @@ pub struct RpcClient {
     timeout: Duration,
     budget: CallBudget,
     permits: Arc<CallPermits>,
+    /// If set, requests use it instead of waiting for one of `budget`.
+    reserved_permit: Option<Arc<OwnedSemaphorePermit>>,
     shared_listing: Arc<SharedListing>,
     http: Client<QuickAckConnector, RequestBody>,
 }
@@ -176,6 +179,7 @@ impl RpcClient {
             timeout: DEFAULT_CALL_TIMEOUT,
             budget: CallBudget::General,
             permits: Arc::new(CallPermits::new()),
+            reserved_permit: None,
             shared_listing: Arc::default(),
             http,
         })
@@ -183,6 +187,11 @@ impl RpcClient {
 
     pub fn with_budget(self, budget: CallBudget) -> Self {
         Self { budget, ..self }
+    }
+
+    /// Returns a client for one request that must not wait inside pawl. It holds `permit` as any other request does.
+    pub(crate) fn with_reserved_permit(self, permit: OwnedSemaphorePermit) -> Self {
+        Self { reserved_permit: Some(Arc::new(permit)), ..self }
     }
 
     /// `timeout` includes the wait for a permit.
@@ -204,7 +213,7 @@ impl RpcClient {
     ) -> Result<T, CallError> {
         let (call, methods) =
             (Call { method, params: parameters, id: 0 }, BTreeSet::from([method]));
-        let (status, body) = self.post_request(&call, &methods).await?;
+        let (status, body) = self.post_request(&call, &methods, 1).await?;
         self.decode_reply(method, self.parse_body(status, &body, &methods)?)
     }
 
@@ -229,7 +238,7 @@ impl RpcClient {
         let mut replies: Vec<Reply> = Vec::new();
         if let Some(Call { method, .. }) = calls.first() {
             let methods = calls.iter().map(|call| call.method).collect();
-            let (status, body) = self.post_request(&calls, &methods).await?;
+            let (status, body) = self.post_request(&calls, &methods, calls.len()).await?;
             replies = self.parse_body(status, &body, &methods)?;
             if replies.len() != calls.len() {
                 let (actual, expected) = (replies.len(), calls.len());
@@ -271,13 +280,19 @@ impl RpcClient {
         }
     }
 
-    async fn post_request(&self, body: &impl Serialize, methods: &BTreeSet<&str>) -> HttpResult {
+    async fn post_request(
+        &self,
+        body: &impl Serialize,
+        methods: &BTreeSet<&str>,
+        call_count: usize,
+    ) -> HttpResult {
         let body = Bytes::from(serde_json::to_vec(body).expect("parameters have a JSON form"));
         let lock_cache = || self.cached_credentials.lock().expect("no holder panics");
         let cached_credentials = lock_cache().clone();
         let mut credentials = cached_credentials.map_or_else(|| self.read_credentials(), Ok)?;
         loop {
-            let result = self.deliver_request(body.clone(), &credentials, methods).await;
+            let result =
+                self.deliver_request(body.clone(), &credentials, methods, call_count).await;
             let response = result.inspect_err(|_| *lock_cache() = None)?;
             if response.0 != StatusCode::UNAUTHORIZED {
                 *lock_cache() = Some(credentials);
@@ -290,14 +305,16 @@ impl RpcClient {
         }
     }
 
-    /// `methods` are those that `body` calls.
+    /// `body` has `call_count` calls of `methods`.
     async fn deliver_request(
         &self,
         body: Bytes,
         credentials: &[u8],
         methods: &BTreeSet<&str>,
+        call_count: usize,
     ) -> HttpResult {
-        let send_body = || OpenRequest::new(self, credentials, methods).send_body(body.clone());
+        let send_body =
+            || OpenRequest::new(self, credentials, methods, call_count).send_body(body.clone());
         let repeat_request = async {
             for _ in 0..MAX_FULL_QUEUE_RETRIES {
                 match send_body().await? {

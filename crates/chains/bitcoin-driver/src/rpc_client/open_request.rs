@@ -1,10 +1,6 @@
 //! Follows one request until the node has finished it, also if its caller has stopped waiting (rule B23).
 
-use std::{
-    collections::BTreeSet,
-    pin::pin,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Instant};
 
 use http::StatusCode;
 use hyper::body::Bytes;
@@ -14,20 +10,14 @@ use tokio::{
     time::sleep,
 };
 
-use super::{CallError, DEFAULT_CALL_TIMEOUT, HttpResult, RpcClient, join_methods};
+use super::{
+    CallError, DEFAULT_CALL_TIMEOUT, HttpResult, RpcClient,
+    command_matcher::{ActiveCommand, CommandMatcher},
+    join_methods,
+};
 use crate::supervision::{
     Activity, CHECK_INTERVAL, HEARTBEAT_TIMEOUT, is_node_locked, supervise_connection,
 };
-
-/// The node measures a call's duration on its own clock.
-const DURATION_TOLERANCE: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Deserialize)]
-struct ActiveCommand {
-    method: String,
-    /// In microseconds.
-    duration: i64,
-}
 
 /// One result of `getrpcinfo`.
 #[derive(Clone)]
@@ -46,23 +36,35 @@ pub(super) struct OpenRequest {
     client: RpcClient,
     credentials: Vec<u8>,
     methods: BTreeSet<String>,
+    call_count: usize,
     start_time: Instant,
 }
 
 impl OpenRequest {
-    /// `methods` are those that the request calls.
-    pub fn new(client: &RpcClient, credentials: &[u8], methods: &BTreeSet<&str>) -> Self {
+    /// The request has `call_count` calls of `methods`.
+    pub fn new(
+        client: &RpcClient,
+        credentials: &[u8],
+        methods: &BTreeSet<&str>,
+        call_count: usize,
+    ) -> Self {
         Self {
             client: client.clone(),
             credentials: credentials.to_vec(),
             methods: methods.iter().map(|method| method.to_string()).collect(),
+            call_count,
             start_time: Instant::now(),
         }
     }
 
     /// Waits for a permit, and sends `body` in a task that owns the permit. Dropping the future does not end that task.
     pub async fn send_body(mut self, body: Bytes) -> HttpResult {
-        let acquisition = self.client.permits.acquire_permit(self.client.budget);
+        let acquisition = async {
+            match self.client.reserved_permit.clone() {
+                Some(permit) => permit,
+                None => Arc::new(self.client.permits.acquire_permit(self.client.budget).await),
+            }
+        };
         let is_node_alive = || async { self.list_commands().await.commands.map(|_| true) };
         let permit = supervise_connection(acquisition, &Activity::default(), is_node_alive).await?;
         let (reply, receiver) = oneshot::channel();
@@ -81,7 +83,9 @@ impl OpenRequest {
         let max_duration = client.timeout.max(DEFAULT_CALL_TIMEOUT);
         let mut exchange =
             pin!(client.send_request(body, &self.credentials, &activity, max_duration));
-        let is_node_busy = || async { Ok(self.is_executing().await? != Some(false)) };
+        let matcher = CommandMatcher::new(self.methods.clone(), self.call_count, self.start_time);
+        let matcher = Mutex::new(matcher);
+        let is_node_busy = || async { Ok(self.is_executing(&matcher).await? != Some(false)) };
         match supervise_connection(&mut exchange, &activity, is_node_busy).await {
             Ok(Some(result)) => {
                 // A proxy can end the connection while the node continues.
@@ -91,9 +95,10 @@ impl OpenRequest {
                         | Ok((StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT, _))
                 );
                 drop(reply.send(result));
+                matcher.lock().await.record_interruption(Instant::now());
                 while is_interrupted
                     && self.start_time.elapsed() < max_duration
-                    && self.is_executing().await == Ok(Some(true))
+                    && self.is_executing(&matcher).await == Ok(Some(true))
                 {
                     sleep(CHECK_INTERVAL).await;
                 }
@@ -105,7 +110,7 @@ impl OpenRequest {
             Err(error) => {
                 drop(reply.send(Err(error)));
                 let wait_for_loss = async {
-                    while self.is_executing().await != Ok(Some(false)) {
+                    while self.is_executing(&matcher).await != Ok(Some(false)) {
                         sleep(CHECK_INTERVAL).await;
                     }
                 };
@@ -117,15 +122,16 @@ impl OpenRequest {
         }
     }
 
-    /// Returns whether the node executes one of the methods for a call that is not older than this request, or
-    /// `None` if it does not tell.
-    async fn is_executing(&self) -> Result<Option<bool>, CallError> {
+    /// Returns whether the node executes a command that can belong to this request, or `None` if it does not tell.
+    async fn is_executing(
+        &self,
+        matcher: &Mutex<CommandMatcher>,
+    ) -> Result<Option<bool>, CallError> {
         let listing = self.list_commands().await;
         let Some(commands) = listing.commands? else { return Ok(None) };
-        let max_duration = (self.start_time.elapsed() + DURATION_TOLERANCE).as_micros() as i64;
-        let is_own =
-            |it: &&ActiveCommand| self.methods.contains(&it.method) && it.duration <= max_duration;
-        Ok(match commands.iter().find(is_own) {
+        let command =
+            matcher.lock().await.match_command(&commands, listing.start_time, listing.end_time);
+        Ok(match command {
             // It may be a pool's long poll, which lasts for minutes. A template is built under the lock.
             Some(command) if command.method == "getblocktemplate" => {
                 Some(is_node_locked(&self.client).await?)

@@ -4,15 +4,15 @@ use std::{
     io::{BufRead, BufReader, Write},
     net::{TcpListener, TcpStream},
     sync::{
-        Arc, RwLock,
+        Arc, OnceLock, RwLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use pawl_bitcoin::{Network, NodeRequest, NodeResponse, RawBlock};
-use pawl_bitcoin_driver::{RpcClient, execute_request};
+use pawl_bitcoin_driver::{CallBudget, RpcClient, execute_request};
 use pawl_certificate::Hash;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -61,17 +61,20 @@ async fn check_repeated_flushes(is_connection_closed: bool) {
         _ = closing_receiver.recv();
     });
     locked_receiver.recv().unwrap();
-    let counter = scan_count.clone();
+    let (counter, scan_time) = (scan_count.clone(), Arc::new(OnceLock::new()));
     let client = start_server(move |call, stream| {
         let is_scanning = gate.try_read().is_err();
         if call["method"] == "gettxoutsetinfo" {
+            scan_time.get_or_init(Instant::now);
             counter.fetch_add(1, Relaxed);
             if is_scanning && is_connection_closed {
                 return;
             }
             drop(gate.read());
         }
-        let command = is_scanning.then(|| json!({ "method": "gettxoutsetinfo", "duration": 0 }));
+        let command = scan_time.get().filter(|_| is_scanning).map(
+            |time| json!({ "method": "gettxoutsetinfo", "duration": time.elapsed().as_micros() }),
+        );
         let result = json!({ "active_commands": Vec::from_iter(command) });
         send_response(stream, 200, json!({ "result": result }));
     });
@@ -139,4 +142,50 @@ async fn blocks_that_exceed_one_response_are_answered_by_a_prefix() {
     });
     let response = execute_request(&client, NETWORK, NodeRequest::GetBlocks(vec![Hash::ZERO; 8]));
     assert_eq!(response.await, Ok(NodeResponse::Blocks(vec![Some(RawBlock([0].into())); 2])));
+}
+
+/// Returns a client of a node that always lists a call of `method` that has just started, as if another client
+/// repeated it. `handle_lost_call` gets the connections of the requests with the parameter `lost`.
+fn start_server_with_later_calls(
+    method: &'static str,
+    handle_lost_call: fn(TcpStream),
+) -> RpcClient {
+    start_server(move |request, stream| {
+        if request.get(0).unwrap_or(&request)["params"] == json!(["lost"]) {
+            return handle_lost_call(stream);
+        }
+        let result = json!({ "active_commands": [{ "method": method, "duration": 0 }] });
+        send_response(stream, 200, json!({ "result": result }));
+    })
+}
+
+/// Takes both permits of a budget with requests of `call_count` calls that fail, and expects a later call to succeed.
+async fn check_permits_are_released(
+    method: &'static str,
+    call_count: usize,
+    handle_lost_call: fn(TcpStream),
+) {
+    let client = start_server_with_later_calls(method, handle_lost_call);
+    let client = client.with_budget(CallBudget::Lookups).with_timeout(Duration::from_secs(60));
+    let send_batch = || client.call_batch::<Value>(method, vec![["lost"]; call_count]);
+    let results = tokio::join!(send_batch(), send_batch());
+    for error in [results.0.unwrap_err(), results.1.unwrap_err()] {
+        assert!(!error.to_string().contains("no reply within"), "{error}");
+    }
+    client.call::<Value>("uptime", ()).await.expect("a permit is available");
+}
+
+#[tokio::test]
+async fn listing_keeps_no_permit_of_a_failed_getrpcinfo() {
+    check_permits_are_released("getrpcinfo", 1, |stream| send_response(stream, 502, "")).await;
+}
+
+#[tokio::test]
+async fn later_calls_keep_no_permit_of_a_batch_whose_connection_was_closed() {
+    check_permits_are_released("waitforblockheight", 100, drop).await;
+}
+
+#[tokio::test]
+async fn later_calls_keep_no_permit_of_a_call_that_was_lost_without_notice() {
+    check_permits_are_released("getblock", 1, std::mem::forget).await;
 }
