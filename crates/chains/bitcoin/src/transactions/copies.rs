@@ -37,7 +37,7 @@ struct Row {
 
 #[derive(Clone, Copy)]
 pub(super) struct CopyEntry {
-    byte_count: u32,
+    pub byte_count: u32,
     pub has_mweb_part: bool,
     pub is_lost: bool,
     /// An earlier process has stored it, and the node has not restarted since. So if the next listing lacks it,

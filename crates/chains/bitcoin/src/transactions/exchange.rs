@@ -16,7 +16,7 @@ use super::{
     TransactionStep, Transactions,
     mempool::{append_hashes, compute_listing_interval},
     outbox::{CopyKind, Origin, WALLET_TERMS, compute_expiry_time_ms},
-    queue::{Queued, TransactionQueue},
+    queue::{Queued, TransactionQueue, select_fitting_hashes},
     relay::{BORDER, ReadPurpose, send_reply},
     repair::{LinkRepair, LinkRotation, take_missing_hashes},
 };
@@ -32,6 +32,10 @@ const MAX_RELAYED_PER_LISTING: usize = 1 << 14;
 const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The estimated time in which the node returns one transaction.
 const READ_COST: Duration = Duration::from_micros(50);
+/// The estimated time in which the driver parses one byte of it.
+const READ_BYTE_COST: Duration = Duration::from_nanos(10);
+/// The largest standard transaction. One that has no copy yet counts with this size.
+const MAX_STANDARD_BYTES: usize = 400_000;
 
 /// The exchange with the enforcing node in one session.
 #[derive(Default)]
@@ -134,7 +138,22 @@ impl Transactions {
                 if !self.relay.has_reads(ReadPurpose::Repair(source))
                     && charge_request(READ_COST * hashes.len() as u32) =>
             {
-                self.relay.queue_reads(ReadPurpose::Repair(source), hashes);
+                // The node is asked, because a copy may be of a transaction that it has just replaced.
+                let (hashes, byte_count) = select_fitting_hashes(hashes, |hash| {
+                    let entry = self.mempool.copies.get_entry(hash);
+                    let byte_count = entry.map_or(MAX_STANDARD_BYTES, |it| it.byte_count as usize);
+                    self.mempool.hashes.contains(hash).then_some(byte_count)
+                });
+                if hashes.is_empty() {
+                    send_reply(
+                        context,
+                        connection,
+                        BitcoinMessage::RequestedTransactions(Vec::new()),
+                    );
+                } else {
+                    charge_request(READ_BYTE_COST * byte_count as u32);
+                    self.relay.queue_reads(ReadPurpose::Repair(source), hashes);
+                }
             }
             _ => {}
         }

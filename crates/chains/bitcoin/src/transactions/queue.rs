@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use indexmap::IndexSet;
 use pawl_certificate::Hash;
 
 use crate::{BitcoinMessage, RawTransaction, links::MAX_MESSAGE_TRANSACTIONS};
@@ -12,6 +13,23 @@ const CAPACITY_BYTES: usize = 1 << 20;
 const BATCH_BYTES: usize = 128 << 10;
 /// The memory of an entry, besides the bytes of its transaction.
 const ENTRY_BYTES: usize = 80;
+
+/// Returns the distinct ones of `hashes` that fit one queue, and their total size. `get_byte_count` returns the size
+/// of a transaction, or `None` to omit it.
+pub(super) fn select_fitting_hashes(
+    hashes: Vec<Hash>,
+    get_byte_count: impl Fn(&Hash) -> Option<usize>,
+) -> (Vec<Hash>, usize) {
+    let (mut selected, mut total_bytes) = (Vec::new(), 0);
+    for hash in IndexSet::<Hash>::from_iter(hashes) {
+        let Some(byte_count) = get_byte_count(&hash) else { continue };
+        if total_bytes + byte_count + ENTRY_BYTES * (selected.len() + 1) <= CAPACITY_BYTES {
+            selected.push(hash);
+            total_bytes += byte_count;
+        }
+    }
+    (selected, total_bytes)
+}
 
 #[derive(Clone)]
 pub(super) struct Queued {
@@ -88,5 +106,20 @@ impl TransactionQueue {
 impl Extend<Queued> for TransactionQueue {
     fn extend<I: IntoIterator<Item = Queued>>(&mut self, entries: I) {
         self.entries.extend(entries.into_iter().inspect(|it| self.byte_count += it.count_bytes()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn selection_has_distinct_known_hashes_up_to_the_capacity() {
+        let byte_counts = [None, Some(400_000), Some(400_000), Some(400_000), Some(200)];
+        let create_hashes =
+            |indexes: &[u8]| Vec::from_iter(indexes.iter().map(|it| Hash([*it; 32])));
+        let hashes = create_hashes(&[0, 1, 1, 2, 3, 4, 4]);
+        let selection = select_fitting_hashes(hashes, |hash| byte_counts[hash.0[0] as usize]);
+        assert_eq!(selection, (create_hashes(&[1, 2, 4]), 800_200));
     }
 }

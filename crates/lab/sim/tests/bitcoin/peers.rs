@@ -65,6 +65,28 @@ fn flood_of_invalid_messages_costs_the_node_bounded_work_and_delays_no_deposit()
     assert!(wait.max < 5.0, "{wait:?}");
 }
 
+#[test]
+fn requests_for_transactions_outside_the_mempool_cause_no_call_to_the_node() {
+    let count_calls = |request_count: usize| {
+        let mut config = create_config(seconds(3), 0);
+        config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+        config.base.traffic.deposits_per_second = 0.0;
+        let mut simulation = BitcoinSimulation::new(config);
+        simulation.run_for(seconds(10));
+        for index in 0..500 {
+            if index < request_count {
+                let message = BitcoinMessage::GetTransactions(vec![Hash::ZERO; 64]);
+                simulation.apply_action(BitcoinAction::SendMessage { machine: 0, message });
+            }
+            simulation.run_for(Duration::from_millis(20));
+        }
+        simulation.get_outcome().messages.get_count("node_requests")
+    };
+    let (idle_count, flooded_count) = (count_calls(0), count_calls(500));
+    // The requests can shift the periodic calls.
+    assert!(flooded_count < idle_count + 20, "{flooded_count} calls, and {idle_count} when idle");
+}
+
 /// Machine 0 is the only signer, machine 1 an unstaked peer, and machine 2 the miner. Once a minute,
 /// machine 1 offers a block that does not exist, sends its first part, and stays silent.
 fn expect_large_block_to_become_final(sends_first_part: bool) {
