@@ -8,7 +8,7 @@
 
 **Rejected.** Reading the activation from the signals in the enforcing node's blocks: that node can be new too, a fork has no signals, and a network can activate without any. A setting that says "not activated": it stays in the config file after the activation.
 
-**Cost.** Between the genesis time and the activation, and with an expired genesis, a pool needs one pawl peer. Its other stack is one. Two new stacks that know only each other still give templates, as any group that is cut off does, and fail `/current`.
+**Cost.** Between the genesis time and the activation, and with an expired genesis, a pool needs one pawl peer. Its other stack is one, and `peer-outage-stopped-other-stack.md` covers that one's outage. Two new stacks that know only each other still give templates, as any group that is cut off does, and fail `/current`.
 
 **Test.** `pool_with_a_new_data_directory_and_no_peer_gets_no_template_on_a_refused_fork`.
 

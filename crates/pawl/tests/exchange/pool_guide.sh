@@ -165,13 +165,30 @@ for _ in {1..6}; do
   show_template | jq -e ".height == $((height + 2))"
 done
 
+# Before the time of its genesis, A is ready on that fork, and not current. The proxy prefers B.
+stop_process "${pawl_ids[0]}"
+rm -r data
+jq '.time_ms += 86400000' ../genesis.json > genesis.json
+pawl node --config pawl.toml 2>> pawl.log &
+pawl_ids[0]=$!
+lacks_lease() { [ "$(curl -s -o /dev/null -w '%{http_code}' --user pool:secret "$1/current")" = 503 ]; }
+is_on_fork() { POOL_URL=$GATEWAY_URL show_template | jq -e ".height == $((height + 5))"; }
+wait_until is_ready "$GATEWAY_URL"
+wait_until is_on_fork
+lacks_lease "$GATEWAY_URL"
+for _ in {1..6}; do
+  sleep 1
+  show_template | jq -e ".height == $((height + 2))"
+done
+
 # With stack B as its peer, A returns to the certified chain. If no stack has a lease, the pool uses one that is ready.
 stop_process "${pawl_ids[0]}"
+rm -r data
+cp ../genesis.json .
 sed -i "s/127.0.0.2:$signer_port/127.0.0.1:$(get_stack_port 1)/" pawl.toml
 pawl node --config pawl.toml 2>> pawl.log &
 wait_until curl -fs --user pool:secret "$GATEWAY_URL/current"
 stop_process "$signer_id"
-lacks_lease() { [ "$(curl -s -o /dev/null -w '%{http_code}' --user pool:secret "$1/current")" = 503 ]; }
 wait_until lacks_lease "$GATEWAY_URL"
 wait_until lacks_lease "http://127.0.0.1:$(($(get_stack_port 1) + 2))"
 # The proxy needs up to three checks to notice.

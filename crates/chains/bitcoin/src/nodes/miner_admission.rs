@@ -9,6 +9,8 @@ use crate::{ActivationSignal, NodeRole, activation::Activation};
 
 /// A lease needs over a third of the seats, and mining must continue without them.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the peers' report that no certificate exists stays evidence. It covers the outage of a pool's other stack.
+const INACTIVITY_EVIDENCE_LIFETIME: Duration = Duration::from_secs(3600);
 
 /// The block that a template must extend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,13 +56,24 @@ pub(crate) struct MinerAdmission {
     is_history_outdated: bool,
     /// When pawl last had no contact with a peer, unless it has had a lease since.
     isolated_at: Option<Duration>,
+    /// When pawl last had peers, with a lease or after [`LEASE_TIMEOUT`] of contact.
+    informed_at: Option<Duration>,
+    /// Whether any peer has claimed a checkpoint since the start.
+    has_checkpoint_claim: bool,
     grant: Result<TemplateGrant, TemplateRefusal>,
 }
 
 impl MinerAdmission {
     pub fn new() -> Self {
         let grant = Err(TemplateRefusal::NodeNotSynchronized);
-        Self { is_admitted: false, is_history_outdated: false, isolated_at: None, grant }
+        Self {
+            is_admitted: false,
+            is_history_outdated: false,
+            isolated_at: None,
+            informed_at: None,
+            has_checkpoint_claim: false,
+            grant,
+        }
     }
 
     /// Unlike a grant, an admission lasts while the node switches to a new tip.
@@ -107,6 +120,10 @@ impl MinerAdmission {
         let is_isolated = !has_lease && !peers.get_leases().has_contact(context.lease_time);
         self.isolated_at =
             is_isolated.then_some(context.now).or(self.isolated_at).filter(|_| !has_lease);
+        self.has_checkpoint_claim |= peers.iter().any(|(_, it)| it.status_height > 0);
+        if self.isolated_at.is_none_or(|time| context.now >= time + LEASE_TIMEOUT) {
+            self.informed_at = Some(context.now);
+        }
         if certified.get_max_height() > Some(mirror.tree.get_base().height) {
             self.is_admitted = false;
             return Err(TemplateRefusal::MissingCertifiedBlock);
@@ -134,10 +151,14 @@ impl MinerAdmission {
         if !self.is_admitted {
             return Err(TemplateRefusal::NotCurrent);
         }
-        // A border node supplies blocks but no certificate, so it replaces a peer only while none can exist.
-        // An empty store is no evidence of that.
-        let may_lack_certificate =
-            activation.may_be_activated() || activation.has_certified_history();
+        // A border node supplies blocks but no certificate, so it replaces a peer only while none can exist, or
+        // the peers have recently had none. An empty store is no evidence of that.
+        let is_known_inactive = !self.has_checkpoint_claim
+            && self
+                .informed_at
+                .is_some_and(|time| context.now < time + INACTIVITY_EVIDENCE_LIFETIME);
+        let may_lack_certificate = activation.may_be_activated() && !is_known_inactive
+            || activation.has_certified_history();
         match self.isolated_at.filter(|_| may_lack_certificate) {
             Some(_) if is_isolated => return Err(TemplateRefusal::Isolated),
             Some(time) if context.now < time + LEASE_TIMEOUT => {

@@ -271,6 +271,44 @@ fn pool_before_the_genesis_time_needs_a_peer_or_a_border_node() {
     assert_eq!(simulation.request_template(POOL), None);
 }
 
+/// Starts a network that is not activated, after its genesis time, and kills the pool's peers after `contact_duration`.
+fn lose_peers_before_activation(contact_duration: Duration) -> BitcoinSimulation {
+    let mut config = create_config(seconds(3), 1);
+    config.machines.iter_mut().for_each(|machine| machine.is_activation_approved = Some(false));
+    config.base.nodes.iter_mut().for_each(|node| node.block_rate = 0.0);
+    config.base.traffic.deposits_per_second = 0.0;
+    config.machines[POOL].has_border_node = true;
+    let mut simulation = BitcoinSimulation::new(config);
+    simulation.run_for(contact_duration);
+    for machine in 0..SIGNER_COUNT {
+        simulation.apply_action(BitcoinAction::Kill { machine, is_power_loss: false });
+    }
+    simulation
+}
+
+#[test]
+fn pool_before_the_activation_mines_through_an_outage_of_its_peers() {
+    let mut simulation = lose_peers_before_activation(seconds(50));
+    for index in 0..120 {
+        if index == 60 {
+            simulation.apply_action(BitcoinAction::Start { machine: 0, disk: Medium::Intact });
+        }
+        simulation.run_for(seconds(1));
+        assert!(simulation.request_template(POOL).is_some(), "no template after {index} s");
+    }
+}
+
+#[test]
+fn border_node_replaces_a_peer_only_for_an_hour_after_contact() {
+    for (contact_s, outage_s, has_template) in [(0, 40, false), (50, 3590, true), (50, 3610, false)]
+    {
+        let mut simulation = lose_peers_before_activation(seconds(contact_s));
+        simulation.run_for(seconds(outage_s));
+        let grant = simulation.request_template(POOL);
+        assert_eq!(grant.is_some(), has_template, "contact_s {contact_s}, outage_s {outage_s}");
+    }
+}
+
 /// To these two nodes, the partition equals a committee that is down, which mining must outlast (P3).
 #[test]
 fn template_of_an_isolated_group_on_a_refused_fork_is_not_current() {
