@@ -9,7 +9,8 @@
 | Anyone | Put an MWEB part into another transaction that funds its peg-in | A conflict outside MWEB does not end the payment. |
 | Anyone | Add an input and an output of their own to an MWEB part, by adjusting its two offsets, or merge it with other kernels | One spent input proves nothing, even of a copy that a mempool has accepted. By reading; no test builds such a copy with real keys. |
 | A transaction's signer | Create the same MWEB output in another transaction | A failed parent does not end its child. |
-| Nobody without the key | Remove an input, or spend it with its signature but without the kernel | Once all inputs are spent without the kernel, the part is dead. |
+| Nobody without the key | Remove an input, or spend it with its signature but without the kernel | We concluded that the part is dead once all inputs are spent without the kernel. That was wrong: see the next row. |
+| Anyone | Repeat a mined peg-in whose outputs are spent, which creates the same output ids ([N160](bugs/repeated-peg-in-paid-a-failed-withdrawal.md)) | A spent MWEB input proves nothing, so no payment with an MWEB part fails. |
 
 **Invariant.** `failed` means that no transaction can make the payment. `ConflictIndex::decide_state` is its only source, and reads only final state.
 
@@ -24,7 +25,7 @@
 
 **Records of 0.4.0** have only two hashes, so a true one looks like a false one. Counting the records per conflict would identify most plain payments, but not a peg-in from a block. With MWEB they all yield `pending` until the payment is sent again; without it they stay valid.
 
-**Cost.** 64 bytes and the store's overhead for each final input, and one more decoding of each final block. The first start reads all final blocks from the node, in the background. A peg-in without MWEB inputs, and a spender of a failed parent's MWEB output, never fail.
+**Cost.** 64 bytes and the store's overhead for each final input, and one more decoding of each final block. The first start reads all final blocks from the node, in the background. A payment with an MWEB part never fails.
 
 **Two faults of the first version,** which I found by reading it. Rows that never fail let any client fill the outbox for good, with one conflict of their common ancestor. They now leave an outbox that is half full, and stay `pending`. And a client was acknowledged when the node had its hash with an added input, whose owner could then invalidate the only stored copy. That answer is now 1015. The tests are in `crates/lab/sim/tests/bitcoin/outbox/mweb.rs`.
 

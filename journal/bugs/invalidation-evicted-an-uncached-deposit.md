@@ -4,12 +4,12 @@
 
 **Cause.** The cache held 32 MiB in memory, a listing read 16,384 transactions, and lost ones were dropped while their origin was full.
 
-**Fix.** Every transaction of the mempool has a copy on disk, synced at the next listing, so it also survives a kill of both processes. Lost copies move into the outbox 256 per step, and wait while it is full. In between, their status is 1015 and not 1004.
+**Fix.** Every transaction of the mempool has a copy on disk, synced at the next listing. Lost copies move into the outbox 256 per step, and wait while it is full. In between, their status is 1015 and not 1004.
 
-**What failed.** The first version restored every stored copy after a start of pawl. `replacement_during_a_restart_of_the_miners_pawl_is_mined` then paid an abandoned payment that the running node had expired. Such copies now count only if the node's `uptime` shows a restart.
+**What failed.** The first version restored every stored copy after a start of pawl. `replacement_during_a_restart_of_the_miners_pawl_is_mined` then paid an abandoned payment that the running node had expired. The second counted them if the node's `uptime` showed a restart, which [paid an abandoned payment too](abandoned-payment-was-restored.md). So a kill of both processes still loses a payment that no peer has.
 
 The added syncs also shifted the simulator's random numbers. In seed 4 of `finality_resumes_without_a_required_block_and_its_holder_follows`, the honest miner then outran the censor, so no block was ever required and there was no pause to observe. The test now runs 10 seeds, checks each that has started a defense, and needs at least 8 of them.
 
 **Cost.** One write and one deletion per relayed transaction, and disk space for one mempool. An invalidation still waits up to 2 s for unread transactions. Without that wait, a start on a fork would lose all that arrived while pawl was down; without its limit, a flood could delay enforcement. What is unread after it can still be lost.
 
-**Tests.** `payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool`, `relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes`.
+**Tests.** `payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool`, and the expected failure `open_defect_relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes`.

@@ -8,4 +8,4 @@
 
 **Cost.** One call per tested transaction and query. While a payment has a retained, unmined parent, a mined conflict in its other MWEB inputs leaves it `pending`, which is the safe error.
 
-**Test.** `evicted_payment_from_mweb_is_pending_until_its_input_is_spent`.
+**Test.** `evicted_payment_from_mweb_is_pending_also_after_its_input_is_spent`.

@@ -22,6 +22,4 @@ pub use peer_connection::{Announcement, PeerConnection};
 pub use profile_check::{check_peer_fields, check_profile, identify_network};
 pub use requests::{NodeHash, execute_request, get_template_rules, get_tip, has_active_block};
 pub use rpc_client::{CallError, Credentials, RpcClient};
-pub use rpc_methods::{
-    GATEWAY_RPC_METHODS, RPC_METHODS, UPTIME_RPC_METHODS, WALLET_RPC_METHODS, iter_rpc_methods,
-};
+pub use rpc_methods::{GATEWAY_RPC_METHODS, RPC_METHODS, WALLET_RPC_METHODS, iter_rpc_methods};

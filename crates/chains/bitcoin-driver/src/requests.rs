@@ -160,10 +160,6 @@ pub async fn execute_request(
         NodeRequest::GetAncestors { hash, count } => {
             NodeResponse::Hashes(list_ancestors(client, hash, count).await?)
         }
-        NodeRequest::GetUptime => match client.call("uptime", ()).await {
-            Err(error @ CallError::Unavailable(_)) => return Err(error),
-            result => NodeResponse::Uptime(result.ok().map(Duration::from_secs)),
-        },
         NodeRequest::ListMempool => NodeResponse::Hashes(list_mempool(client).await?),
         NodeRequest::AdmitTransactions(transactions) => {
             admit_transactions(client, &transactions).await?

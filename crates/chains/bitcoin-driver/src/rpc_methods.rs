@@ -44,9 +44,6 @@ pub const RPC_METHODS: [(&[NodeRole], &[&str]); 3] = [
 pub const WALLET_RPC_METHODS: &[&str] =
     &["gettransaction", "importmulti", "listsinceblock", "listwallets", "testmempoolaccept"];
 
-/// Tells whether the enforcing node has restarted. A whitelist may omit it.
-pub const UPTIME_RPC_METHODS: &[&str] = &["uptime"];
-
 /// What the mining gateway passes to the enforcing node. None changes the node or touches a wallet.
 pub const GATEWAY_RPC_METHODS: &[&str] = &[
     "decoderawtransaction",

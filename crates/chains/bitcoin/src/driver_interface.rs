@@ -2,7 +2,7 @@
 //!
 //! A [`Hash`] has the byte order in which a node displays it.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use pawl_certificate::{BlockId, Hash};
 
@@ -76,8 +76,6 @@ pub enum NodeRequest {
     /// `getblockheader`, for up to `count` ancestors of the block `hash`, its parent first. Answered by
     /// [`NodeResponse::Hashes`].
     GetAncestors { hash: Hash, count: usize },
-    /// `uptime`. Answered by [`NodeResponse::Uptime`].
-    GetUptime,
     /// `getrawmempool`, which lists parents first. Answered by [`NodeResponse::Hashes`].
     ListMempool,
     /// `sendrawtransaction` for each, with the node's default fee limit, and then a read of the accepted
@@ -121,8 +119,6 @@ pub enum NodeResponse {
     ChainWork(Vec<Option<u128>>),
     Tips(Vec<BlockId>),
     Hashes(Vec<Hash>),
-    /// `None` if the node does not tell.
-    Uptime(Option<Duration>),
     Admitted {
         /// One entry per transaction: the node's reason, if it has refused it.
         refusals: Vec<Option<String>>,

@@ -97,9 +97,37 @@ pub(crate) struct SpendSet {
     /// The amounts of each transaction's outputs, and whether it is a coinbase.
     outputs: HashMap<Hash, (Arc<[Amount]>, bool)>,
     spenders: HashMap<OutPoint, Hash>,
+    /// A spent MWEB output can be created again, with the same id.
+    mweb_counts: HashMap<Hash, MwebCounts>,
+}
+
+/// How often an MWEB output has been created and spent.
+#[derive(Clone, Copy, Default)]
+struct MwebCounts {
+    creation_count: i32,
+    spend_count: i32,
 }
 
 impl SpendSet {
+    fn is_unspent_mweb_output(&self, id: &Hash) -> bool {
+        self.mweb_counts.get(id).is_some_and(|it| it.creation_count > it.spend_count)
+    }
+
+    fn has_created_mweb_output(&self, id: &Hash) -> bool {
+        self.mweb_counts.get(id).is_some_and(|it| it.creation_count > 0)
+    }
+
+    /// `change` is 1 to add `transaction`, and -1 to remove it.
+    fn update_mweb_counts(&mut self, transaction: &ModelTransaction, change: i32) {
+        let Some(part) = &transaction.mweb_part else { return };
+        for id in part.list_output_ids() {
+            self.mweb_counts.entry(id).or_default().creation_count += change;
+        }
+        for id in &part.inputs {
+            self.mweb_counts.entry(*id).or_default().spend_count += change;
+        }
+    }
+
     fn get_amount(&self, outpoint: &OutPoint) -> Option<Amount> {
         let (amounts, is_coinbase) = self.outputs.get(&convert_hash(outpoint.txid))?;
         amounts.get(outpoint.vout as usize).copied().or(is_coinbase.then_some(FAUCET_AMOUNT))
@@ -115,6 +143,10 @@ impl SpendSet {
             return Ok(Amount::ZERO);
         }
         let amounts = transaction.outpoints.iter().map(|outpoint| {
+            let id = convert_hash(outpoint.txid);
+            if earlier.is_unspent_mweb_output(&id) || self.has_created_mweb_output(&id) {
+                return Some(Amount::ZERO);
+            }
             let amount = earlier.get_amount(outpoint).or_else(|| self.get_amount(outpoint));
             amount.filter(|_| !earlier.spenders.contains_key(outpoint))
         });
@@ -123,7 +155,9 @@ impl SpendSet {
     }
 
     fn list_conflicts(&self, transaction: &ModelTransaction) -> BTreeSet<Hash> {
-        transaction.outpoints.iter().filter_map(|it| self.spenders.get(it)).copied().collect()
+        let outpoints = transaction.outpoints.iter();
+        let outpoints = outpoints.filter(|it| !self.is_unspent_mweb_output(&convert_hash(it.txid)));
+        outpoints.filter_map(|it| self.spenders.get(it)).copied().collect()
     }
 
     /// Adds `transaction` if it is valid after `earlier` and this set.
@@ -134,13 +168,14 @@ impl SpendSet {
     ) -> Result<(), &'static str> {
         self.compute_fee(earlier, transaction)?;
         self.list_conflicts(transaction).is_empty().then_some(()).ok_or("txn-mempool-conflict")?;
-        let is_known = |id| earlier.outputs.contains_key(id) || self.outputs.contains_key(id);
-        (!transaction.mweb_outputs.iter().any(is_known))
+        let mut ids = transaction.outpoints.iter().map(|it| convert_hash(it.txid));
+        let is_spent = |id| self.has_created_mweb_output(&id) && !self.is_unspent_mweb_output(&id);
+        (!ids.any(is_spent)).then_some(()).ok_or(MISSING_INPUT_REASON)?;
+        let is_unspent = |id| earlier.is_unspent_mweb_output(id) || self.is_unspent_mweb_output(id);
+        (!transaction.mweb_outputs.iter().any(is_unspent))
             .then_some(())
             .ok_or("txn-already-known")?;
-        self.outputs.extend(
-            transaction.mweb_outputs.iter().map(|id| (*id, ([Amount::ZERO].into(), false))),
-        );
+        self.update_mweb_counts(transaction, 1);
         let outputs = (transaction.amounts.clone(), transaction.outpoints.is_empty());
         self.outputs.insert(transaction.hash, outputs);
         self.spenders.extend(transaction.outpoints.iter().map(|it| (*it, transaction.hash)));
@@ -148,11 +183,8 @@ impl SpendSet {
     }
 
     pub fn remove_transaction(&mut self, transaction: &ModelTransaction) {
-        transaction
-            .mweb_outputs
-            .iter()
-            .chain([&transaction.hash])
-            .for_each(|it| _ = self.outputs.remove(it));
+        self.update_mweb_counts(transaction, -1);
+        self.outputs.remove(&transaction.hash);
         transaction.outpoints.iter().for_each(|outpoint| _ = self.spenders.remove(outpoint));
     }
 }
@@ -239,6 +271,9 @@ impl Mempool {
         transaction: ModelTransaction,
     ) -> Result<(), &'static str> {
         self.check_policy(chain, &transaction)?;
+        // One extension block cannot have an output twice.
+        let is_new = !transaction.mweb_outputs.iter().any(|it| self.indexes.contains_key(it));
+        is_new.then_some(()).ok_or("txn-already-known")?;
         self.spends.add_transaction(chain.0, &transaction)?;
         let keys = transaction.mweb_outputs.iter().chain([&transaction.hash]);
         self.indexes.extend(keys.map(|key| (*key, self.transactions.len())));

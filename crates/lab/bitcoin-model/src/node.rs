@@ -312,8 +312,6 @@ impl ModelNode {
                 let hashes = std::iter::successors(get_parent(&hash), get_parent);
                 NodeResponse::Hashes(hashes.filter(|it| *it != Hash::ZERO).take(count).collect())
             }
-            // The model has no clock.
-            NodeRequest::GetUptime => NodeResponse::Uptime(None),
             NodeRequest::ListMempool => {
                 NodeResponse::Hashes(self.mempool.transactions.iter().map(|it| it.hash).collect())
             }

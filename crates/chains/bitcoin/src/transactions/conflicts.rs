@@ -1,9 +1,8 @@
 //! Decides from final blocks alone whether a transaction has failed (rule O3).
 //!
 //! A payment has failed only if no transaction can make it any more. An outpoint names the transaction that
-//! creates it, so one final conflict proves that outside MWEB. An MWEB part is valid in any transaction that
-//! funds its peg-ins, and another one can create the same MWEB outputs. So only the spending of its own MWEB
-//! inputs without its kernels proves it there.
+//! creates it, so one final conflict proves that outside MWEB. Nothing proves it for an MWEB part: any transaction
+//! can fund its peg-ins, and a spent MWEB output can be created again with the same id.
 
 use std::sync::Arc;
 
@@ -14,7 +13,7 @@ use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
     TransactionState,
-    decoded::{DecodedTransaction, OutputId, list_input_ids},
+    decoded::{DecodedTransaction, list_input_ids},
 };
 
 /// Replaces the row of a transaction whose outputs outside MWEB will never be spent.
@@ -29,9 +28,6 @@ pub(super) struct ConflictRecord {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct MwebEffect {
     kernels: Vec<Hash>,
-    /// Once all are spent, the part is invalid. Anyone can add inputs without changing the transaction's
-    /// hash, so one proves nothing. Empty if no set of inputs gives that proof.
-    inputs: Vec<OutputId>,
     /// Whether the transaction pays nobody outside its MWEB part.
     is_whole_payment: bool,
 }
@@ -52,8 +48,7 @@ impl ConflictIndex {
         Self { store, has_mweb }
     }
 
-    /// Stores the final transaction that has each input or kernel. A block's are stored together, so a spent
-    /// MWEB input is never known without the kernel that has spent it.
+    /// Stores the final transaction that has each input or kernel.
     pub fn add_spenders(&self, spenders: &[(Hash, Hash)]) -> StoreResult<()> {
         let mut batch = Batch::default();
         spenders.iter().for_each(|(id, hash)| batch.put(Table::FinalSpenders, &id.0, hash));
@@ -107,21 +102,14 @@ impl ConflictIndex {
             .transpose()
     }
 
-    /// `is_verified` tells whether a mempool has returned this copy. Any other may have a forged MWEB part.
-    fn describe_effect(
-        &self,
-        transaction: &DecodedTransaction,
-        is_verified: bool,
-    ) -> Option<MwebEffect> {
+    fn describe_effect(&self, transaction: &DecodedTransaction) -> Option<MwebEffect> {
         let peg_in_kernels = transaction.list_peg_in_kernels();
         let is_whole_payment = peg_in_kernels.len() == transaction.body.output.len();
         let kernels =
             if transaction.is_inside_mweb() { vec![transaction.hash] } else { peg_in_kernels };
         // The hash covers no further kernel, which may be another payment or the payment itself.
         let has_other_kernel = transaction.mweb_kernels.iter().any(|it| !kernels.contains(it));
-        let has_proof = is_verified && !has_other_kernel;
-        (self.has_mweb && (!kernels.is_empty() || has_other_kernel)).then(|| MwebEffect {
-            inputs: if has_proof { transaction.mweb_inputs.clone() } else { Vec::new() },
+        (self.has_mweb && (!kernels.is_empty() || has_other_kernel)).then_some(MwebEffect {
             is_whole_payment: is_whole_payment && !has_other_kernel,
             kernels,
         })
@@ -131,18 +119,13 @@ impl ConflictIndex {
     pub fn create_record(
         &self,
         transaction: &DecodedTransaction,
-        is_verified: bool,
         conflict: Hash,
     ) -> ConflictRecord {
-        ConflictRecord { conflict, mweb: self.describe_effect(transaction, is_verified) }
+        ConflictRecord { conflict, mweb: self.describe_effect(transaction) }
     }
 
     /// Returns `None` while `transaction` needs delivery.
-    pub fn find_outcome(
-        &self,
-        transaction: &DecodedTransaction,
-        is_verified: bool,
-    ) -> StoreResult<Option<Outcome>> {
+    pub fn find_outcome(&self, transaction: &DecodedTransaction) -> StoreResult<Option<Outcome>> {
         let hash = transaction.hash;
         let is_final = load_position(&*self.store, &hash)?.is_some()
             || transaction.is_inside_mweb() && self.load_spender(&hash)?.is_some();
@@ -161,11 +144,8 @@ impl ConflictIndex {
         if conflict == Some(hash) {
             return Ok(Some(Outcome::Final));
         }
-        let mweb = self.describe_effect(transaction, is_verified);
+        let mweb = self.describe_effect(transaction);
         let conflict = match (conflict, &mweb) {
-            (None, Some(it)) if transaction.is_inside_mweb() => {
-                self.find_last_spender(&it.inputs)?
-            }
             (None, Some(it)) if it.is_whole_payment => self.find_last_spender(&it.kernels)?,
             _ => conflict,
         };
@@ -177,17 +157,13 @@ impl ConflictIndex {
         let Some(effect) = &record.mweb else {
             return Ok(TransactionState::Failed(record.conflict));
         };
-        let (mut heights, mut has_final_kernel) = (Vec::new(), false);
+        let mut heights = Vec::new();
         for kernel in &effect.kernels {
             heights.push(load_position(&*self.store, kernel)?.map(|it| it.checkpoint_height));
-            has_final_kernel |= self.load_spender(kernel)?.is_some();
         }
         let height = Option::<Vec<_>>::from_iter(heights).and_then(|it| it.into_iter().max());
         Ok(match height.filter(|_| effect.is_whole_payment) {
             Some(checkpoint_height) => TransactionState::FinalByKernels { checkpoint_height },
-            None if !has_final_kernel && self.find_last_spender(&effect.inputs)?.is_some() => {
-                TransactionState::Failed(record.conflict)
-            }
             None => TransactionState::Conflicted(record.conflict),
         })
     }

@@ -1,11 +1,10 @@
 //! Keeps a copy of each transaction of the enforcing node's mempool on disk, so that an eviction or a restart
-//! loses none (rule O5).
+//! of that node loses none (rule O5).
 
 use std::{
     collections::{BTreeSet, VecDeque},
     mem,
     sync::Arc,
-    time::Duration,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,8 +17,6 @@ use super::decoded::{DecodedTransaction, OutputId};
 use crate::RawTransaction;
 
 const TABLE: Table = Table::MempoolCopies;
-/// The Unix time of the newest listing that has left a copy, in milliseconds.
-const LISTING_TIME_KEY: &[u8] = b"bitcoin/mempool-listing-time";
 /// Bounds the lost copies that wait for space in the outbox. The node's `-maxmempool` bounds the others.
 const MAX_LOST_BYTES: usize = 1 << 30;
 /// Each lost copy counts with its size and this.
@@ -40,8 +37,8 @@ pub(super) struct CopyEntry {
     pub byte_count: u32,
     pub has_mweb_part: bool,
     pub is_lost: bool,
-    /// An earlier process has stored it, and the node has not restarted since. So if the next listing lacks it,
-    /// the node has replaced or expired it, and its wallet may have abandoned it.
+    /// An earlier process has stored it, and no listing has had it since. If the next one lacks it, pawl has not
+    /// observed why, and its sender may have abandoned it and paid again.
     pub is_inherited: bool,
 }
 
@@ -60,8 +57,6 @@ pub(super) struct CopyStore {
     next_sequence: u64,
     /// Whether a copy has been written or deleted since the last request for a sync.
     pub needs_sync: bool,
-    /// Whether [`Self::record_start_time`] must precede the first listing.
-    pub needs_start_time: bool,
     /// The lost copies that have yet to be compared with the newer ones, oldest first.
     uncompared_hashes: Vec<Hash>,
     /// The other lost copies, oldest first, and their inputs.
@@ -89,7 +84,7 @@ impl CopyStore {
                 entries.push((
                     row.sequence,
                     decode_value(TABLE, key, key)?,
-                    CopyEntry::new(&row.transaction),
+                    CopyEntry { is_inherited: true, ..CopyEntry::new(&row.transaction) },
                 ));
             }
             start = [last_key, &[0][..]].concat();
@@ -97,7 +92,6 @@ impl CopyStore {
         entries.sort_unstable_by_key(|(sequence, ..)| *sequence);
         Ok(Self {
             store,
-            needs_start_time: !entries.is_empty(),
             next_sequence: entries.last().map_or(0, |(sequence, ..)| sequence + 1),
             entries: entries.into_iter().map(|(_, hash, entry)| (hash, Some(entry))).collect(),
             needs_sync: false,
@@ -105,17 +99,6 @@ impl CopyStore {
             lost_hashes: VecDeque::new(),
             lost_inputs: BTreeSet::new(),
         })
-    }
-
-    /// Takes the Unix time at which the enforcing node has started, if that is known.
-    pub fn record_start_time(&mut self, start_time: Option<Duration>) -> StoreResult<()> {
-        let listing_time =
-            self.store.load(Table::Metadata, LISTING_TIME_KEY)?.map(Duration::from_millis);
-        let has_restarted =
-            start_time.zip(listing_time).is_some_and(|(start, listing)| start > listing);
-        self.entries.values_mut().flatten().for_each(|entry| entry.is_inherited = !has_restarted);
-        self.needs_start_time = false;
-        Ok(())
     }
 
     pub fn get_entry(&self, hash: &Hash) -> Option<CopyEntry> {
@@ -155,7 +138,6 @@ impl CopyStore {
 
     pub fn apply_listing(
         &mut self,
-        unix_time: Duration,
         mut decide_retention: impl FnMut(&Hash, CopyEntry) -> StoreResult<Retention>,
     ) -> StoreResult<()> {
         let (mut batch, mut lost_bytes) = (Batch::default(), 0);
@@ -181,9 +163,6 @@ impl CopyStore {
             }
         }
         self.needs_sync |= !batch.writes.is_empty();
-        if !self.entries.is_empty() {
-            batch.put(Table::Metadata, LISTING_TIME_KEY, &(unix_time.as_millis() as u64));
-        }
         if lost_bytes > MAX_LOST_BYTES {
             warn!(
                 lost_bytes,

@@ -349,10 +349,6 @@ impl Transactions {
                     hashes.into_iter().zip(sent).filter_map(|(hash, it)| Some((hash.ok()?, it)));
                 self.accept_transactions(context, sent.collect(), true)?;
             }
-            (_, NodeResponse::Uptime(uptime), _) => {
-                let start_time = uptime.map(|it| context.get_unix_time().saturating_sub(it));
-                self.mempool.copies.record_start_time(start_time)?;
-            }
             (_, NodeResponse::Template(template), _) => {
                 let defense = context.checkpoints.get_election().get_context().into();
                 let stale = self.template.set_template(mirror, template, &defense)?;
@@ -373,7 +369,7 @@ impl Transactions {
         let TransactionStep { context, mirror, .. } = step;
         let purpose =
             if self.mempool.is_listed() { ReadPurpose::Relay } else { ReadPurpose::Cache };
-        let mut new_hashes = self.mempool.set_listing(context, mirror, hashes)?;
+        let mut new_hashes = self.mempool.set_listing(context.now, mirror, hashes)?;
         let other_hashes = new_hashes.split_off(new_hashes.len().min(MAX_RELAYED_PER_LISTING));
         self.relay.queue_reads(purpose, new_hashes);
         self.relay.queue_reads(ReadPurpose::Cache, other_hashes);
@@ -394,9 +390,6 @@ impl Transactions {
         context: &mut Context,
         is_synchronized: bool,
     ) -> StoreResult<Option<NodeRequest>> {
-        if self.mempool.copies.needs_start_time {
-            return Ok(Some(NodeRequest::GetUptime));
-        }
         if is_synchronized && self.template.start_poll(context) {
             return Ok(Some(NodeRequest::GetTemplate));
         }

@@ -10,7 +10,7 @@ use super::{
     copies::{CopyStore, Retention},
     outbox::is_mined,
 };
-use crate::{Context, RawTransaction, mirror::Mirror};
+use crate::{RawTransaction, mirror::Mirror};
 
 /// A mempool of the default 300 MB holds about half as many of the smallest transactions.
 const MAX_MEMPOOL_HASHES: usize = 1 << 19;
@@ -135,7 +135,7 @@ impl MempoolCache {
     /// Takes a listing. Returns its new hashes, and marks the unmined copies that a possible loss has removed.
     pub fn set_listing(
         &mut self,
-        context: &Context,
+        now: Duration,
         mirror: &Mirror,
         hashes: Vec<Hash>,
     ) -> StoreResult<Vec<Hash>> {
@@ -145,7 +145,7 @@ impl MempoolCache {
             |it: &&Hash| !old_hashes.contains(*it) && !self.recent_copies.contains_key(*it);
         let new_hashes = self.hashes.iter().filter(is_new).copied().collect();
         let may_have_lost = mem::take(&mut self.may_have_lost_earlier) || self.may_have_lost;
-        self.copies.apply_listing(context.get_unix_time(), |hash, entry| {
+        self.copies.apply_listing(|hash, entry| {
             // Its block may be unread, so an MWEB transaction outlasts one listing.
             let is_kept = self.hashes.contains(hash)
                 || entry.has_mweb_part
@@ -162,7 +162,7 @@ impl MempoolCache {
         })?;
         self.recent_copies.retain(|hash, _| self.hashes.contains(hash));
         self.byte_count = self.recent_copies.values().map(count_bytes).sum();
-        self.listed_at = Some(context.now);
+        self.listed_at = Some(now);
         Ok(new_hashes)
     }
 }

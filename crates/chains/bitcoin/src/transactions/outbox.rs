@@ -237,10 +237,6 @@ impl Outbox {
         self.used_bytes[origin as usize] < CAPACITY_BYTES
     }
 
-    fn is_verified(&self, hash: &Hash) -> bool {
-        self.entries.get(hash).is_some_and(|entry| entry.header.kind == CopyKind::Verified)
-    }
-
     fn load_spenders(&self, output: &OutputId) -> StoreResult<Vec<Hash>> {
         Ok(self.store.load(Table::OutboxSpenders, &output.0)?.unwrap_or_default())
     }
@@ -343,8 +339,7 @@ impl Outbox {
             }
             header.expiry_time_ms = old.expiry_time_ms.max(expiry_time_ms);
         }
-        let is_verified = header.kind == CopyKind::Verified;
-        if let Some(outcome) = self.conflicts.find_outcome(&decoded, is_verified)? {
+        if let Some(outcome) = self.conflicts.find_outcome(&decoded)? {
             return self.apply_outcome(&decoded, outcome);
         }
         if header.kind != CopyKind::Integration {
@@ -389,7 +384,7 @@ impl Outbox {
             return Ok(None);
         }
         let row = self.load_row(hash)?;
-        match self.conflicts.find_outcome(&row.1, self.is_verified(hash))? {
+        match self.conflicts.find_outcome(&row.1)? {
             Some(outcome) => self.apply_outcome(&row.1, outcome).map(|()| None),
             None => Ok(Some(row)),
         }
@@ -402,7 +397,7 @@ impl Outbox {
     ) -> StoreResult<Option<Outcome>> {
         let Some(decoded) = DecodedTransaction::decode(transaction) else { return Ok(None) };
         self.check_row(&decoded.hash)?;
-        let outcome = self.conflicts.find_outcome(&decoded, false)?;
+        let outcome = self.conflicts.find_outcome(&decoded)?;
         if let Some(Outcome::Conflict(record)) = &outcome
             && self.conflicts.load_record(&decoded.hash)?.is_none()
         {
@@ -463,11 +458,8 @@ impl Outbox {
             (IndexMap::from([(root.hash, record)]), list_children(root)?);
         while let Some(hash) = hashes.pop() {
             if !records.contains_key(&hash) {
-                let ((_, decoded), is_verified) = (self.load_row(&hash)?, self.is_verified(&hash));
-                records.insert(
-                    hash,
-                    conflict.map(|it| self.conflicts.create_record(&decoded, is_verified, it)),
-                );
+                let (_, decoded) = self.load_row(&hash)?;
+                records.insert(hash, conflict.map(|it| self.conflicts.create_record(&decoded, it)));
                 hashes.extend(list_children(&decoded)?);
             }
         }

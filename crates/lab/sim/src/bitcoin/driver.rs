@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use pawl_bitcoin::{
-    NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeResponse, NodeRole, RawBlock,
-};
+use pawl_bitcoin::{NodeCommand, NodeEvent, NodeReport, NodeRequest, NodeRole, RawBlock};
 use pawl_bitcoin_model::ModelNode;
 use pawl_certificate::Hash;
 use rand::RngExt;
@@ -29,7 +27,6 @@ pub(super) struct NodeProcess {
     pub paused_until: Duration,
     /// Counts the starts, each of which has an empty mempool.
     pub start_count: u32,
-    started_at: Duration,
     /// The number of sessions so far. The newest is open if `is_connected`.
     session: u64,
     is_connected: bool,
@@ -55,7 +52,6 @@ impl NodeProcess {
             is_running: true,
             paused_until: Duration::ZERO,
             start_count: 0,
-            started_at: Duration::ZERO,
             session: 0,
             is_connected: false,
             executed_height_at_invalidation: None,
@@ -119,7 +115,7 @@ impl BitcoinSimulation {
             NodeDisk::Empty => ModelNode::default(),
         };
         (node.is_running, node.paused_until) = (true, Duration::ZERO);
-        (node.start_count, node.started_at) = (node.start_count + 1, self.now);
+        node.start_count += 1;
         if role == NodeRole::Enforcing {
             self.chain.checker.record_node_start(machine);
         }
@@ -190,10 +186,6 @@ impl BitcoinSimulation {
                 let node = self.chain.machines[machine].nodes.entry(role);
                 node.and_modify(|it| it.pending_invalidation = None);
                 self.outcome.coverage.increment("blocks_invalidated")
-            }
-            NodeRequest::GetUptime => {
-                let response = NodeResponse::Uptime(Some(self.now - node.started_at));
-                return self.send_report(machine, role, NodeReport::Response { lane, response });
             }
             NodeRequest::ReconsiderBlock(_) => {
                 self.outcome.coverage.increment("blocks_reconsidered")

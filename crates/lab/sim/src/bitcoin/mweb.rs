@@ -50,7 +50,7 @@ pub(super) struct MwebPayments {
     final_hashes: BTreeSet<Hash>,
     /// What the final blocks up to `final_height` have.
     created_ids: BTreeSet<Hash>,
-    spent_ids: BTreeSet<Hash>,
+    unspent_ids: BTreeSet<Hash>,
     spent_outpoints: BTreeSet<OutPoint>,
     final_height: u64,
 }
@@ -89,7 +89,7 @@ impl MwebPayments {
         self.created_ids.contains(&self.get_payment(hash).part.list_output_ids()[0])
     }
 
-    /// Returns whether the final chain makes an acknowledged payment end: it is paid, dead or valid.
+    /// Returns whether the final chain makes an acknowledged payment end: it is paid or valid.
     fn has_expected_end(&self, hash: &Hash) -> bool {
         let Payment { body, part } = self.get_payment(hash);
         if self.is_received(hash) {
@@ -97,16 +97,9 @@ impl MwebPayments {
         }
         let is_body_spent =
             body.as_ref().map(|it| self.spent_outpoints.contains(&it.input[0].previous_output));
-        let is_dead = is_body_spent != Some(false)
-            && !part.inputs.is_empty()
-            && part.inputs.iter().all(|it| self.spent_ids.contains(it));
-        let is_valid = is_body_spent != Some(true)
-            && part
-                .inputs
-                .iter()
-                .all(|it| self.created_ids.contains(it) && !self.spent_ids.contains(it))
-            && !part.list_output_ids().iter().any(|it| self.created_ids.contains(it));
-        is_dead || is_valid
+        is_body_spent != Some(true)
+            && part.inputs.iter().all(|it| self.unspent_ids.contains(it))
+            && !part.list_output_ids().iter().any(|it| self.created_ids.contains(it))
     }
 }
 
@@ -199,7 +192,8 @@ impl BitcoinSimulation {
             mweb.spent_outpoints.extend(inputs.map(|it| it.previous_output));
             if let Some((_, extension)) = read_extension(&checker.get_raw_block(&hash)) {
                 mweb.created_ids.extend(extension.list_output_ids());
-                mweb.spent_ids.extend(extension.inputs);
+                mweb.unspent_ids.extend(extension.list_output_ids());
+                extension.inputs.iter().for_each(|it| _ = mweb.unspent_ids.remove(it));
             }
             mweb.final_height += 1;
         }
@@ -218,6 +212,10 @@ impl BitcoinSimulation {
                         "Delivery",
                         format!("machine {machine} answers {answer:?} for {hash}"),
                     );
+                }
+                Answer::Unfinalized(Conflicted(_)) => {
+                    self.outcome.coverage.increment("mweb_payments_conflicted");
+                    continue;
                 }
                 Answer::Unfinalized(_) => continue,
             };

@@ -62,7 +62,7 @@ fn random_faults_break_no_promise() {
         "transactions_failed",
         "mweb_payments_final",
         "mweb_payments_final_by_kernels",
-        "mweb_payments_failed",
+        "mweb_payments_conflicted",
     ] {
         assert!(campaign.coverage.get_count(name) > 0, "no seed reached {name}");
     }
@@ -93,6 +93,11 @@ fn node_that_defers_its_syncs_reports_every_outcome() {
 #[test]
 fn displaced_payment_fails_by_a_conflict_that_a_reorg_has_moved() {
     assert_eq!(BitcoinScenario::from_seed(52000017).run().list_failures(), Vec::<String>::new());
+}
+
+#[test]
+fn mweb_payment_whose_spent_input_is_created_again_is_never_failed() {
+    assert_eq!(BitcoinScenario::from_seed(53000071).run().list_failures(), Vec::<String>::new());
 }
 
 #[test]

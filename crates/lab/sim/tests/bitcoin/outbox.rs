@@ -740,12 +740,28 @@ fn payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool() {
 }
 
 #[test]
-fn relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes() {
+#[ignore = "pawl cannot tell such a loss from a cancellation while it was down"]
+#[should_panic(expected = "the relayed payment is lost")]
+fn open_defect_relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes() {
     let (mut network, payment) = create_unshared_payment();
     network.run_for(10);
     network.cut_power(PAYER);
     network.run_for(10);
-    assert!(network.is_in_mempool(PAYER, &payment));
+    assert!(network.is_in_mempool(PAYER, &payment), "the relayed payment is lost");
+}
+
+/// That restart is how an operator cancels a payment.
+#[test]
+fn payment_that_a_restart_of_the_node_has_dropped_while_pawl_was_down_is_not_restored() {
+    let (mut network, payment) = create_unshared_payment();
+    network.run_for(10);
+    network.restart_node_without_pawl(NodeRole::Enforcing, NodeDisk::Flushed);
+    network.start_pawl(PAYER);
+    network.run_for(10);
+    assert_eq!(
+        (network.get_answer(&payment), network.is_in_mempool(PAYER, &payment)),
+        (ABSENT, false)
+    );
 }
 
 #[test]

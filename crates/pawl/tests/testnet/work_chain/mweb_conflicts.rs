@@ -189,6 +189,36 @@ fn withdrawal_whose_parent_has_a_final_conflict_is_paid_once_that_parent_is_fund
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
+fn withdrawal_whose_input_is_spent_is_paid_once_its_peg_in_is_repeated() {
+    if !is_litecoin() {
+        return;
+    }
+    let network = Network::new();
+    let [_, miner, customer, exchange] = network.get_nodes();
+    let deposit = create_mweb_payment(customer, exchange, 0.005);
+    network.finalize_transactions(&[&deposit]);
+    call_node(exchange, "setmocktime", json!([1]));
+    let withdrawal = create_mweb_payment(exchange, customer, 0.001);
+    call_node(exchange, "setmocktime", json!([0]));
+    let hash = send_through_pawl(&network.cluster, &withdrawal);
+    // A node accepts the deposit's part again once all its outputs are spent. The spend of its change also makes
+    // the withdrawal expire from the exchange's mempool.
+    let change_spend = create_mweb_payment(customer, customer, 0.001);
+    call_node(exchange, "sendrawtransaction", json!([change_spend]));
+    call_node(exchange, "syncwithvalidationinterfacequeue", json!([]));
+    call_node(exchange, "abandontransaction", json!([hash]));
+    let conflict = create_mweb_payment(exchange, exchange, 0.002);
+    network.finalize_transactions(&[&change_spend, &conflict]);
+    try_call_node(miner, "sendrawtransaction", json!([withdrawal])).unwrap_err();
+    assert_eq!(network.get_status(&hash), TransactionStatus::Pending);
+
+    network.finalize_transactions(&[&create_spend(&network.coinbases[0], FEE, Some(&deposit))]);
+    assert_eq!(send_through_pawl(&network.cluster, &withdrawal), hash);
+    mine_until_final(&network.cluster, &[hash]);
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
 fn real_node_keeps_the_mweb_contract() {
     if !is_litecoin() {
         return;

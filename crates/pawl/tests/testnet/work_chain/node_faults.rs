@@ -18,8 +18,8 @@ use pawl_api::{
 };
 use pawl_bitcoin::NodeRole;
 use pawl_bitcoin_driver::{
-    CallError, GATEWAY_RPC_METHODS, PeerConnection, RPC_METHODS, RpcClient, UPTIME_RPC_METHODS,
-    WALLET_RPC_METHODS, get_template_rules, iter_rpc_methods,
+    CallError, GATEWAY_RPC_METHODS, PeerConnection, RPC_METHODS, RpcClient, WALLET_RPC_METHODS,
+    get_template_rules, iter_rpc_methods,
 };
 use pawl_testnet::{
     process::{Process, stop_processes},
@@ -422,17 +422,16 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
             )
     };
     let called = BTreeSet::from_iter(sources.split('"').filter(is_method));
-    let optional_methods = [WALLET_RPC_METHODS, UPTIME_RPC_METHODS].concat();
-    let expected = iter_rpc_methods(NodeRole::Enforcing).chain(optional_methods);
+    let expected = iter_rpc_methods(NodeRole::Enforcing).chain(WALLET_RPC_METHODS.iter().copied());
     assert_eq!(called, BTreeSet::from_iter(expected));
     let manual = fs::read_to_string(root.join("docs/bitcoin.md")).unwrap();
     let gateway_methods = GATEWAY_RPC_METHODS.iter().copied();
     let gateway_methods = Vec::from_iter(gateway_methods.filter(|it| !called.contains(it)));
-    for methods in RPC_METHODS.iter().map(|(_, methods)| *methods).chain([
-        WALLET_RPC_METHODS,
-        UPTIME_RPC_METHODS,
-        &gateway_methods,
-    ]) {
+    for methods in RPC_METHODS
+        .iter()
+        .map(|(_, methods)| *methods)
+        .chain([WALLET_RPC_METHODS, &gateway_methods])
+    {
         let cell = format!("| `{}` |", methods.join("`, `"));
         assert!(manual.contains(&cell), "docs/bitcoin.md lacks {cell}");
     }

@@ -546,7 +546,7 @@ fn sweep_whose_last_input_is_spent_fails() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn evicted_payment_from_mweb_is_pending_until_its_input_is_spent() {
+fn evicted_payment_from_mweb_is_pending_also_after_its_input_is_spent() {
     if !is_litecoin() {
         return;
     }
@@ -587,12 +587,17 @@ fn evicted_payment_from_mweb_is_pending_until_its_input_is_spent() {
 
     call_node(node, "abandontransaction", json!([hashes[0]]));
     send_balance(node, "mweb");
-    let mut block = call_node(node, "getblock", json!([mine_blocks(node, 1)]));
-    let integration_hash = block["tx"].as_array_mut().unwrap().pop().unwrap();
+    mine_blocks(node, 1);
     let _signer = cluster.start_pawl(0);
-    assert_eq!(wait_for_failure(&cluster, 0, &hashes[0]), integration_hash);
-    // The first one's signer can create its change output again.
-    assert_eq!(wait_for_info(&cluster, &hashes[1]).status, TransactionStatus::Pending);
+    // The second block becomes final after the first is scanned.
+    for _ in 0..2 {
+        cluster.wait_for_final_tip(0, node);
+        mine_blocks(node, 1);
+    }
+    // The input of each can be created again.
+    for hash in &hashes {
+        assert_eq!(wait_for_info(&cluster, hash).status, TransactionStatus::Pending);
+    }
 }
 
 #[test]

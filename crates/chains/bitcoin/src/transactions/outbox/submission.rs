@@ -189,7 +189,7 @@ impl Outbox {
     ) -> StoreResult<()> {
         let Some((_, decoded)) = self.check_row(hash)? else { return Ok(()) };
         let Header { rank: (origin, _), kind, .. } = self.entries[hash].header;
-        if origin == Origin::Client
+        if origin.is_acknowledged()
             && self.is_half_full(origin)
             && let Some(conflict) = self.conflicts.find_unproven_conflict(&decoded)?
         {

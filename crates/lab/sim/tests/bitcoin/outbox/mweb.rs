@@ -17,14 +17,29 @@ impl Network {
     /// Also returns three final MWEB outputs.
     fn with_mweb_outputs() -> (Self, [Hash; 3]) {
         let mut network = Self::with_config(|config| config.has_mweb = true);
+        let ids = network.finalize_peg_in();
+        (network, ids)
+    }
+
+    /// Funds the same MWEB part at each call, and returns its outputs.
+    fn finalize_peg_in(&mut self) -> [Hash; 3] {
         let part = MwebPart {
             output_seeds: [1, 2, 3].map(|it| Hash([it; 32])).into(),
             ..create_part(0, &[])
         };
-        let mut body = network.create_payment();
+        let mut body = self.create_payment();
         body.output[0] = part.create_peg_in(body.output[0].value);
-        network.finalize_extension(vec![body], &part);
-        (network, part.list_output_ids().try_into().unwrap())
+        self.finalize_extension(vec![body], &part);
+        part.list_output_ids().try_into().unwrap()
+    }
+
+    /// Mines the mempool of the payer's node, which must have only `part`.
+    fn finalize_part(&mut self, part: &MwebPart) {
+        self.run_for(10);
+        let node = self.simulation.get_node(PAYER, NodeRole::Enforcing);
+        assert_eq!(node.create_extension(usize::MAX).as_ref(), Some(part));
+        self.finalize_extension(Vec::new(), part);
+        assert_eq!(self.get_part_answer(part), Answer::Final);
     }
 
     fn finalize_extension(&mut self, transactions: Vec<Transaction>, extension: &MwebPart) {
@@ -41,6 +56,10 @@ impl Network {
             part.list_kernel_hashes()[0],
         );
         self.wait_for_result(id)
+    }
+
+    fn count_rows(&self) -> usize {
+        get_status(&self.simulation, PAYER).work_chain.unwrap().outbox_transaction_count
     }
 
     fn get_part_answer(&self, part: &MwebPart) -> Answer {
@@ -70,14 +89,31 @@ fn check_extended_copy(added_kernel_seeds: &[Hash]) {
 
     assert!(matches!(network.submit_part(&payment), SubmissionResult::Acknowledged(_)));
     network.cut_power(PAYER);
-    network.run_for(10);
-    let node = network.simulation.get_node(PAYER, NodeRole::Enforcing);
-    assert_eq!(node.create_extension(usize::MAX), Some(payment.clone()));
-    network.finalize_extension(Vec::new(), &create_part(12, &[input]));
-    assert!(matches!(
-        network.get_part_answer(&payment),
-        Answer::Unfinalized(TransactionState::Failed(_))
-    ));
+    network.finalize_part(&payment);
+}
+
+#[test]
+fn payment_whose_input_is_spent_is_pending_and_is_paid_once_that_input_is_created_again() {
+    let (mut network, inputs) = Network::with_mweb_outputs();
+    let payment = create_part(10, &inputs[..1]);
+    assert!(matches!(network.submit_part(&payment), SubmissionResult::Acknowledged(_)));
+    network.finalize_extension(Vec::new(), &create_part(11, &inputs));
+    assert_eq!(network.get_part_answer(&payment), PENDING);
+    assert!(matches!(network.submit_part(&payment), SubmissionResult::Acknowledged(_)));
+    network.finalize_peg_in();
+    network.finalize_part(&payment);
+}
+
+#[test]
+fn payment_from_an_output_that_was_created_again_is_acknowledged_and_paid() {
+    let (mut network, inputs) = Network::with_mweb_outputs();
+    network.finalize_extension(Vec::new(), &create_part(11, &inputs));
+    network.finalize_peg_in();
+    let payment = create_part(10, &inputs[..1]);
+    let result = network.submit_part(&payment);
+    assert!(matches!(result, SubmissionResult::Acknowledged(_)), "{result:?}");
+    network.cut_power(PAYER);
+    network.finalize_part(&payment);
 }
 
 #[test]
@@ -97,23 +133,33 @@ fn forged_copy_with_a_spent_input_does_not_fail_the_hash_of_a_payment() {
 #[test]
 fn payments_that_may_never_end_leave_a_half_full_outbox_and_stay_pending() {
     let (mut network, [first, second, third]) = Network::with_mweb_outputs();
-    // The first keeps an unspent input, and the second fails.
+    // Only the first keeps an unspent input.
     let parents = [create_part(10, &[first, second]), create_part(11, &[third])];
     let children = [0, 1].map(|it| create_part(20 + it as u8, &parents[it].list_output_ids()));
     parents.iter().chain(&children).for_each(|it| _ = network.submit_part(it));
     network.finalize_extension(Vec::new(), &create_part(12, &[first, third]));
-    let count_rows = |network: &Network| {
-        get_status(&network.simulation, PAYER).work_chain.unwrap().outbox_transaction_count
-    };
-    assert_eq!(count_rows(&network), 3);
+    assert_eq!(network.count_rows(), 4);
     for _ in 0..43 {
         let payment = network.create_large_payment();
         network.acknowledge(&payment);
     }
     network.run_for(30);
-    assert_eq!(count_rows(&network), 43);
-    assert_eq!(
-        [&parents[0], &children[0], &children[1]].map(|it| network.get_part_answer(it)),
-        [PENDING; 3]
-    );
+    assert_eq!(network.count_rows(), 43);
+    assert!(parents.iter().chain(&children).all(|it| network.get_part_answer(it) == PENDING));
+}
+
+#[test]
+fn wallet_payment_with_a_spent_input_leaves_a_half_full_outbox_and_stays_pending() {
+    let (mut network, inputs) = Network::with_mweb_outputs();
+    let (payment, role) = (create_part(10, &inputs), NodeRole::FinalOnly);
+    network.simulation.call_node(PAYER, role, |node| node.send_transaction(&encode_part(&payment)));
+    network.run_for(5);
+    network.finalize_extension(Vec::new(), &create_part(11, &inputs));
+    assert_eq!(network.count_rows(), 1);
+    for _ in 0..43 {
+        let large_payment = network.create_large_payment();
+        network.send_to_node(PAYER, role, &large_payment);
+    }
+    network.run_for(60);
+    assert_eq!((network.count_rows(), network.get_part_answer(&payment)), (43, PENDING));
 }
