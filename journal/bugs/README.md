@@ -3,6 +3,7 @@
 The [journal](../README.md) has the design decisions.
 
 - [Abandoned calls filled the node's RPC threads (N71, N72)](abandoned-calls-filled-rpc-threads.md)
+- [N161: a payment that was abandoned while pawl was down was restored and paid](abandoned-payment-was-restored.md)
 - [An accepted lock was not on disk](accepted-lock-was-not-on-disk.md)
 - [An acknowledged child restored its cancelled parent](acknowledged-child-restored-a-cancelled-parent.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [An acknowledged payment expired after 14 days](acknowledged-payment-expired-after-14-days.md)
@@ -52,6 +53,7 @@ The [journal](../README.md) has the design decisions.
 - [Crediting continued beside a conflict that a leaf had shown (N31, K13)](conflict-from-a-leaf-kept-crediting.md)
 - [A conflict was forgotten during a database outage](conflict-lost-with-connection.md)
 - [After a conflict, `genesis new` demanded an anchor that skipped a deposit](conflict-recovery-anchor-skips-deposit.md)
+- [A copy behind the same pooler changed the original (N146)](copy-behind-a-pooler-changed-the-original.md)
 - [Nothing was credited behind Pgpool-II (N38)](copy-hung-behind-pgpool.md)
 - [A command on a copy of the database changed the original (N140)](copy-of-the-database-changed-the-original.md)
 - [A credit lacked its `address`](credit-lacks-address-text.md)
@@ -113,6 +115,7 @@ The [journal](../README.md) has the design decisions.
 - [An interrupted `register` stayed staged for good (K11)](interrupted-register-stayed-staged.md)
 - [N65, K34: an invalidation evicted a deposit that pawl had no copy of](invalidation-evicted-an-uncached-deposit.md)
 - [A late start leaves a window of the report empty](late-start-empties-a-window.md)
+- [Later calls of the same method kept the permit of an interrupted call (N162, N163)](later-calls-kept-permits.md)
 - [Takeovers left the voting nodes without links to each other (N87)](link-to-a-standby-replaced-the-voter.md)
 - [A second column of addresses was ignored, and a file was not read again (N117, N128)](list-addresses-were-not-read.md)
 - [A lock that no draw reads was reported as counted (N92, N125)](lock-reported-as-counted-without-a-draw.md)
@@ -133,6 +136,7 @@ The [journal](../README.md) has the design decisions.
 - [An oversized response or a full work queue ended the session (N80)](oversized-response-ended-session.md)
 - [The exchange's own coins stayed a valid credit (N27, K1)](own-coins-stayed-a-valid-credit.md)
 - [N63: a withdrawal whose peg-in its recipient funded was paid and `failed`](paid-peg-in-withdrawal-was-failed.md)
+- [Before the activation, the outage of one stack stopped the pool's other stack (N180)](peer-outage-stopped-other-stack.md)
 - [A peer's request for transactions made the node and the voter's thread do unpriced work (N85, lead 2)](peer-request-caused-node-calls.md)
 - [Raising the count of confirmations exceeded the credit limit](raised-count-exceeded-the-credit-limit.md)
 - [A reader of ids missed credits (K8)](reader-of-ids-missed-credits.md)
@@ -142,6 +146,7 @@ The [journal](../README.md) has the design decisions.
 - [Lost guards blocked a recovery (N122, N124)](recovery-without-a-guard.md)
 - [N66: a backlog of refused payments starved every new withdrawal](refused-backlog-starved-withdrawals.md)
 - [A lost credit that was final again reached no reader (N142)](regained-credit-reached-no-reader.md)
+- [N160: a repeated peg-in paid a `failed` MWEB withdrawal](repeated-peg-in-paid-a-failed-withdrawal.md)
 - [A repeated `pawl stake send` of a final withdrawal failed (N126)](repeated-withdrawal-send-failed.md)
 - [A genesis that replaced an expired one never activated (N94)](replaced-genesis-never-activated.md)
 - [A replay dropped `resolve KEY internal` (N141)](replay-dropped-an-internal-decision.md)
@@ -150,6 +155,7 @@ The [journal](../README.md) has the design decisions.
 - [A node that restarted in a pause said `waiting` (N96, and part of K87)](restart-hid-a-pause.md)
 - [Restarts and additions starved the backfill (K16)](restarts-starved-the-backfill.md)
 - [A restore or a failover lost confirmed commands (N21, K3, K4)](restore-lost-confirmed-commands.md)
+- [A restore skipped the journal of another URL (N145, N147)](restore-skipped-the-journal-of-another-url.md)
 - [A credit that was written again became a held transfer (K12)](rewritten-credit-became-held.md)
 - [The role `foreign` erased an address's label and index (N25)](role-foreign-erased-the-label.md)
 - [A second instance stayed behind the stored cursor (N41)](second-instance-stayed-behind-the-cursor.md)

@@ -1,4 +1,4 @@
-# Raising the count of confirmations exceeded the credit limit
+# Raising the count of confirmations exceeded the credit limit (N127)
 
 **Found by** an independent tester (a model). After `--min-confirmation-count` went from 2 to 12, 12 coins lacked 12 confirmations under a limit of 5.
 
