@@ -363,6 +363,7 @@ The [journal](../README.md) has the design decisions.
 - [The TypeScript `Committee` accepted an expired record (N60, K116)](typescript-committee-ignored-expiry.md)
 - [One slow node delayed the TypeScript feed (N61, K116)](typescript-feed-waited-for-a-slow-node.md)
 - [The TypeScript verifier had no input limits](typescript-verifier-limits.md)
+- [The operator was not told of every journal (N148, N149)](unassigned-journals-were-hidden.md)
 - [The retry of an unlock reported a failure](unlock-retry.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
 - [One peer's word let a node delete the last copy of history (K80)](unproven-word-deleted-the-last-copy.md)
 - [An unreachable node blocked the automatic rescan](unreachable-node-blocks-rescan.md)

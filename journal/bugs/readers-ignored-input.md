@@ -15,4 +15,4 @@
 
 **Cost.** A token that starts with `#`, and an own list of hexadecimal addresses with a numeric column and no header, are refused.
 
-**A regression of the first fix (N154).** Another independent tester (a model) showed that a member such as `"name": "Trezor (vault)"` passed for a descriptor, and stopped the service. Only an extended key or an address counts now.
+**A regression of the first fix (N154).** Another independent tester (a model) showed that a member such as `"name": "Trezor (vault)"` passed for a descriptor, and stopped the service. Only a key or an address counts now.

@@ -102,7 +102,8 @@ impl Metrics {
     }
 
     pub fn describe_uncompared_journals(&self) -> Option<String> {
-        self.lock_values().uncompared_journals.first().cloned()
+        // `forget-journals` gives up all of them, so the operator must see all.
+        Some(self.lock_values().uncompared_journals.join(". ")).filter(|it| !it.is_empty())
     }
 
     pub fn record_checkpoint(&self, checkpoint: &Checkpoint) {

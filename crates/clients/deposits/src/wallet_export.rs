@@ -62,12 +62,16 @@ fn parse_index(value: &Value) -> Result<Option<u32>> {
     Ok(index.map(|it| it as u32))
 }
 
-/// Returns whether `value` has an extended key, as each ranged descriptor does, or an address at any depth.
+/// Returns whether `value` has a key, as a descriptor does, or an address at any depth.
 fn has_wallet_data(value: &Value) -> bool {
     match value {
         Value::String(text) => {
             let mut words = text.split(|it: char| !it.is_ascii_alphanumeric());
-            words.any(|it| is_extended_key(it) || pawl_bitcoin_types::parse_recipient(it).is_ok())
+            words.any(|it| {
+                is_extended_key(it)
+                    || it.parse::<miniscript::bitcoin::PublicKey>().is_ok()
+                    || pawl_bitcoin_types::parse_recipient(it).is_ok()
+            })
         }
         Value::Array(elements) => elements.iter().any(has_wallet_data),
         Value::Object(members) => members.values().any(has_wallet_data),

@@ -1,6 +1,7 @@
 //! An instance's copy of the log, in a SQLite file of its own. It only gains commands.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::{self, Path, PathBuf},
     time::Duration,
@@ -23,6 +24,9 @@ pub(crate) struct Header {
     /// Counts the writes.
     revision: u64,
     pub(super) database_id: u64,
+    /// Those of the databases that a new one has replaced at this location. Their commands remain.
+    #[serde(default)]
+    pub(super) previous_database_ids: BTreeSet<u64>,
     /// The location of the only database that writes to the journal, and the id of its chain at the last start.
     pub(super) origin: Option<(String, Hash)>,
     /// A log that has reached this position has every command of the journal.
@@ -160,6 +164,9 @@ impl Journal {
             copy_maximum(source, &mut journal)?;
         }
         journal.change_header(|header| {
+            if header.origin.is_some() && header.database_id != database_id {
+                header.previous_database_ids.insert(header.database_id);
+            }
             (header.database_id, header.origin) = (database_id, Some(origin))
         })?;
         Ok(journal)

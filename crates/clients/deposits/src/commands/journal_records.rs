@@ -145,7 +145,7 @@ pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<String>> {
         format!(
             "the database lacks commands of the journal {path}, which was written at another location; if that was this \
              database before a restore, run `pawl deposits accept-journal {path}`; if it was a copy or another database, \
-             run `pawl deposits forget-journals`"
+             run `pawl deposits forget-journals` once you have accepted every journal of this database"
         )
     });
     let uncompared = list_uncompared(&state).into_iter().map(|it| {
@@ -171,6 +171,7 @@ pub(crate) fn record_unassigned_journals(
     log.unassigned_journals.retain(|it| it.file_id != own_file_id);
     for (source, header) in journal.list_siblings()? {
         let is_related = header.database_id == log.database_id
+            || header.previous_database_ids.contains(&log.database_id)
             || (is_upgrade && header.origin.as_ref().is_some_and(|it| it.1 == chain_id));
         let is_known = log.has_journal(&source.file_id)
             || log.foreign_journal_ids.contains(&source.file_id)

@@ -530,6 +530,36 @@ fn backup_from_before_the_upgrade_is_not_ready_at_another_location(database: Tes
 }
 
 #[test]
+fn every_unassigned_journal_is_reported_before_any_is_given_up() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    let [first, second, backup] = [(); 3].map(|()| copy_database(&database));
+    for (byte, copy) in [(0, &first), (1, &second)] {
+        _ = run_copy(&setup, &database, copy);
+        set_role(copy, byte, Role::Own);
+    }
+    let message = format!("{:#}", run_copy(&setup, &database, &backup).unwrap_err());
+    assert_eq!(message.matches("accept-journal").count(), 2, "{message}");
+}
+
+#[test]
+fn start_on_an_empty_database_hides_no_journal_from_a_restore() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    let [moved, backup] = [(); 2].map(|()| copy_database(&database));
+    run_copy(&setup, &database, &moved).unwrap();
+    set_role(&moved, 0, Role::Own);
+    fs::remove_file(&moved.location).unwrap();
+    _ = run_copy(&setup, &database, &moved);
+    let path = get_unassigned_path(run_copy(&setup, &database, &backup));
+    open_operator(&backup).accept_journal(&path).unwrap();
+    run_copy(&setup, &database, &backup).unwrap();
+    assert_eq!(read_roles(&backup)[0], "00 own");
+}
+
+#[test]
 #[ignore = "open defect"]
 #[should_panic(expected = "a command of the copy was replayed")]
 fn open_defect_restore_at_the_location_of_a_copy_replays_none_of_its_commands() {

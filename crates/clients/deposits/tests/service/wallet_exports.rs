@@ -215,6 +215,10 @@ fn export_is_read_whole_or_refused() {
         (json!({"scriptPubKey": "0014"}), "element 2: `scriptPubKey`"),
         (json!({"desc": change, "addresses": [address]}), "element 2: an unknown member"),
         (json!({"desc": receiving, "change": change}), "element 2: an unknown member"),
+        (
+            json!({"desc": change, "cold": format!("wpkh({})", key.to_pub())}),
+            "element 2: an unknown member",
+        ),
         (json!({"pubkeys": ["02"]}), "element 2 holds no descriptor"),
         (json!(7), "element 2 holds no descriptor"),
     ] {
