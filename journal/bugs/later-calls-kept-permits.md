@@ -11,3 +11,5 @@
 **Cost.** The rest of an interrupted batch occupies a thread of the node without a permit, for an expiry batch up to 15 s. A call that starts within 1 s of the interruption still matches, because the clocks differ.
 
 **Tests.** `listing_keeps_no_permit_of_a_failed_getrpcinfo`, `later_calls_keep_no_permit_of_a_batch_whose_connection_was_closed` and `later_calls_keep_no_permit_of_a_call_that_was_lost_without_notice`. The mock node of `flush_waits_for_a_scan_whose_connection_was_closed` now lists the scan's real duration. It had listed 0, which means a new call.
+
+**A regression of this fix (N181).** Another independent tester (a model) stepped the node's clock back during a slow flush. The negative duration read as 0, so each listing counted as a new call, and the session ended. Such a call now matches without being counted. Test: `call_keeps_matching_after_a_backward_step_of_the_clock`.

@@ -57,7 +57,8 @@ impl CommandMatcher {
                 && get_duration(it) <= max_duration
         });
         let oldest = candidates.max_by_key(|it| it.duration)?;
-        if get_duration(oldest) < min_duration {
+        // A negative duration is that of a call from before a backward step of the node's clock.
+        if oldest.duration >= 0 && get_duration(oldest) < min_duration {
             self.unmatched_call_count = self.unmatched_call_count.checked_sub(1)?;
             self.max_start_time = end_time;
         }
@@ -80,7 +81,7 @@ mod tests {
         let mut matcher = CommandMatcher::new(["getblock".into()].into(), call_count, send_time);
         interruption_s.into_iter().for_each(|it| matcher.record_interruption(get_time(it)));
         let match_listing = |&(listing_s, start_s): &(u64, u64)| {
-            let duration = (listing_s - start_s) as i64 * 1_000_000;
+            let duration = (listing_s as i64 - start_s as i64) * 1_000_000;
             let commands = [ActiveCommand { method: "getblock".into(), duration }];
             matcher.match_command(&commands, get_time(listing_s), get_time(listing_s)).is_some()
         };
@@ -90,6 +91,12 @@ mod tests {
     #[test]
     fn call_that_waited_in_the_work_queue_matches_as_long_as_it_runs() {
         assert_eq!(match_listings(1, None, &[(9, 8), (500, 8), (504, 503)]), [true, true, false]);
+    }
+
+    #[test]
+    fn call_keeps_matching_after_a_backward_step_of_the_clock() {
+        let listings = [(4, 0), (8, 60), (12, 60), (16, 60), (64, 60), (68, 60)];
+        assert_eq!(match_listings(1, None, &listings), [true; 6]);
     }
 
     #[test]
