@@ -125,6 +125,7 @@ The [journal](../README.md) has the design decisions.
 - [A sender's memos blocked the webhook (N39)](memos-blocked-the-webhook.md)
 - [N68: a restart decided whether an MWEB withdrawal was `failed` or `pending`](mweb-child-status-depended-on-a-restart.md)
 - [The new database after a conflict had no registered address (N120)](new-database-after-a-conflict-lost-the-registry.md)
+- [A new database takes over the journal of its location (N190, N191)](new-database-takes-over-a-journal.md)
 - [A gateway on a new data directory mined a refused fork (N70, K30)](new-gateway-mined-refused-fork.md)
 - [One node's answer removed the credit limit (N29, K14), and a silent node left the network unknown (N46)](node-word-removed-the-credit-limit.md)
 - [A signer that could vote did not count for `Can stop` (K88)](not-ready-without-a-missed-block.md)
