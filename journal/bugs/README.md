@@ -134,6 +134,7 @@ The [journal](../README.md) has the design decisions.
 - [One of several nodes decided a payment (N54, N55, N56, N57, N58, K17)](one-node-decided-a-payment.md)
 - [Others set a signer's work (N104)](others-set-a-signers-work.md)
 - [N85, K36: side blocks had no bound in the outbox, and clients could take the space of the wallet](outbox-origins-shared-or-lacked-a-bound.md)
+- [`outscore-small` occasionally misses its limit (N192)](outscore-misses-its-limit.md)
 - [An oversized response or a full work queue ended the session (N80)](oversized-response-ended-session.md)
 - [The exchange's own coins stayed a valid credit (N27, K1)](own-coins-stayed-a-valid-credit.md)
 - [N63: a withdrawal whose peg-in its recipient funded was paid and `failed`](paid-peg-in-withdrawal-was-failed.md)
