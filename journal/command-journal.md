@@ -38,16 +38,16 @@ A copy does count if the database and the journal both have new paths and the or
 
 ## A new database
 
-A database that is missing by accident looks like one that was deleted on purpose, and so does a backup from before the upgrade. It gets the journal of the same location and chain. A new one at another location, or on another chain, starts empty.
+A database that is missing by accident looks like one that was deleted on purpose, and so does a backup from before the upgrade. So it gets a new journal, and credits nothing until the operator has decided about those of the same location and chain.
 
 ## Copies
 
-Only the database at one location writes to a journal. [The bug](bugs/copy-of-the-database-changed-the-original.md) has the reasons.
-A journal of another location is replayed only if the state lists it. About any other one with further commands, [the operator decides](bugs/restore-skipped-the-journal-of-another-url.md).
+A journal has one owner for good, [identified by a random id](bugs/new-database-takes-over-a-journal.md) that the state holds for each location. [A copy](bugs/copy-of-the-database-changed-the-original.md) therefore writes to a journal of its own.
+About any other journal with further commands, [the operator decides](bugs/restore-skipped-the-journal-of-another-url.md).
 
 ## Remaining limits
 
-A backup does not list an instance that first ran after it, so nothing waits for that instance's journal on another host. A snapshot of the whole machine restores the journal unnoticed. A database at the location of a former copy gets that copy's journal, like any restore in place. A `resolve` of release 0.4.0 after a rollback loses to the journal's decision for the same transfer.
+A backup does not list an instance that first ran after it, so nothing waits for that instance's journal on another host. A snapshot of the whole machine restores the journal unnoticed. A database that first starts at a new location takes all that its former location has confirmed until then, because a restore to a new location looks the same. A `resolve` of release 0.4.0 after a rollback loses to the journal's decision for the same transfer.
 
 ## What went wrong on the way
 

@@ -13,7 +13,6 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K8, K11, K12, K13, K14 | One form each, after a restore, an interruption or a snapshot. |
 | K33, K34, K35, K36 | Payments that pawl has never read, and the space of the outbox's clients. |
 | K80, N171 | A sole archive, one at two addresses, and accepted gaps. |
-| N190, N191 | A journal directory that several databases share. N190 is new since fac1b692. |
 | N123 | Omitted stake resumes by default. Unlocking it would break the promise that it does. |
 | K87, K88, K64, N104, N105 | The parts that their entries name. |
 

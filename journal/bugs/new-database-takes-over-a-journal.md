@@ -1,12 +1,34 @@
 # A new database takes over the journal of its location (N190, N191)
 
-**Open. Found by** an independent tester (a model), in the unreleased journal of commands. Release fac1b692 has no such journal, and passes both scripts.
+**Found by** an independent tester (a model), in the unreleased journal of commands. Release fac1b692 has no such journal.
 
-| Id | How it shows | Cause | Script in `defects/` |
+| Id | How it shows | Cause | Test |
 |---|---|---|---|
-| N190 | A database is moved, and a new one starts at its former path. After its next restart, the moved one replays the new one's `set-role`, and a deposit gets no credit. `/ready` is 200. | `Journal::select` gives the new database the old journal under the same `file_id`, and `export_commands` does not check the header's `database_id`. | `new_database_at_former_path_changes_moved_database` |
-| N191 | A new database at the path of a deleted copy fails the original's `/ready` until `forget-journals`. | `record_unassigned_journals` matches `previous_database_ids`, which the fix of N149 added, and counts the successor's commands too. | `new_database_at_path_of_copy_fails_original` |
+| N190 | A database is moved, and a new one starts at its former path. After its next restart, the moved one replays the new one's `set-role`, and a deposit gets no credit. `/ready` is 200. | `Journal::select` gives the new database the old journal under the same `file_id`, and `export_commands` does not check the header's `database_id`. | `moved_database_replays_no_command_of_a_successor_at_its_former_location` |
+| N191 | A new database at the path of a deleted copy fails the original's `/ready` until `forget-journals`. | `record_unassigned_journals` matches `previous_database_ids`, which the fix of N149 added, and counts the successor's commands too. | `new_database_at_the_location_of_a_copy_leaves_the_original_ready` |
 
 Both need a journal directory that the databases share, which is the default for SQLite files in one directory.
 
-Two fixes are proposed, and neither was tried. A database with another id could import into a new journal and leave the old one unchanged. Or each database could have its own directory, which removes the selection; see [N148 and N149](unassigned-journals-were-hidden.md).
+**Cause of all five finds** (N140, N145, N149 and these). A path or URL selected the journal, but it identifies no database: a copy, a backup and a new database can follow each other there. So a journal changed its owner while another database still listed it.
+
+**Fix.** The state holds a random id for each location at which the database runs, and a journal belongs to one such id for good. Nothing else selects a journal.
+
+| A database | Its id for the location | Result |
+|---|---|---|
+| is restarted, restored in place or promoted | The stored one | It replays its journal. |
+| is moved, copied or restored elsewhere | A new one | It takes the commands of the listed journals once, and drops their ids. What their location writes later is never replayed unasked. |
+| is new, or from before the upgrade | A new one | It replays nothing. |
+
+Any other journal of the same database id, or of the same location and chain, needs `accept-journal` or `forget-journals` if it has a command that the log lacks. Crediting waits too, unless the database has stayed in place and the journal is from another location: a copy for tests must not stop the original.
+This also fixes the restore at the location of a former copy (`restore_at_the_location_of_a_copy_replays_none_of_its_commands`). The first transaction now lists the journal, so no backup lacks the id.
+
+**Rejected,** without building them.
+
+| Option | Why not |
+|---|---|
+| One directory for each database id | A copy and a backup have the same id, so N140 returns. |
+| Replay only the files that the state lists | A backup does not list an instance that first ran after it, which would then stop crediting after an ordinary restore. |
+| Ask after every change of location | A failover to another URL would wait for a person. |
+| A new journal at each start, in a tree of parents | A copy is a child of an original that has not restarted, so the same question remains. |
+
+**Cost.** A database that is missing by accident, and a backup from before the upgrade, now wait for one command. Both replayed by themselves before. The code did not shrink, because the wait and the first transaction's record are new.

@@ -9,4 +9,4 @@
 
 The same tester showed that the upgrade of a second database in one journal directory fails `/ready` until `forget-journals`. That is the price of not guessing, and the changelog says to give each database its own directory.
 
-The selection of a journal has now been broken by three testers in a row. Each find needed a directory that several locations share. One directory per database, refused otherwise, would remove the selection, and is the next thing to try.
+The selection of a journal has now been broken by three testers in a row. Each find needed a directory that several locations share. After a fourth, [the invariant was changed](new-database-takes-over-a-journal.md).

@@ -1,16 +1,13 @@
 //! The first transaction: creates or migrates the tables, and stores what the options request.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use pawl_client::{ChainOrigin, RecoveryHistory, StreamCursor};
 
 use crate::{
     RescanRequest, Role, ServiceConfig,
-    commands::{
-        Journal, import_listed_journals, import_unlogged_roles, preserve_registry,
-        record_unassigned_journals, report_failed_preservation, restore_commands,
-    },
+    commands::{Journal, open_instance_journal, preserve_registry, report_failed_preservation},
     migration::{find_rescan_start, mark_earlier_losses, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
@@ -62,7 +59,7 @@ pub(crate) fn initialize_database(
     loop {
         // Other instances must not wait for this one's nodes, so the transaction is repeated.
         let MissingCursor(height) =
-            match store.run_transaction(true, |it| startup.apply_options(it)) {
+            match run_first_transaction(store, |it| startup.apply_options(it)) {
                 Ok(result) => return Ok(result),
                 Err(error) if error.is::<MissingOrigin>() => {
                     let fetch = || nodes.fetch_origin(config.initial_cursor.chain_id);
@@ -87,6 +84,17 @@ pub(crate) fn initialize_database(
             .proven_cursors
             .insert(height, watchdog.run_operation(subject, Duration::MAX, fetch));
     }
+}
+
+/// Runs `body` in an exclusive transaction. A start that fails again and again must not leave a journal each time.
+fn run_first_transaction<T>(
+    store: &mut Store,
+    body: impl FnOnce(&mut Store) -> Result<T>,
+) -> Result<T> {
+    store.run_transaction(true, |store| {
+        // The lock is still held, so no other instance has seen the journal.
+        body(store).inspect_err(|_| _ = store.journal.take().map(Journal::delete_if_new))
+    })
 }
 
 /// Fails if this instance must not scan into `state`. Another instance, a command or a restore can cause that.
@@ -229,7 +237,7 @@ impl Startup<'_> {
         let Some(name) = self.network_name.clone().filter(|it| it != BUILT_IN_NETWORK_NAME) else {
             return Ok(());
         };
-        store.run_transaction(true, |store| {
+        run_first_transaction(store, |store| {
             store.create_tables(self.config.initial_cursor.chain_id)?;
             let (mut state, _) = self.load_state(store)?;
             state.start_credit_reviews();
@@ -241,28 +249,17 @@ impl Startup<'_> {
     }
 
     fn replay_journal(&self, store: &mut Store, state: &mut State) -> Result<()> {
-        let has_no_journal = state.command_log.database_id == 0;
-        if has_no_journal {
-            state.command_log.database_id = rand::random_range(1..1 << 53);
-        }
         let directory = self
             .config
             .journal_directory
             .clone()
             .map_or_else(|| store.find_journal_directory(), Ok)?;
-        let origin = (store.call_database(|it| it.query_location())?, state.cursor.chain_id);
-        let mut journal = Journal::select(&directory, &mut state.command_log, origin)?;
-        if has_no_journal {
-            import_unlogged_roles(store, state, &mut journal)?;
-        }
-        if has_no_journal && state.is_unused() {
-            journal.import_predecessor(state.cursor.chain_id, self.network_name.as_deref())?;
-        }
-        import_listed_journals(&mut journal, state);
-        store.set_journal(Some(journal));
-        let is_upgrade = has_no_journal && store.load_state_text()?.is_some();
-        restore_commands(store, state)?;
-        record_unassigned_journals(store, state, is_upgrade)
+        open_instance_journal(
+            store,
+            state,
+            &path::absolute(directory)?,
+            self.network_name.as_deref(),
+        )
     }
 
     /// Moves `state` to the chain of the record. Returns whether a recovery history has added chains to it, or

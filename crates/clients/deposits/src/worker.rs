@@ -259,6 +259,16 @@ impl Worker {
                 let report = || report_credits(&credits);
                 self.watchdog.run_operation("the reader of the output", Duration::MAX, report)?;
             }
+            if self.config.until_height.is_some()
+                && self.state.borrow().command_log.blocks_crediting()
+            {
+                self.reload_state()?;
+                let messages = self.metrics.describe_uncompared_journals();
+                ensure!(
+                    !self.state.borrow().command_log.blocks_crediting(),
+                    messages.unwrap_or_default()
+                );
+            }
             if self.has_reached_end() && self.is_finished()? {
                 return self
                     .list_problems()
@@ -387,6 +397,7 @@ impl Worker {
             check_settings(&self.config, store, state)?;
             // A restore may have undone a registration.
             if !iter_valid_files(&self.files).all(|file| file.is_known_to_scans(state))
+                || state.command_log.blocks_crediting()
                 || self.live.stream.describe_dispute().is_some()
                 || !state.has_descriptors(&self.config.descriptors)
                 || (state.needs_own_addresses && !state.has_own_addresses)

@@ -124,14 +124,14 @@ pub enum Command {
         #[command(flatten)]
         database: DatabaseArguments,
     },
-    /// After a restore, replay a journal that this database has written at another location
+    /// Replay a journal that /ready names, if this database continues the one that wrote it
     AcceptJournal {
         /// The path that /ready names
         path: PathBuf,
         #[command(flatten)]
         database: DatabaseArguments,
     },
-    /// Give up the journals of copies or, if /ready names none, of instances that will not start again, and print them
+    /// Give up the journals of other databases or, if /ready names none, of instances that will not start again, and print them
     ForgetJournals {
         #[command(flatten)]
         database: DatabaseArguments,

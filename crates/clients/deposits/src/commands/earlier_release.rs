@@ -4,20 +4,15 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 
-use super::{Command, Journal};
+use super::Command;
 use crate::{
     state::State,
     store::{Store, parse_address},
 };
 
-/// Adds to `journal` the roles that `set-role` has given in a database without a log, at the time at which its cursor
-/// last advanced. So a replay replaces them only by later commands.
-pub(crate) fn import_unlogged_roles(
-    store: &mut Store,
-    state: &State,
-    journal: &mut Journal,
-) -> Result<()> {
-    let Some(&first_id) = journal.list_ids()?.first() else { return Ok(()) };
+/// Adds to the journal the roles that `set-role` has given in a database without a log, at the time at which its cursor
+/// last advanced. So a replay of commands from `first_id` on replaces them only by later ones.
+pub(super) fn import_unlogged_roles(store: &mut Store, state: &State, first_id: i64) -> Result<()> {
     let column = store.call_database(|it| it.format_time_expression("updated_at"));
     let rows = store.query_rows(&format!("SELECT {column} FROM pawl_cursor"), &[])?;
     let Some(row) = rows.first() else { return Ok(()) };
@@ -45,5 +40,6 @@ pub(crate) fn import_unlogged_roles(
         }
     }
     let texts = commands.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?;
+    let journal = store.journal.as_mut().expect("an instance has a journal");
     journal.add_commands(&Vec::from_iter((time_ns..).zip(texts)))
 }

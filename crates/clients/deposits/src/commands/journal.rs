@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    path::{self, Path, PathBuf},
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -12,23 +12,32 @@ use pawl_certificate::Hash;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 
-use super::{CommandLog, log::LogPosition, succession::Succession};
+use super::{log::LogPosition, succession::Succession};
 use crate::{failure::TemporaryFailure, sqlite::identify_file, transfer_ids::copy_maximum};
 
 const EXTENSION: &str = "commands";
 /// A process that is suspended within a write must not stop the crediting of another that shares the file.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// The only database that writes to a journal. It never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Owner {
+    /// Copies and backups of the database have it too.
+    pub database_id: u64,
+    /// Random, and drawn when the database arrives at `location`. All its instances there share it.
+    pub location_id: u64,
+    pub location: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Header {
     /// Counts the writes.
     revision: u64,
-    pub(super) database_id: u64,
-    /// Those of the databases that a new one has replaced at this location. Their commands remain.
-    #[serde(default)]
+    pub(super) owner: Owner,
+    /// Those of the other databases whose journals the operator has accepted for the owner.
     pub(super) previous_database_ids: BTreeSet<u64>,
-    /// The location of the only database that writes to the journal, and the id of its chain at the last start.
-    pub(super) origin: Option<(String, Hash)>,
+    /// As of the last start.
+    pub(super) chain_id: Hash,
     /// A log that has reached this position has every command of the journal.
     pub covering_position: Option<LogPosition>,
     /// The journal has every command of that log up to this id.
@@ -41,15 +50,13 @@ impl Header {
     pub fn get_successor(&self) -> Self {
         Self { revision: self.revision + 1, ..self.clone() }
     }
-
-    pub(super) fn has_location(&self, location: &str) -> bool {
-        self.origin.as_ref().is_some_and(|it| it.0 == location)
-    }
 }
 
 pub(crate) struct Journal {
     connection: Connection,
     last_id_file: Option<File>,
+    /// Whether its file was created for this connection.
+    is_new: bool,
     pub path: PathBuf,
     /// Differs between hosts, and for a copy from a backup, which may lack commands.
     pub file_id: String,
@@ -73,7 +80,7 @@ fn read_header(connection: &Connection) -> Result<Header> {
 }
 
 /// The file gets its name once it is complete.
-fn create_file(directory: &Path) -> Result<PathBuf> {
+fn create_file(directory: &Path, owner: &Owner, chain_id: Hash) -> Result<PathBuf> {
     let path = directory.join(format!("{:016x}.{EXTENSION}", rand::random::<u64>()));
     let temporary_path = path.with_extension("new");
     File::create(&temporary_path)?;
@@ -82,8 +89,16 @@ fn create_file(directory: &Path) -> Result<PathBuf> {
         "CREATE TABLE commands (id INTEGER PRIMARY KEY, command TEXT NOT NULL) STRICT;
          CREATE TABLE header (value TEXT NOT NULL) STRICT",
     )?;
-    connection
-        .execute("INSERT INTO header VALUES (?)", [serde_json::to_string(&Header::default())?])?;
+    let header = Header {
+        revision: 0,
+        owner: owner.clone(),
+        previous_database_ids: BTreeSet::new(),
+        chain_id,
+        covering_position: None,
+        copied_id: 0,
+        succession: None,
+    };
+    connection.execute("INSERT INTO header VALUES (?)", [serde_json::to_string(&header)?])?;
     connection.pragma_update(None, "journal_mode", "WAL")?;
     drop(connection);
     fs::rename(temporary_path, &path)?;
@@ -92,7 +107,7 @@ fn create_file(directory: &Path) -> Result<PathBuf> {
 }
 
 /// Returns the journals in `directory` in the order of their names.
-fn list_journals(directory: &Path) -> Result<Vec<(Journal, Header)>> {
+pub(super) fn list_journals(directory: &Path) -> Result<Vec<(Journal, Header)>> {
     let mut paths =
         fs::read_dir(directory)?.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?;
     paths.retain(|path| path.extension().is_some_and(|it| it == EXTENSION));
@@ -117,64 +132,50 @@ impl Journal {
                 path.file_stem().unwrap_or_default().display(),
                 identify_file(path)?
             );
-            anyhow::Ok(Self { connection, last_id_file: None, path: path.into(), file_id })
+            anyhow::Ok(Self {
+                connection,
+                last_id_file: None,
+                is_new: false,
+                path: path.into(),
+                file_id,
+            })
         };
         open_connection().map_err(mark_temporary).with_context(|| describe_journal(path))
     }
 
-    /// Returns the journal in `directory` of the database with `log` at `origin`. A database that is new, or is a
-    /// backup from before the journal, has another id: it gets the journal of its predecessor at the same `origin`.
-    /// A database at another location gets a new journal, with the commands of those that `log` lists.
-    ///
-    /// The caller holds the database's lock, so instances that share `directory` create one file.
-    pub fn select(directory: &Path, log: &mut CommandLog, origin: (String, Hash)) -> Result<Self> {
-        let (directory, database_id) = (path::absolute(directory)?, log.database_id);
+    /// Returns the journal of `owner` in the absolute `directory`.
+    pub(super) fn open_or_create(directory: &Path, owner: &Owner, chain_id: Hash) -> Result<Self> {
         let advice = || {
             format!(
                 "cannot write to {}; give another directory as --journal-directory",
                 directory.display()
             )
         };
-        fs::create_dir_all(&directory).with_context(advice)?;
-        let mut candidates = list_journals(&directory)?;
-        candidates
-            .retain(|(_, it)| it.database_id == database_id || it.origin.as_ref() == Some(&origin));
-        let own_journals = candidates.iter().filter(|(_, it)| it.has_location(&origin.0));
-        let path = match own_journals.min_by_key(|(_, it)| it.database_id != database_id) {
-            Some((journal, _)) => journal.path.clone(),
-            None => create_file(&directory).map_err(mark_temporary).with_context(advice)?,
-        };
-        let mut journal = Self::open(&path)?;
+        fs::create_dir_all(directory).with_context(advice)?;
+        let mut journal =
+            match list_journals(directory)?.into_iter().find(|(_, it)| it.owner == *owner) {
+                Some((journal, _)) => journal,
+                None => {
+                    let path = create_file(directory, owner, chain_id)
+                        .map_err(mark_temporary)
+                        .with_context(advice)?;
+                    Self { is_new: true, ..Self::open(&path)? }
+                }
+            };
         // A command of another user must not be the one to create it.
         File::options()
             .create(true)
             .append(true)
             .open(journal.get_last_id_path())
             .with_context(advice)?;
-
-        for (source, header) in candidates.iter().filter(|(it, _)| it.path != path) {
-            if !header.has_location(&origin.0) {
-                log.follow_moved_journal(source, header);
-            }
-            if header.has_location(&origin.0) || log.has_journal(&source.file_id) {
-                tracing::info!(path = %source.path.display(), "taking the commands of another journal of this database");
-                journal.import_commands(source, 0)?;
-            }
-            // A greater id is harmless if `source` belongs to a copy.
-            copy_maximum(source, &mut journal)?;
-        }
-        journal.change_header(|header| {
-            if header.origin.is_some() && header.database_id != database_id {
-                header.previous_database_ids.insert(header.database_id);
-            }
-            (header.database_id, header.origin) = (database_id, Some(origin))
-        })?;
+        journal.change_header(|header| header.chain_id = chain_id)?;
         Ok(journal)
     }
 
-    /// Returns the journals in the directory of this one, which is among them.
-    pub(super) fn list_siblings(&self) -> Result<Vec<(Self, Header)>> {
-        list_journals(self.path.parent().expect("the path is absolute"))
+    pub fn delete_if_new(self) -> std::io::Result<()> {
+        let paths = self.is_new.then(|| [self.path.clone(), self.get_last_id_path()]);
+        drop(self);
+        paths.iter().flatten().try_for_each(fs::remove_file)
     }
 
     /// See `transfer_ids`.
@@ -208,7 +209,8 @@ impl Journal {
 
     /// Adds the registry of the last database in this directory that a conflict has stopped on the same network.
     pub fn import_predecessor(&mut self, chain_id: Hash, network_name: Option<&str>) -> Result<()> {
-        let predecessors = self.list_siblings()?.into_iter().filter_map(|(journal, header)| {
+        let directory = self.path.parent().expect("the path is absolute");
+        let predecessors = list_journals(directory)?.into_iter().filter_map(|(journal, header)| {
             Some((
                 header.succession.filter(|it| it.applies_to(chain_id, network_name))?.after_id,
                 journal,
@@ -284,8 +286,20 @@ impl Journal {
         TemporaryFailure(format!("{}: another process writes to it", describe_journal(&self.path)))
     }
 
+    /// Continues `source`: takes its commands and its greatest id of a credit.
+    pub(super) fn import_journal(&mut self, source: &Self) -> Result<()> {
+        let Header { owner, mut previous_database_ids, .. } = source.read_header()?;
+        previous_database_ids.insert(owner.database_id);
+        self.import_commands(source, 0)?;
+        copy_maximum(source, self)?;
+        self.change_header(|header| {
+            previous_database_ids.remove(&header.owner.database_id);
+            header.previous_database_ids.append(&mut previous_database_ids);
+        })
+    }
+
     /// Adds the commands of `source` that follow `after_id`.
-    pub(super) fn import_commands(&mut self, source: &Self, after_id: i64) -> Result<()> {
+    fn import_commands(&mut self, source: &Self, after_id: i64) -> Result<()> {
         let (mut ids, own_ids) = (source.list_ids()?, self.list_ids()?);
         ids.retain(|id| *id > after_id && own_ids.binary_search(id).is_err());
         for chunk in ids.chunks(super::log::PAGE_COMMAND_COUNT) {

@@ -29,11 +29,24 @@ const RECORD_LIFETIME_S: u64 = 3 * RENEWAL_INTERVAL_S;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// About a journal with commands that the log lacks, which this database or another one may have written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Decision {
+    Pending,
+    /// As `Pending`, and crediting waits.
+    Blocking,
+    /// The instance on its host has yet to import it.
+    Accepted,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct JournalRecord {
     /// On the host of its instance.
     path: PathBuf,
-    file_id: String,
+    pub file_id: String,
+    /// The `location` and `location_id` of its owner, for as long as that is this database.
+    pub writer: Option<(String, u64)>,
+    decision: Option<Decision>,
     /// The `Database::query_incarnation` with whose log the journal was last compared.
     incarnation: String,
     /// Whether another journal has shown a loss since, which not every incarnation does.
@@ -44,6 +57,10 @@ pub(super) struct JournalRecord {
 }
 
 impl JournalRecord {
+    pub fn new(journal: &Journal) -> Self {
+        Self { path: journal.path.clone(), file_id: journal.file_id.clone(), ..Self::default() }
+    }
+
     pub fn require_comparison(&mut self) {
         self.has_loss = true;
     }
@@ -52,29 +69,77 @@ impl JournalRecord {
         self.incarnation == incarnation && !self.has_loss
     }
 
+    pub fn request_decision(&mut self, decision: Decision) {
+        (self.decision, self.has_loss) = (self.decision.max(Some(decision)), true);
+    }
+
+    fn awaits_decision(&self) -> bool {
+        self.decision.is_some_and(|it| it != Decision::Accepted)
+    }
+
+    pub fn get_location_id(&self, location: &str) -> Option<u64> {
+        self.writer.as_ref().filter(|it| it.0 == location).map(|it| it.1)
+    }
+
+    /// Returns whether this database writes to the journal at another location than `location_id`.
+    pub fn has_other_location(&self, location_id: u64) -> bool {
+        self.writer.as_ref().is_some_and(|it| it.1 != location_id) && self.decision.is_none()
+    }
+
+    /// Returns whether an instance at `location_id` may take the commands of the journal.
+    pub fn is_replayable(&self, location_id: u64) -> bool {
+        self.writer.as_ref().is_some_and(|it| it.1 == location_id)
+            || self.decision == Some(Decision::Accepted)
+    }
+
+    /// Returns `None` unless the journal is on this host.
+    pub fn open_journal(&self) -> Option<Journal> {
+        Journal::open(&self.path).ok().filter(|it| it.file_id == self.file_id)
+    }
+
     /// Adds the commands of the recorded journal to `target`. Returns false unless it is on this host.
-    fn export_commands(&self, target: &mut Journal) -> bool {
-        let source = Journal::open(&self.path).ok().filter(|it| it.file_id == self.file_id);
-        source.is_some_and(|it| target.import_commands(&it, 0).is_ok())
+    pub fn export_commands(&self, target: &mut Journal) -> bool {
+        self.open_journal().is_some_and(|it| target.import_journal(&it).is_ok())
+    }
+
+    /// Records the journal's copy in `directory`, if the original is gone. Call it only for a database that has moved
+    /// too: in a restore, a copy of the journal may lack commands.
+    pub fn follow_move(&mut self, directory: &Path) {
+        if !self.path.exists()
+            && let Ok(copy) =
+                Journal::open(&directory.join(self.path.file_name().unwrap_or_default()))
+            && copy.read_header().is_ok_and(|it| it.copied_id >= self.copied_position.last_id)
+        {
+            (self.path, self.file_id) = (copy.path, copy.file_id);
+        }
+    }
+
+    fn describe_repair(&self) -> String {
+        let path = self.path.display();
+        let prefix = if self.decision == Some(Decision::Blocking) {
+            "crediting waits, because "
+        } else {
+            ""
+        };
+        match self.awaits_decision() {
+            true => format!(
+                "{prefix}the database lacks commands of the journal {path}, which another database may have written; if \
+                 this one continues that database, as after a restore, run `pawl deposits accept-journal {path}`; if that \
+                 was a copy or an unrelated database, run `pawl deposits forget-journals` once you have accepted every \
+                 journal of this database"
+            ),
+            false => format!(
+                "the database was restored, moved or promoted, and may lack commands of the journal {path}; start its \
+                 instance, or repeat the lost commands and run `pawl deposits forget-journals`"
+            ),
+        }
     }
 }
 
 impl CommandLog {
-    /// Lists `journal` in place of its original, if that is gone from another directory. Call it only for a database
-    /// that has moved too: in a restore, a copy of the journal may lack commands.
-    pub(super) fn follow_moved_journal(&mut self, journal: &Journal, header: &Header) {
-        for record in &mut self.journals {
-            if record.path.file_name() == journal.path.file_name()
-                && !record.path.exists()
-                && header.copied_id >= record.copied_position.last_id
-            {
-                (record.path, record.file_id) = (journal.path.clone(), journal.file_id.clone());
-            }
-        }
-    }
-
-    pub(super) fn has_journal(&self, file_id: &str) -> bool {
-        self.journals.iter().any(|it| it.file_id == file_id)
+    /// Returns whether crediting waits for the operator's decision about a journal, or for its import.
+    pub fn blocks_crediting(&self) -> bool {
+        self.journals.iter().any(|it| it.decision >= Some(Decision::Blocking))
     }
 }
 
@@ -90,113 +155,83 @@ fn copy_log(store: &mut Store) -> Result<(State, String)> {
     })
 }
 
+/// Returns whether `source` has a command that neither the log nor the journal of `store` has.
+pub(super) fn lacks_commands(store: &mut Store, source: &Journal) -> Result<bool> {
+    let mut ids = source.list_ids()?;
+    let own_ids = store.journal.as_ref().expect("an instance has a journal").list_ids()?;
+    ids.retain(|id| own_ids.binary_search(id).is_err());
+    Ok(!has_commands(store, &ids)?)
+}
+
+/// Records that the complete log has the commands of the instance's journal, of those with `imported_ids`, and of any
+/// other on this host that has no further command.
+pub(super) fn record_own_journal(
+    store: &mut Store,
+    state: &mut State,
+    imported_ids: &[String],
+) -> Result<()> {
+    let (incarnation, time_s) =
+        (store.call_database(|it| it.query_incarnation())?, get_unix_time_s());
+    let journal = store.journal.as_ref().expect("an instance has a journal");
+    let (header, log) = (journal.read_header()?, &mut state.command_log);
+    let own_record = JournalRecord {
+        copied_position: get_copied_position(&header).unwrap_or_default(),
+        writer: Some((header.owner.location, header.owner.location_id)),
+        incarnation: incarnation.clone(),
+        renewal_time_s: time_s,
+        ..JournalRecord::new(journal)
+    };
+    let is_expired = |it: &JournalRecord| {
+        it.is_compared(&incarnation)
+            && it.renewal_time_s + RECORD_LIFETIME_S < time_s
+            && own_record.copied_position == log.position
+    };
+    log.journals.retain(|it| it.file_id != own_record.file_id && !is_expired(it));
+    for record in log.journals.iter_mut().filter(|it| !it.is_compared(&incarnation)) {
+        if !imported_ids.contains(&record.file_id) {
+            let Some(source) = record.open_journal() else { continue };
+            if lacks_commands(store, &source)? {
+                if !record.is_replayable(header.owner.location_id) {
+                    record.request_decision(Decision::Pending);
+                }
+                continue;
+            }
+        }
+        (record.incarnation, record.renewal_time_s) = (incarnation.clone(), time_s);
+        (record.has_loss, record.decision) = (false, None);
+    }
+    log.journals.push(own_record);
+    Ok(())
+}
+
 /// Compares the instance's journal with the log, and records that. Returns a message for each journal that awaits
 /// the operator's decision, or is on another host and awaits a comparison.
 pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<String>> {
     let (mut state, incarnation) = copy_log(store)?;
     record_id(store, state.credits.last_id)?;
     let journal = store.journal.as_mut().expect("an instance has a journal");
-    let (path, file_id) = (journal.path.clone(), journal.file_id.clone());
+    let (location_id, file_id) =
+        (journal.read_header()?.owner.location_id, journal.file_id.clone());
     let list_uncompared = |state: &State| {
         let records = state.command_log.journals.iter().cloned();
         Vec::from_iter(records.filter(|it| !it.is_compared(&incarnation) && it.file_id != file_id))
     };
     let mut imported = list_uncompared(&state);
-    imported.retain(|it| it.export_commands(journal));
-    let (copied_position, time_s) =
-        (get_copied_position(&journal.read_header()?), get_unix_time_s());
+    imported.retain(|it| it.is_replayable(location_id) && it.export_commands(journal));
+    let copied_position = get_copied_position(&journal.read_header()?);
     let is_recorded = state.command_log.journals.iter().any(|it| {
-        (&it.path, &it.file_id, Some(it.copied_position)) == (&path, &file_id, copied_position)
+        (&it.path, &it.file_id, Some(it.copied_position))
+            == (&journal.path, &file_id, copied_position)
+            && it.writer.is_some()
             && it.is_compared(&incarnation)
-            && it.renewal_time_s.abs_diff(time_s) < RENEWAL_INTERVAL_S
+            && it.renewal_time_s.abs_diff(get_unix_time_s()) < RENEWAL_INTERVAL_S
     });
     if !is_recorded || !imported.is_empty() {
-        ((), state) = store.update_state(|store, state| {
-            let header = store.read_journal_header()?;
-            let copied_position = header.as_ref().and_then(get_copied_position).unwrap_or_default();
-            let log = &mut state.command_log;
-            let is_expired = |it: &JournalRecord| {
-                it.is_compared(&incarnation)
-                    && it.renewal_time_s + RECORD_LIFETIME_S < time_s
-                    && copied_position == log.position
-            };
-            log.journals.retain(|it| it.file_id != file_id && !is_expired(it));
-            for record in log
-                .journals
-                .iter_mut()
-                .filter(|it| imported.iter().any(|other| other.file_id == it.file_id))
-            {
-                (record.incarnation, record.has_loss) = (incarnation.clone(), false);
-            }
-            let (file_id, incarnation) = (file_id.clone(), incarnation.clone());
-            log.journals.push(JournalRecord {
-                path,
-                file_id,
-                incarnation,
-                has_loss: false,
-                copied_position,
-                renewal_time_s: time_s,
-            });
-            Ok(())
-        })?;
+        let imported_ids = Vec::from_iter(imported.into_iter().map(|it| it.file_id));
+        ((), state) =
+            store.update_state(|store, state| record_own_journal(store, state, &imported_ids))?;
     }
-    let unassigned = state.command_log.unassigned_journals.iter().map(|it| {
-        let path = it.path.display();
-        format!(
-            "the database lacks commands of the journal {path}, which was written at another location; if that was this \
-             database before a restore, run `pawl deposits accept-journal {path}`; if it was a copy or another database, \
-             run `pawl deposits forget-journals` once you have accepted every journal of this database"
-        )
-    });
-    let uncompared = list_uncompared(&state).into_iter().map(|it| {
-        format!(
-            "the database was restored, moved or promoted, and may lack commands of the journal {}; start its instance, \
-             or repeat the lost commands and run `pawl deposits forget-journals`",
-            it.path.display()
-        )
-    });
-    Ok(unassigned.chain(uncompared).collect())
-}
-
-/// Records the unlisted journals beside that of `store` that have the database's id, and a command that the complete
-/// log lacks. If `is_upgrade`, the database has just got its id, so every journal of its chain can be its own.
-pub(crate) fn record_unassigned_journals(
-    store: &mut Store,
-    state: &mut State,
-    is_upgrade: bool,
-) -> Result<()> {
-    let (log, chain_id) = (&mut state.command_log, state.cursor.chain_id);
-    let journal = store.journal.as_ref().expect("an instance has a journal");
-    let (own_file_id, own_ids) = (journal.file_id.clone(), journal.list_ids()?);
-    log.unassigned_journals.retain(|it| it.file_id != own_file_id);
-    for (source, header) in journal.list_siblings()? {
-        let is_related = header.database_id == log.database_id
-            || header.previous_database_ids.contains(&log.database_id)
-            || (is_upgrade && header.origin.as_ref().is_some_and(|it| it.1 == chain_id));
-        let is_known = log.has_journal(&source.file_id)
-            || log.foreign_journal_ids.contains(&source.file_id)
-            || log.unassigned_journals.iter().any(|it| it.file_id == source.file_id);
-        if !is_related || is_known {
-            continue;
-        }
-        let mut ids = source.list_ids()?;
-        ids.retain(|id| own_ids.binary_search(id).is_err());
-        if !ids.is_empty() && !has_commands(store, &ids)? {
-            let Journal { path, file_id, .. } = source;
-            tracing::warn!(path = %path.display(), "a journal of another location has commands that the database lacks; run `pawl deposits accept-journal` or `forget-journals`");
-            log.unassigned_journals.push(JournalRecord { path, file_id, ..Default::default() });
-        }
-    }
-    Ok(())
-}
-
-/// Adds the commands of the other journals on this host to `journal`. Not every restore changes the incarnation.
-pub(crate) fn import_listed_journals(journal: &mut Journal, state: &State) {
-    for record in &state.command_log.journals {
-        if record.file_id != journal.file_id {
-            record.export_commands(journal);
-        }
-    }
+    Ok(list_uncompared(&state).iter().map(JournalRecord::describe_repair).collect())
 }
 
 /// Gives `store` an instance's journal that this process can write, if there is one. A copy of the database lists
@@ -208,8 +243,8 @@ pub(crate) fn select_listed_journal(store: &mut Store) -> Result<()> {
     let server = store.call_database(|it| it.get_server());
     let prefix = server.map_or_else(String::new, |it| format!("{}/", it.system_identifier));
     let journal = (log.journals.iter().rev().filter(|it| it.incarnation.starts_with(&prefix)))
+        .filter(|it| it.get_location_id(&location).is_some())
         .filter_map(|it| Journal::open(&it.path).ok())
-        .filter(|it| it.read_header().is_ok_and(|it| it.has_location(&location)))
         .find(Journal::is_writable);
     store.set_journal(journal);
     Ok(())
@@ -250,13 +285,14 @@ pub(crate) fn confirm_commands(store: &mut Store, ids: &[i64]) -> Result<()> {
 }
 
 impl Operator {
-    /// Lists the unassigned journal at `path`, so that an instance replays its commands.
+    /// Makes the instance on its host replay the commands of the journal at `path`.
     pub fn accept_journal(&mut self, path: &Path) -> Result<()> {
         let has_name = |it: &JournalRecord| it.path.file_name() == path.file_name();
         let accept = |_: &mut Store, state: &mut State| {
-            let log = &mut state.command_log;
-            log.journals.extend(log.unassigned_journals.extract_if(.., |it| has_name(it)));
-            log.journals.iter().any(has_name).then_some(()).with_context(|| {
+            let records = &mut state.command_log.journals;
+            (records.iter_mut().filter(|it| has_name(it) && it.awaits_decision()))
+                .for_each(|it| it.request_decision(Decision::Accepted));
+            records.iter().any(has_name).then_some(()).with_context(|| {
                 format!(
                     "the journal {} awaits no decision; give the path that /ready names",
                     path.display()
@@ -266,12 +302,13 @@ impl Operator {
         self.store.update_state(accept).map(drop)
     }
 
-    /// Gives up the unassigned journals or, if there are none, those that await a comparison. Returns their paths.
+    /// Gives up the journals that await a decision or, if there are none, a comparison. Returns their paths.
     pub fn forget_journals(&mut self) -> Result<Vec<PathBuf>> {
         let forget = |store: &mut Store, state: &mut State| {
             let incarnation = store.call_database(|it| it.query_incarnation())?;
             let log = &mut state.command_log;
-            let mut records = std::mem::take(&mut log.unassigned_journals);
+            let mut records =
+                Vec::from_iter(log.journals.extract_if(.., |it| it.awaits_decision()));
             log.foreign_journal_ids.extend(records.iter().map(|it| it.file_id.clone()));
             if records.is_empty() {
                 records.extend(log.journals.extract_if(.., |it| !it.is_compared(&incarnation)));

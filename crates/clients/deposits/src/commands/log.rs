@@ -2,14 +2,14 @@
 
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Command, journal::Header, journal_records::JournalRecord, replay::replay_command,
     succession::Succession,
 };
-use crate::{state::State, store::Store};
+use crate::{failure::TemporaryFailure, state::State, store::Store};
 
 pub(crate) const COMMANDS_TABLE: &str = "pawl_commands";
 pub(crate) const COMMAND_COLUMNS: &str = "id bigint PRIMARY KEY, command text NOT NULL";
@@ -46,11 +46,7 @@ pub(crate) struct CommandLog {
     /// Replayed commands that wait for a row, a descriptor or a chain, in order.
     pub(super) deferred_commands: Vec<Command>,
     pub(super) journals: Vec<JournalRecord>,
-    /// The journals that may belong to this database or to a copy, until the operator decides.
-    #[serde(default)]
-    pub(super) unassigned_journals: Vec<JournalRecord>,
-    /// The `file_id` of each journal that the operator has assigned to a copy.
-    #[serde(default)]
+    /// The `file_id` of each journal that the operator has given up.
     pub(super) foreign_journal_ids: Vec<String>,
     pub(super) succession: Option<Succession>,
 }
@@ -96,7 +92,13 @@ pub(crate) fn is_log_complete(
     state: &State,
     header: Option<&Header>,
 ) -> Result<bool> {
-    let CommandLog { position, requested_replay, .. } = state.command_log;
+    let CommandLog { database_id, position, requested_replay, .. } = state.command_log;
+    ensure!(
+        header.is_none_or(|it| it.owner.database_id == database_id),
+        TemporaryFailure(
+            "another database has replaced the one that this process has opened".into()
+        )
+    );
     if requested_replay.is_some() || store.find_last_ids([COMMANDS_TABLE])? != [position.last_id] {
         return Ok(false);
     }

@@ -7,23 +7,24 @@
 //!    command of the instance's journal. The commands are replayed first, in their original order.
 //! 4. The state lists the journals. After a restore or a promotion, no instance is ready until each of them has
 //!    been compared with the log.
-//! 5. Only the database at one location writes to a journal, so a copy cannot change the original.
-//! 6. A journal of another location is replayed only if the state lists it. If an unlisted one may belong to this
-//!    database and has a command that the log lacks, no instance is ready until the operator has assigned it.
+//! 5. A journal has one owner for good: a database at one location, by a random id that only its state holds. A
+//!    new database, or one at a location that its state does not list, therefore starts another journal.
+//! 6. Only a journal with that id is replayed unasked. When a database arrives from another location, it takes
+//!    the commands of the listed journals once, and gives up their id.
+//! 7. If any other journal may belong to this database and has a command that the log lacks, no instance is ready
+//!    until the operator has decided. If the database may have replaced its owner, nothing is credited either.
 
 mod earlier_release;
 mod journal;
 mod journal_records;
+mod journal_selection;
 mod log;
 mod replay;
 mod succession;
 
-pub(crate) use earlier_release::import_unlogged_roles;
 pub(crate) use journal::{Header, Journal};
-pub(crate) use journal_records::{
-    confirm_commands, import_listed_journals, record_unassigned_journals, select_listed_journal,
-    update_journal,
-};
+pub(crate) use journal_records::{confirm_commands, select_listed_journal, update_journal};
+pub(crate) use journal_selection::open_instance_journal;
 pub(crate) use log::{
     COMMAND_COLUMNS, COMMANDS_TABLE, CommandLog, ReplayScope, append_command, is_log_complete,
     restore_commands,

@@ -247,6 +247,8 @@ fn a_backup_of_version_5_migrates_and_gets_the_commands_since_the_upgrade(databa
         false => fs::remove_file(&database.location).unwrap(),
     }
     restore_fixture(&database, "5");
+    let path = restore::get_unassigned_path(setup.run_until(&database, 5));
+    open_operator(&database).accept_journal(&path).unwrap();
     setup.run_until(&database, 5).unwrap();
     assert_eq!(database.query_rows("SELECT label FROM pawl_invalid_credits"), [["customer"]; 3]);
 }

@@ -28,6 +28,9 @@ test_on_each_database!(
     conflict_that_another_instance_has_stored_stops_every_delivery,
     new_database_after_a_conflict_gets_the_registry,
     commands_on_a_copy_never_reach_the_original,
+    moved_database_replays_no_command_of_a_successor_at_its_former_location,
+    new_database_at_the_location_of_a_copy_leaves_the_original_ready,
+    restore_at_the_location_of_a_copy_replays_none_of_its_commands,
     backup_from_before_a_move_gets_the_commands_of_each_location,
     backup_from_before_the_upgrade_is_not_ready_at_another_location,
     credit_that_was_resolved_as_internal_stays_invalid_after_a_restore,
@@ -332,7 +335,7 @@ fn new_database_after_a_conflict_gets_the_registry(database: TestDatabase) {
 }
 
 #[test]
-fn new_database_gets_the_commands_of_its_predecessor_at_the_same_location_and_chain() {
+fn new_database_credits_nothing_until_the_journal_of_its_predecessor_is_assigned() {
     let ((setup, receipts), database) = (create_transfers([(9, 5)]), TestDatabase::create_sqlite());
     setup.run_until(&database, 0).unwrap();
     register_label(&database, 5, "customer");
@@ -340,7 +343,15 @@ fn new_database_gets_the_commands_of_its_predecessor_at_the_same_location_and_ch
     neighbor.database.location = SecretUrl::new(&format!("{}.new", database.location));
     assert_eq!(run_with(neighbor, |_| {}).unwrap(), []);
     fs::remove_file(&database.location).unwrap();
+    let path = get_unassigned_path(setup.run_until(&database, 1));
+    assert_eq!(read_state(&database)["checkpoint_height"], 0);
+    open_operator(&database).accept_journal(&path).unwrap();
     assert_eq!(setup.run_until(&database, 1).unwrap(), receipts);
+
+    fs::remove_file(&database.location).unwrap();
+    assert_error(setup.run_until(&database, 1), "crediting waits");
+    assert_eq!(open_operator(&database).forget_journals().unwrap().len(), 2);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), []);
 
     fs::remove_file(&database.location).unwrap();
     Setup::new(TestChain::new("other", SKEWED_STAKES, 3)).run_until(&database, 0).unwrap();
@@ -443,11 +454,7 @@ fn copy_database(database: &TestDatabase) -> TestDatabase {
         return copy;
     }
     let copy = TestDatabase::create_postgres();
-    let [source, target] = [database, &copy]
-        .map(|it| it.query_rows("SELECT current_database()::text").concat().concat());
-    let server = TestDatabase::open_postgres(std::env::var("PAWL_TEST_POSTGRES_URL").unwrap());
-    server.execute_sql(&format!("DROP DATABASE \"{target}\" WITH (FORCE)"));
-    server.execute_sql(&format!("CREATE DATABASE \"{target}\" TEMPLATE \"{source}\""));
+    replace_database(&copy, Some(database));
     copy
 }
 
@@ -458,7 +465,7 @@ fn run_copy(setup: &Setup, database: &TestDatabase, copy: &TestDatabase) -> Resu
 }
 
 /// Returns the path of the journal for which the failed run with `result` requests a decision.
-fn get_unassigned_path<T: Debug>(result: Result<T>) -> PathBuf {
+pub(crate) fn get_unassigned_path<T: Debug>(result: Result<T>) -> PathBuf {
     let message = format!("{:#}", result.unwrap_err());
     let (_, suffix) = message.split_once("accept-journal ").expect(&message);
     suffix.split('`').next().unwrap().into()
@@ -552,27 +559,89 @@ fn start_on_an_empty_database_hides_no_journal_from_a_restore() {
     run_copy(&setup, &database, &moved).unwrap();
     set_role(&moved, 0, Role::Own);
     fs::remove_file(&moved.location).unwrap();
-    _ = run_copy(&setup, &database, &moved);
-    let path = get_unassigned_path(run_copy(&setup, &database, &backup));
+    let path = get_unassigned_path(run_copy(&setup, &database, &moved));
+    assert_eq!(get_unassigned_path(run_copy(&setup, &database, &backup)), path);
     open_operator(&backup).accept_journal(&path).unwrap();
     run_copy(&setup, &database, &backup).unwrap();
     assert_eq!(read_roles(&backup)[0], "00 own");
 }
 
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "a command of the copy was replayed")]
-fn open_defect_restore_at_the_location_of_a_copy_replays_none_of_its_commands() {
-    let (setup, database) =
-        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+/// Replaces `target` by a copy of `source` or, without one, by an empty database.
+fn replace_database(target: &TestDatabase, source: Option<&TestDatabase>) {
+    if !target.is_postgres() {
+        _ = fs::remove_file(&target.location);
+        source.inspect(|it| it.execute_sql(&format!("VACUUM INTO '{}'", target.location)));
+        return;
+    }
+    let get_name = |it: &TestDatabase| it.location.rsplit_once("dbname=").unwrap().1.to_owned();
+    let (name, template) = (get_name(target), source.map_or("template1".into(), get_name));
+    let server = TestDatabase::open_postgres(std::env::var("PAWL_TEST_POSTGRES_URL").unwrap());
+    server.execute_sql(&format!("DROP DATABASE \"{name}\" WITH (FORCE)"));
+    server.execute_sql(&format!("CREATE DATABASE \"{name}\" TEMPLATE \"{template}\""));
+}
+
+/// The successor is a new database, and then a backup from before the move.
+fn moved_database_replays_no_command_of_a_successor_at_its_former_location(database: TestDatabase) {
+    let (setup, receipts) = create_transfers([(9, 0)]);
+    setup.run_until(&database, 0).unwrap();
+    let [moved, backup] = [(); 2].map(|()| copy_database(&database));
+    run_copy(&setup, &database, &moved).unwrap();
+    for source in [None, Some(&backup)] {
+        replace_database(&database, source);
+        _ = setup.run_until(&database, 0);
+        set_role(&database, 0, Role::Own);
+        // Only a backup may be an earlier state of the moved database.
+        assert_eq!(run_copy(&setup, &database, &moved).is_ok(), source.is_none());
+        assert_eq!(read_roles(&moved)[0], "00 deposit");
+    }
+    replace_database(&database, Some(&moved));
+    assert_error(setup.run_until(&database, 1), "crediting waits");
+    open_operator(&database).forget_journals().unwrap();
+    setup.run_until(&database, 1).unwrap();
+    assert_eq!(
+        (&read_roles(&database)[0][..], database.read_credits()),
+        ("00 deposit", receipts.into())
+    );
+}
+
+fn new_database_at_the_location_of_a_copy_leaves_the_original_ready(database: TestDatabase) {
+    let setup = Setup::new(TestChain::create_sample(1));
+    setup.run_until(&database, 0).unwrap();
+    register_label(&database, 5, "original");
+    let copy = copy_database(&database);
+    run_copy(&setup, &database, &copy).unwrap();
+    replace_database(&copy, None);
+    _ = run_copy(&setup, &database, &copy);
+    register_label(&copy, 6, "new");
+    setup.run_until(&database, 1).unwrap();
+    assert_eq!(read_roles(&database)[4..], ["05 deposit"]);
+}
+
+fn restore_at_the_location_of_a_copy_replays_none_of_its_commands(database: TestDatabase) {
+    let (setup, receipts) = create_transfers([(9, 0)]);
     setup.run_until(&database, 0).unwrap();
     let copy = copy_database(&database);
     run_copy(&setup, &database, &copy).unwrap();
     set_role(&copy, 0, Role::Foreign);
-    fs::remove_file(&copy.location).unwrap();
-    database.execute_sql(&format!("VACUUM INTO '{}'", copy.location));
-    _ = run_copy(&setup, &database, &copy);
+    replace_database(&copy, Some(&database));
+    let path = get_unassigned_path(run_copy(&setup, &database, &copy));
     assert_eq!(read_roles(&copy)[0], "00 deposit", "a command of the copy was replayed");
+    assert_eq!(open_operator(&copy).forget_journals().unwrap(), [path]);
+    run_copy(&setup, &database, &copy).unwrap();
+    assert_eq!(copy.read_credits(), receipts);
+}
+
+#[test]
+fn refused_first_start_leaves_no_journal() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    let name = CheckpointName { chain_id: Some(pawl_certificate::Hash([1; 32])), height: 1 };
+    let config = ServiceConfig {
+        rescan: Some(RescanRequest::From(name)),
+        ..setup.create_config(&database, 1)
+    };
+    run_with(config, |_| {}).unwrap_err();
+    assert_eq!(fs::read_dir(database.get_directory().join("pawl-journals")).unwrap().count(), 0);
 }
 
 #[test]
@@ -658,6 +727,10 @@ fn roles_that_were_set_after_a_rollback_survive_the_second_upgrade(database: Tes
     fs::remove_dir_all(&directory).unwrap();
     fs::rename(saved_directory, directory).unwrap();
 
+    let config =
+        ServiceConfig { descriptors: Vec::new(), ..create_config(&setup, &database, 1, 5) };
+    let path = get_unassigned_path(run_with(config, |_| {}));
+    open_operator(&database).accept_journal(&path).unwrap();
     run_service();
     let roles = read_roles(&database);
     assert!(["00 deposit", "01 own"].iter().all(|it| roles.contains(&it.to_string())), "{roles:?}");
