@@ -9,6 +9,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [The gadget, its chain, and jobs](engine-jobs.md)
 - [The node's sockets, timers and event loop](node-io.md)
 - [The first build](build-time.md)
+- [CI on 8 cores](ci-on-8-cores.md)
 - [Certified time, and changes by approval](protocol-changes.md)
 - [Version 5, and tests that run the version that ships](protocol-version-5.md)
 - [One check of parameters](parameters.md)
