@@ -138,9 +138,7 @@ impl DerivedRange {
                 "a descriptor changes the role of deposit addresses; pawl_invalid_credits lists their credits"
             );
         }
-        for derivation in listed {
-            state.mark_used(derivation);
-        }
+        state.mark_used(listed);
         state.apply_complete_descriptors();
         Ok(has_remainder)
     }

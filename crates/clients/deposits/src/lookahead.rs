@@ -9,6 +9,8 @@
 //! 2. Each registered index is looked for in every checkpoint from its descriptor's first position. New indexes
 //!    therefore cause a backfill, and are registered with a reserve, so that few deposits need any.
 
+use std::cmp::Reverse;
+
 use anyhow::{Context, Result, ensure};
 use pawl_bitcoin_types::Network;
 use pawl_certificate::Address;
@@ -268,8 +270,14 @@ impl State {
         Ok(())
     }
 
-    /// Marks the index of `derivation` as used, in each descriptor with the same keys.
-    pub fn mark_used(&mut self, Derivation { descriptor_id, index }: Derivation) {
+    /// Marks the indexes of `derivations` as used. The greatest is first, so that their order decides no reserve.
+    pub fn mark_used(&mut self, mut derivations: Vec<Derivation>) {
+        derivations.sort_unstable_by_key(|it| Reverse(it.index));
+        derivations.into_iter().for_each(|it| self.mark_used_index(it));
+    }
+
+    /// Marks the index as used in each descriptor with the same keys.
+    fn mark_used_index(&mut self, Derivation { descriptor_id, index }: Derivation) {
         let Some(record) = self.find_descriptor(descriptor_id) else { return };
         let keys = record.find_keys().map(str::to_owned);
         for record in self.descriptors.iter_mut().filter(|it| it.used_count <= index) {
@@ -287,9 +295,7 @@ impl State {
         if !derivations.is_empty() {
             self.add_unscanned_for_registry(start);
         }
-        for derivation in derivations {
-            self.mark_used(derivation);
-        }
+        self.mark_used(derivations);
     }
 
     /// Does what was deferred until a descriptor lacks no address.
@@ -343,7 +349,7 @@ pub(crate) fn admit_recipients(
 ) -> Result<bool> {
     if !state.descriptors.is_empty() && state.count_missing_addresses() == 0 {
         let entries = load_entries(store, state, recipients)?;
-        entries.into_values().filter_map(|it| it.derivation).for_each(|it| state.mark_used(it));
+        state.mark_used(entries.into_values().filter_map(|it| it.derivation).collect());
     }
     Ok(state.count_missing_addresses() == 0)
 }

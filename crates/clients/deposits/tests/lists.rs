@@ -314,6 +314,33 @@ fn address_in_a_comment_or_another_column_is_skipped() {
     }
 }
 
+/// Release 0.4.0 skipped `other`, but each list equals one to which its row was appended without a line break.
+#[test]
+fn address_that_may_start_a_row_is_an_error_until_the_list_is_repaired_as_advised() {
+    let [first, second, other] = [1, 2, 3].map(|byte| Address([byte; 32]));
+    let fill_template = |text: &str| {
+        let text = text.replace("$1", &first.to_string()).replace("$2", &second.to_string());
+        text.replace("$3", &other.to_string())
+    };
+    let surplus = ("line 2: an address follows the last column", "name\n", "name,refund\n");
+    let attached = |error| (error, "$3", " $3");
+    for (list, (expected, old, new)) in [
+        ("id,address,name\n1,$1,Alice,$3\n2,$2,Bert\n", surplus),
+        ("id,address,name\n1,$1,Alice,$3,refund\n2,$2,Bert\n", surplus),
+        ("id,address,name\n1,$1,Alice2,$3,Bert\n3,$2,Carl\n", surplus),
+        (
+            "address,note\n$1,\u{5730}\u{5740}$3\n$2,x\n",
+            attached("line 2: an address directly follows"),
+        ),
+        ("$1 # Crypto Ltd.$3\n$2\n", attached("line 1: an address directly follows")),
+    ] {
+        let error = read_addresses(&fill_template(list)).expect_err(list);
+        assert!(error.starts_with(expected), "{list}: {error}");
+        let addresses = read_addresses(&fill_template(&list.replace(old, new)));
+        assert_eq!(addresses, Ok(vec![first, second]), "{list}");
+    }
+}
+
 #[test]
 fn row_that_was_appended_without_a_line_break_is_an_error_in_a_new_file() {
     let first = Address([1; 32]);

@@ -185,7 +185,17 @@ fn new_database_on_a_public_network_must_choose(database: TestDatabase) {
     setup.node.set_network("litecoin");
     assert_error(run_with(config.clone(), |_| {}), "on litecoin needs --max-unconfirmed-amount");
     assert_eq!(database.read_credits(), []);
+    // Only the chain id, and no node's answer, shows a network to be regtest.
+    setup.node.set_network("litecoin-regtest");
+    assert_error(run_with(config, |_| {}), "on litecoin needs --max-unconfirmed-amount");
     assert_eq!(setup.run_until(&database, 1).unwrap().len(), 1);
+
+    let setup = node_claims::create_network_setup(pawl_bitcoin_types::Network::LitecoinRegtest);
+    restore::replace_database(&database, None);
+    let config =
+        ServiceConfig { max_unconfirmed_amount: None, ..setup.create_config(&database, 1) };
+    setup.node.set_network("litecoin-regtest");
+    assert_eq!(run_with(config, |_| {}).unwrap().len(), 1);
 }
 
 fn limit_stays_until_an_option_changes_it(database: TestDatabase) {

@@ -17,6 +17,7 @@ use crate::{
 
 test_on_each_database!(
     edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond,
+    payment_beyond_the_lookahead_needs_no_rescan_once_a_later_one_reaches_it,
     registered_or_listed_address_counts_as_used,
     late_payment_of_an_earlier_checkpoint_has_the_later_ones_scanned_again,
     credit_limit_counts_the_payments_beyond_the_first_lookahead,
@@ -118,6 +119,23 @@ fn edge_of_the_lookahead_is_credited_and_a_larger_one_finds_what_was_beyond(
     let query = "SELECT descriptor_label, CAST(count(*) AS text) FROM pawl_credits JOIN pawl_addresses USING (recipient)
         WHERE CAST(derivation_index AS text) = CAST(amount AS text) AND address LIKE 'rltc1q%' GROUP BY descriptor_label";
     assert_eq!(database.query_rows(query), [["main", "7"]]);
+}
+
+/// Index 20 is beyond the lookahead when its checkpoint is first read, and index 49 also beyond the reserve.
+fn payment_beyond_the_lookahead_needs_no_rescan_once_a_later_one_reaches_it(
+    database: TestDatabase,
+) {
+    let setup = create_deposits(&[&[14, 9, 4, 20, 49], &[19], &[27], &[40], &[45]]);
+    let expected: [&[u64]; 5] = [&[4, 9, 14, 20], &[19], &[27], &[40], &[45, 49]];
+    for (height, expected) in (1..).zip(expected) {
+        assert_eq!(run_wallet(&setup, &database, height, 5), expected);
+    }
+    database.execute_sql("DELETE FROM pawl_credits WHERE derivation_index = 20");
+    // The service finds no row missing, so only the rescan can write it.
+    edit_state(&database, |state| state["credits"]["row_count"] = 8.into());
+    assert_eq!(run_wallet(&setup, &database, 5, 5), [0; 0]);
+    let (rescan, config) = (Some(RescanRequest::Complete), create_config(&setup, &database, 5, 5));
+    assert_eq!(run_config(ServiceConfig { rescan, ..config }).unwrap(), [20]);
 }
 
 fn registered_or_listed_address_counts_as_used(database: TestDatabase) {

@@ -116,6 +116,12 @@ pub fn create_registration(byte: u8, label: &str) -> Value {
     json!({"role": "deposit", "is_unused": true, "addresses": [{"address": Address([byte; 32]), "label": label}]})
 }
 
+/// A credit starts a backfill for the reserve of its descriptor.
+fn wait_for_backfill(database: &TestDatabase) {
+    let keys = [(pawl_certificate::Hash::ZERO, 0)];
+    open_operator(database).wait_for_backfill(|it| it.compare_keys(&keys, Some(0))).unwrap();
+}
+
 fn addresses_credits_and_held_transfers_are_served(database: TestDatabase) {
     let first = vec![
         create_payment(CUSTOMER, 0, 2, "nul \0 é"),
@@ -149,9 +155,10 @@ fn addresses_credits_and_held_transfers_are_served(database: TestDatabase) {
         service.get_json(&format!("/v1/addresses?address={address}"))["derivation_index"],
         2
     );
+    wait_for_backfill(&database);
     let descriptor = &service.get_json("/v1/descriptors")["descriptors"][0];
-    assert_eq!(descriptor["used_count"], 5);
-    assert!((10..=15).contains(&descriptor["registered_count"].as_u64().unwrap()));
+    // The lookahead of 5 requires 10 addresses, and the reserve is half as many again.
+    assert_eq!([&descriptor["used_count"], &descriptor["registered_count"]], [5, 15]);
 
     let held = service.get_json("/v1/held-transfers")["held_transfers"].take();
     let resolve = |index: usize, decision| {
@@ -206,18 +213,14 @@ fn refused_request_changes_nothing(database: TestDatabase) {
     let service = Service::start(create_config(&setup, &database, 2, 5));
     service.wait_for_credits(1);
     assert_eq!(service.post_json("/v1/addresses", create_registration(7, "first")).0, 200);
-    // The credit starts a backfill for the descriptor's reserve.
-    open_operator(&database)
-        .wait_for_backfill(|it| it.compare_keys(&[(pawl_certificate::Hash::ZERO, 0)], Some(0)))
-        .unwrap();
-    // The worker records its journal and the network's proof at any time.
-    let read_stable_state = || {
-        let mut state = read_state(&database);
-        state["command_log"]["journals"].take();
-        state["is_network_proven"].take();
-        state
-    };
-    let (state, new) = (read_stable_state(), json!({"address": Address([1; 32])}));
+    wait_for_backfill(&database);
+    wait_until(|| {
+        let state = read_state(&database);
+        let log = &state["command_log"];
+        state["is_network_proven"] == true
+            && log["journals"][0]["copied_position"] == log["position"]
+    });
+    let (state, new) = (read_state(&database), json!({"address": Address([1; 32])}));
     let add_address = |address: Value| json!({"role": "deposit", "addresses": [new, address]});
     for (body, expected_status, expected_text) in [
         (
@@ -293,7 +296,7 @@ fn refused_request_changes_nothing(database: TestDatabase) {
     }
     let (_, document) = send_text(&service.address, "GET /openapi.json HTTP/1.0\r\n\r\n");
     assert_eq!(serde_json::from_str::<Value>(&document).unwrap(), create_openapi_document());
-    assert_eq!(read_stable_state(), state);
+    assert_eq!(read_state(&database), state);
     setup.node.set_final_height(2);
     service.wait_for_exit().unwrap();
 }

@@ -277,6 +277,8 @@ fn label_that_a_restore_has_lost_is_not_replaced_by_that_of_the_descriptor(datab
         .register_labeled_addresses(addresses, labels, Role::Deposit, RegistrationStart::Unused)
         .unwrap();
     let labels = receive_labels();
+    restore_backup(&database, 0);
+    assert_eq!(receive_labels(), labels);
     restore_backup_without_journal(&database, 0);
     assert_eq!([receive_labels(), labels], [json!([null, "main"]), json!(["customer", "main"])]);
     assert_eq!(

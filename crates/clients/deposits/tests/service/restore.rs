@@ -567,7 +567,7 @@ fn start_on_an_empty_database_hides_no_journal_from_a_restore() {
 }
 
 /// Replaces `target` by a copy of `source` or, without one, by an empty database.
-fn replace_database(target: &TestDatabase, source: Option<&TestDatabase>) {
+pub(crate) fn replace_database(target: &TestDatabase, source: Option<&TestDatabase>) {
     if !target.is_postgres() {
         _ = fs::remove_file(&target.location);
         source.inspect(|it| it.execute_sql(&format!("VACUUM INTO '{}'", target.location)));
