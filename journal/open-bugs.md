@@ -10,7 +10,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 |---|---|
 | N27, K1 | Own coins from unlisted change or MWEB need `--wallet-url`. The chain does not identify them. |
 | K5 | The joined row equals a valid list. Nobody has tried to refute that argument. |
-| K8, K11, K12, K13, K14 | One form each, after a restore, an interruption or a snapshot. |
+| K8, K11, K12, K13, K14 | One form each, after a restore, an interruption or a snapshot. Of K14, only that a final-only node has no limit. |
 | K33, K34, K35, K36 | Payments that pawl has never read, and the space of the outbox's clients. |
 | K80, N171 | A sole archive, one at two addresses, and accepted gaps. |
 | N123 | Omitted stake resumes by default. Unlocking it would break the promise that it does. |
@@ -20,7 +20,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 
 | Area | Ids |
 |---|---|
-| Crediting | K15, K6, K7, K9, K10, K21, K22, K23, N42, N45, N47, N48, N50, N51, N52, N119, N131 |
+| Crediting | K6, K7, K9, K10, K21, K22, K23, N42, N45, N47, N48, N50, N51, N52, N131 |
 | Wallet | K18, K19, K20, N59, N137, N138, N139 |
 | Litecoin | K26, K27, K29, K37, K38, K39, K40, K42, K45, K46, K106, K108, K109, N74, N75, N76, N82, N84 |
 | Finality | N103, N133, [N192](bugs/outscore-misses-its-limit.md), K50, K51, K52, K53, K56, K57, K58, K59, K60, K61, K62, K65, K71, K72, K74, K77, K117 |
@@ -39,7 +39,6 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 
 | Id | Script in `defects/` |
 |---|---|
-| N119 | `stuck_stock_node_halts_crediting_silently` |
 | N131 | `reconcile_false_wallet_balance` |
 | N133 | None: with 19 of 30 signers hung, relays answered 1001 for up to 1.5 s. |
 | N134 | `pruned_subscription_error_has_no_height` |

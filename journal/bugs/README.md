@@ -81,6 +81,7 @@ The [journal](../README.md) has the design decisions.
 - [A distant ancestor of an acknowledged payment expires](distant-ancestor-expires.md)
 - [A payment with a distant double-spent ancestor stays pending](distant-conflict-leaves-a-payment-pending.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A signer did not follow a distant miner that accepts no connection](distant-inbound-miner.md)
+- [A move by an earlier release hid the halted network (K15)](earlier-move-hid-the-halted-network.md)
 - [Certificates before the delay](early-certificate.md)
 - [The verifier reported a draw from an empty stake table](empty-stake-table-reported-as-a-draw.md)
 - [A network whose locks had ended could not be recovered (N93)](ended-locks-prevented-recovery.md)
@@ -116,6 +117,7 @@ The [journal](../README.md) has the design decisions.
 - [N65, K34: an invalidation evicted a deposit that pawl had no copy of](invalidation-evicted-an-uncached-deposit.md)
 - [A late start leaves a window of the report empty](late-start-empties-a-window.md)
 - [Later calls of the same method kept the permit of an interrupted call (N162, N163)](later-calls-kept-permits.md)
+- [The credit limit forgot credits that a restore had lost (K14)](limit-forgot-lost-credits.md)
 - [Takeovers left the voting nodes without links to each other (N87)](link-to-a-standby-replaced-the-voter.md)
 - [A second column of addresses was ignored, and a file was not read again (N117, N128)](list-addresses-were-not-read.md)
 - [A lock that no draw reads was reported as counted (N92, N125)](lock-reported-as-counted-without-a-draw.md)
@@ -171,6 +173,7 @@ The [journal](../README.md) has the design decisions.
 - [Starting the standby stopped a recovered signer for good (N88)](standby-stopped-a-recovered-signer.md)
 - [A standby without a lease never replaced an isolated node (N89)](standby-without-a-lease.md)
 - [N64: a withdrawal whose copy was stripped was never delivered](stripped-copy-was-acknowledged.md)
+- [A stock node without new blocks halted crediting silently (N119)](stuck-stock-node-raised-no-alert.md)
 - [Three intermittent tests, and their causes](three-intermittent-tests.md)
 - [A peer without old handoffs cannot override a false lease (open)](false-lease-beside-a-snapshot-peer.md) (partly replaced by [Signed leases](../signed-leases.md))
 - [A fast node hid a recovery, or blocked crediting](fast-node-decides-for-deposits.md)
@@ -292,7 +295,7 @@ The [journal](../README.md) has the design decisions.
 - [A rescan could end the wait of a pruning](rescan-ended-the-wait-of-a-pruning.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
 - [A rescan forgot watched addresses](rescan-forgets-addresses.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
 - [A rescan omitted the start of a halted chain](rescan-omits-halted-chain.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
-- [After `--previous-chain`, rescans omit the halted network (open)](rescan-omits-previous-network.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
+- [After `--previous-chain`, rescans omit the halted network](rescan-omits-previous-network.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
 - [A restart after an invalidation lost the branch's payments](restart-forgot-an-invalidated-branch.md)
 - [A locked database fired no alert](restart-loop-fires-no-alert.md)
 - [A restore turned a credit into an internal transfer](restore-turns-credit-internal.md)

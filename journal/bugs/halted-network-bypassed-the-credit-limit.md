@@ -6,6 +6,6 @@
 
 **Fix.** Beside a Bitcoin-family chain it has them, so it passes `admit_checkpoints` like any other. The rest of K14 is in [another entry](node-word-removed-the-credit-limit.md).
 
-**Cost.** None. Credits that a restore has lost still count only once their rows are written again, which the scan does in order. A final-only node still has no limit.
+**Cost.** None. Credits that a restore has lost [count too](limit-forgot-lost-credits.md). A final-only node still has no limit.
 
 **Test.** `late_registration_on_a_halted_network_does_not_bypass_the_limit`.

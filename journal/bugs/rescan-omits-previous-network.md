@@ -1,4 +1,4 @@
-# After `--previous-chain`, rescans omit the halted network (open)
+# After `--previous-chain`, rescans omit the halted network
 
 > Replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md).
 

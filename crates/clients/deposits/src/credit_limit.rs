@@ -3,7 +3,8 @@
 //! A checkpoint is *confirmed* once its pivot block, or that of a later one, has had the required
 //! confirmations on that node. Invariant: no transaction raises the sum of the deposits in unconfirmed
 //! checkpoints above the limit. So credits exceed those of counting confirmations by at most the limit.
-//! The live stream, the backfill and `resolve` pass here, under the database's lock.
+//! The live stream, the backfill and `resolve` pass here, under the database's lock. The counted checkpoints are also
+//! kept beside the journal, because a restore removes no credit from the exchange's books.
 
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
@@ -13,8 +14,12 @@ use pawl_certificate::{BlockId, Receipt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Role, ServiceConfig, failure::TemporaryFailure, registry::load_entries, state::State,
+    Role, ServiceConfig,
+    failure::TemporaryFailure,
+    registry::load_entries,
+    state::State,
     store::Store,
+    transfer_ids::{read_limit_entries, write_limit_entries},
 };
 
 /// Bounds the stored state in a long split. Beyond it, two checkpoints share the later one's entry.
@@ -240,6 +245,26 @@ impl Exposure {
         self.uncounted_pivot.take_if(|pivot| pivot.height <= height);
     }
 
+    /// Adds what a restore has lost of `recorded`. An entry that a later one has replaced is not lost.
+    fn restore_entries(&mut self, recorded: Vec<Entry>) {
+        for entry in recorded {
+            match self.entries.binary_search_by_key(&entry.pivot, |it| it.pivot) {
+                Ok(index) => {
+                    self.entries[index].amount = self.entries[index].amount.max(entry.amount)
+                }
+                Err(index) => {
+                    let is_replaced = self.entries.get(index).is_some_and(|it| {
+                        it.merged_amount > 0
+                            && it.checkpoint_heights.contains(entry.checkpoint_heights.end())
+                    });
+                    if !is_replaced {
+                        self.entries.insert(index, entry);
+                    }
+                }
+            }
+        }
+    }
+
     /// Records that the unconfirmed checkpoint at `height` has deposits of `amount` in all, unless that
     /// would exceed the limit. Returns whether it did.
     fn add_checkpoint(&mut self, height: u64, pivot: BlockId, amount: u64) -> bool {
@@ -256,7 +281,7 @@ impl Exposure {
                     .insert(index, Entry { pivot, amount, merged_amount: 0, checkpoint_heights })
             }
         }
-        if self.entries.len() > MAX_ENTRY_COUNT {
+        while self.entries.len() > MAX_ENTRY_COUNT {
             let (oldest, next) = (self.entries.remove(0), &mut self.entries[0]);
             next.merged_amount += oldest.amount + oldest.merged_amount;
             // The heights start again after `--previous-chain`.
@@ -284,6 +309,9 @@ pub(crate) fn admit_checkpoints<'a>(
             .map(|(_, mut receipts)| is_unlimited || receipts.all(|it| it.output_index.is_none()));
         return Ok(is_admitted.take_while(|it| *it).count());
     };
+    let recorded = read_limit_entries(store)?;
+    // A write that a crash has torn precedes the commit, so the state has the earlier entries.
+    exposure.restore_entries(serde_json::from_slice(&recorded).unwrap_or_default());
     exposure.extend_confirmed(confirmed);
     let mut count = 0;
     for (height, (pivot, receipts)) in (first_height..).zip(checkpoints) {
@@ -294,6 +322,10 @@ pub(crate) fn admit_checkpoints<'a>(
             break;
         }
         count += 1;
+    }
+    let bytes = serde_json::to_vec(&exposure.entries)?;
+    if bytes != recorded {
+        write_limit_entries(store, &bytes)?;
     }
     state.credit_limit = CreditLimit::Limited(exposure);
     Ok(count)

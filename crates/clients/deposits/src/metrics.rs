@@ -21,7 +21,7 @@ use crate::{
 /// The service is not ready while the nodes are more checkpoints ahead.
 const MAX_READY_LAG: u64 = 30;
 /// One block in 500 million takes more block intervals, so a longer wait is a stall.
-const MAX_IDLE_INTERVAL_COUNT: u64 = 20;
+pub(crate) const MAX_IDLE_INTERVAL_COUNT: u64 = 20;
 /// For how long the nodes' report that no block is eligible counts, unless the stall timeout is shorter.
 const MAX_IDLE_REPORT_AGE: Duration = Duration::from_secs(30);
 
@@ -52,7 +52,7 @@ pub(crate) struct LimitReport {
     pub unconfirmed_amount: u64,
     /// Present while the limit holds a checkpoint.
     pub hold_reason: Option<String>,
-    /// Whether the stock node is unreachable, or lacks a certified block that it was asked about.
+    /// Whether the stock node is unreachable, gets no blocks, or lacks a certified block that it was asked about.
     pub has_stock_node_problem: bool,
 }
 

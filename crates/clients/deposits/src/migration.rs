@@ -118,9 +118,26 @@ pub(crate) fn migrate_state(
     chain_id: Hash,
 ) -> Result<State> {
     tracing::info!(version, "migrating the database");
-    if version == 5 {
-        return serde_json::from_str(text).context("pawl_cursor.cursor is corrupt");
+    let mut state = match version {
+        5 => serde_json::from_str(text).context("pawl_cursor.cursor is corrupt")?,
+        _ => convert_old_state(store, version, text, chain_id)?,
+    };
+    // Version 4 stored no checkpoint of the network that it left, and version 5 not even its id.
+    if state.has_previous_network
+        && state.halted_chains.is_empty()
+        && state.first_position.height <= 1
+    {
+        state
+            .halted_chains
+            .push(HaltedChain { is_placeholder: true, ..HaltedChain::new(Hash::ZERO, 1) });
+        state.first_position = Position::new(state.chain_index - 1, 1);
+        // An address may have been added since the move.
+        state.add_unscanned(Position::MIN..Position::new(state.chain_index, 0));
     }
+    Ok(state)
+}
+
+fn convert_old_state(store: &mut Store, version: u32, text: &str, chain_id: Hash) -> Result<State> {
     let parse_text =
         || serde_json::Result::Ok((serde_json::from_str(text)?, serde_json::from_str(text)?));
     let (cursor, old): (StreamCursor, OldState) =

@@ -10,11 +10,11 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use pawl_api::Deposit;
 use pawl_audit::format_time;
-use pawl_certificate::{BlockId, Hash};
+use pawl_certificate::{BlockId, Hash, RecoveryPoint};
 use pawl_client::{RecoveryError, RecoveryHistory, StreamCursor};
 
 use crate::{
-    CheckpointName, ServiceConfig, TransferRow,
+    CheckpointName, RescanRequest, ServiceConfig, TransferRow,
     database::{CREDITS_TABLE, TRANSFER_TABLES, get_transfer_key},
     position::Position,
     registry::clear_first_positions,
@@ -73,6 +73,51 @@ pub(crate) fn check_previous_histories(
             .and_then(|cursor| Ok(history.check_cursor(&cursor)?));
         result.with_context(|| format!("--previous-history {}", path.display()))?;
     }
+    Ok(())
+}
+
+/// Makes the network of `history` the oldest of `state`, which a release that stored nothing of it has moved. So the
+/// operator must authenticate its last checkpoint, and say where the database started. The current network starts
+/// after `anchor`.
+pub(crate) fn add_unrecorded_network(
+    config: &ServiceConfig,
+    history: &RecoveryHistory,
+    anchor: BlockId,
+    state: &mut State,
+) -> Result<()> {
+    let RecoveryPoint { chain_id, checkpoint_height, checkpoint_hash } = history.get_point();
+    let entry = history.read_entries_from(chain_id, checkpoint_height)?.next();
+    let block = entry.context("it has no checkpoint")??.checkpoint.get_pivot();
+    ensure!(
+        block.height < anchor.height || block == anchor,
+        "it ends at block {} of height {}, but the current network starts after block {} of height {}",
+        block.hash,
+        block.height,
+        anchor.hash,
+        anchor.height
+    );
+    let has_start =
+        matches!(config.rescan, Some(RescanRequest::From(it)) if it.chain_id == Some(chain_id));
+    ensure!(
+        config.pin_hash == Some(checkpoint_hash) && has_start,
+        "the database has no last checkpoint of the network {chain_id}; if a release before 0.4.0 moved it from there, \
+         confirm with the chain's operators that checkpoint {checkpoint_height} had the hash {checkpoint_hash}, and start \
+         once with --pin {checkpoint_hash} --rescan-from {chain_id}:HEIGHT, where HEIGHT is 1 or your former --start-height"
+    );
+    state.halted_chains.retain(|it| !it.is_placeholder);
+    let (_, oldest_range) = state.iter_chains().next().expect("the cursor has a chain");
+    state.unscanned.remove(Position::MIN..oldest_range.start);
+    // The rescan lowers it.
+    state.first_position = state.first_position.max(oldest_range.start);
+    let cursor = StreamCursor {
+        chain_id,
+        checkpoint_height,
+        checkpoint_hash: Some(checkpoint_hash),
+        ..state.cursor
+    };
+    let chain =
+        HaltedChain { last_cursor: Some(cursor), ..HaltedChain::new(chain_id, checkpoint_height) };
+    state.halted_chains.insert(0, chain);
     Ok(())
 }
 

@@ -13,8 +13,8 @@ use crate::{
     nodes::Nodes,
     position::Position,
     recovery::{
-        add_earlier_chains, check_previous_histories, move_to_recovered_chain,
-        move_to_recovered_network,
+        add_earlier_chains, add_unrecorded_network, check_previous_histories,
+        move_to_recovered_chain, move_to_recovered_network,
     },
     registry::clear_first_positions,
     row_audit::{check_last_rows, count_rows},
@@ -288,6 +288,16 @@ impl Startup<'_> {
                 start.context("--previous-chain needs a network beside a Bitcoin-family chain")?;
             let cursor = self.get_start_cursor(1)?;
             move_to_recovered_network(config, (last_height, start.anchor), cursor, store, state)?;
+        }
+        for (path, history) in config.previous_history_files.iter().zip(self.histories) {
+            let chain_id = history.get_point().chain_id;
+            if state.has_previous_network
+                && state.iter_chains().all(|(id, _)| id != chain_id)
+                && let Some(start) = self.origin.ok_or(MissingOrigin)?.network_start
+            {
+                add_unrecorded_network(config, history, start.anchor, state)
+                    .with_context(|| format!("--previous-history {}", path.display()))?;
+            }
         }
         let Some((recovery, history)) = recovery else { return Ok(false) };
         add_earlier_chains(recovery, history, state)?;

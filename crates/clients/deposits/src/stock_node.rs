@@ -5,7 +5,11 @@ use std::{fmt::Debug, pin::Pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use pawl_certificate::{BlockId, Hash};
-use tokio::{runtime::Handle, sync::watch, time::timeout};
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::credit_limit::ConfirmedPrefix;
 
@@ -29,6 +33,8 @@ pub trait StockNode: Debug + Send + Sync {
 struct Query {
     pivots: Vec<BlockId>,
     min_confirmation_count: u32,
+    /// How long the node may go without a new block.
+    block_timeout: Duration,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -51,11 +57,13 @@ impl StockNodeMonitor {
         let (observations, observation) = watch::channel(Observation::default());
         runtime.spawn(async move {
             let Some(node) = node else { return std::future::pending().await };
+            let mut tip = (0, Instant::now());
             loop {
                 let (query, mut next) =
                     (queries.borrow_and_update().clone(), observations.borrow().clone());
                 let result =
-                    timeout(CHECK_TIMEOUT, update_observation(&*node, &query, &mut next)).await;
+                    timeout(CHECK_TIMEOUT, update_observation(&*node, &query, &mut next, &mut tip))
+                        .await;
                 next.problem = match result {
                     Ok(Ok(problem)) => problem,
                     Ok(Err(error)) => Some(format!("the stock node does not answer: {error:#}")),
@@ -73,9 +81,14 @@ impl StockNodeMonitor {
     }
 
     /// `pivots` are certified blocks of one chain.
-    pub fn watch_blocks(&self, mut pivots: Vec<BlockId>, min_confirmation_count: u32) {
+    pub fn watch_blocks(
+        &self,
+        mut pivots: Vec<BlockId>,
+        min_confirmation_count: u32,
+        block_timeout: Duration,
+    ) {
         pivots.sort_unstable();
-        let query = Query { pivots, min_confirmation_count };
+        let query = Query { pivots, min_confirmation_count, block_timeout };
         self.query.send_if_modified(|last| std::mem::replace(last, query) != *last);
     }
 
@@ -95,11 +108,13 @@ impl StockNodeMonitor {
     }
 }
 
-/// Advances `observation.confirmed`. Returns a description of the next block if the node has another chain.
+/// Advances `observation.confirmed`. Returns a description of the next block if the node has another chain, or
+/// gets no blocks. `tip` is the height of its newest block, and when that was first observed.
 async fn update_observation(
     node: &dyn StockNode,
-    &Query { ref pivots, min_confirmation_count }: &Query,
+    &Query { ref pivots, min_confirmation_count, block_timeout }: &Query,
     observation: &mut Observation,
+    tip: &mut (u64, Instant),
 ) -> Result<Option<String>> {
     let old_height = observation.confirmed.get_height(min_confirmation_count);
     let mut candidates = &pivots[pivots.partition_point(|it| it.height <= old_height)..];
@@ -107,6 +122,10 @@ async fn update_observation(
     // Along one chain the count only falls.
     while let Some((pivot, later)) = candidates[candidates.len() / 2..].split_first() {
         let count = node.count_confirmations(pivot.hash).await?;
+        let tip_height = pivot.height + u64::from(count.saturating_sub(1));
+        if count > 0 && tip_height != tip.0 {
+            *tip = (tip_height, Instant::now());
+        }
         if count >= min_confirmation_count {
             (height, candidates) = (pivot.height, later);
         } else {
@@ -115,6 +134,11 @@ async fn update_observation(
                 let BlockId { height, hash } = pivot;
                 let text = "is certified, but is not on the stock node's chain";
                 (count == 0).then(|| format!("block {hash} at height {height} {text}"))
+            });
+            problem = problem.or_else(|| {
+                (tip.1.elapsed() > block_timeout).then(|| {
+                    format!("the stock node has stayed at height {tip_height} for over {block_timeout:?}")
+                })
             });
         }
     }

@@ -14,7 +14,7 @@ pub(crate) const REPEATS_TABLE: &str = "pawl_repeated_credits";
 pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint NOT NULL";
 
 /// Runs `access` on the file beside the journal that has the greatest id of a credit that the instance knows. It
-/// has no lock that a suspended process could hold.
+/// has no lock that a suspended process could hold. The text of [`read_limit_entries`] follows the id's 8 bytes.
 fn access_maximum<T: Default>(
     journal: Option<&mut Journal>,
     access: impl FnOnce(&File) -> io::Result<T>,
@@ -41,6 +41,33 @@ fn raise_maximum(file: &File, id: i64) -> io::Result<()> {
 /// Keeps `id` from being used again after a restore, whatever the clock shows.
 pub(crate) fn record_id(store: &mut Store, id: i64) -> Result<()> {
     access_maximum(store.journal.as_mut(), |file| raise_maximum(file, id))
+}
+
+fn read_text(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len().saturating_sub(8) as usize];
+    file.read_at(&mut bytes, 8).map(|_| bytes)
+}
+
+fn write_text(file: &File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, 8)?;
+    file.set_len(8 + bytes.len() as u64).and_then(|()| file.sync_data())
+}
+
+/// Returns what the instance has last counted against the credit limit. Call it under the database's lock.
+pub(crate) fn read_limit_entries(store: &mut Store) -> Result<Vec<u8>> {
+    access_maximum(store.journal.as_mut(), read_text)
+}
+
+pub(crate) fn write_limit_entries(store: &mut Store, bytes: &[u8]) -> Result<()> {
+    access_maximum(store.journal.as_mut(), |file| write_text(file, bytes))
+}
+
+/// Gives `target` the entries of `source`, unless it has its own.
+pub(crate) fn copy_limit_entries(source: &Journal, target: &mut Journal) -> Result<()> {
+    access_maximum(Some(target), |file| match File::open(source.get_last_id_path()) {
+        Ok(source) if read_text(file)?.is_empty() => write_text(file, &read_text(&source)?),
+        _ => Ok(()),
+    })
 }
 
 /// Gives `target` the greatest id of `source`. A journal that was copied alone has none.

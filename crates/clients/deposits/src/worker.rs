@@ -25,7 +25,7 @@ use crate::{
     http_api::start_api,
     live_stream::{LiveStream, get_first_block_height, receive_checkpoints},
     lookahead::admit_recipients,
-    metrics::{LimitReport, Metrics},
+    metrics::{LimitReport, MAX_IDLE_INTERVAL_COUNT, Metrics},
     network_check::UnconfirmedNetwork,
     network_proof::NetworkProof,
     nodes::Nodes,
@@ -511,7 +511,14 @@ impl Worker {
             let pivots = (self.live.pending.iter().map(|it| it.certificate.checkpoint.get_pivot()))
                 .chain(delivery.iter().flat_map(|(batch, _)| batch.pivots.iter().copied()))
                 .chain(exposure.iter_pivots());
-            self.stock_node.watch_blocks(pivots.collect(), exposure.min_confirmation_count);
+            let interval_ms = state.block_interval_ms.max(self.config.initial_block_interval_ms);
+            let block_timeout =
+                Duration::from_millis(interval_ms.saturating_mul(MAX_IDLE_INTERVAL_COUNT));
+            self.stock_node.watch_blocks(
+                pivots.collect(),
+                exposure.min_confirmation_count,
+                block_timeout.max(self.config.stall_timeout),
+            );
         }
         self.metrics.lock_values().limit = exposure.map(|exposure| LimitReport {
             unconfirmed_amount: exposure.sum_unconfirmed(observation.confirmed),

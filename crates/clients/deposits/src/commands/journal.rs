@@ -13,7 +13,11 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior};
 use serde::{Deserialize, Serialize};
 
 use super::{log::LogPosition, succession::Succession};
-use crate::{failure::TemporaryFailure, sqlite::identify_file, transfer_ids::copy_maximum};
+use crate::{
+    failure::TemporaryFailure,
+    sqlite::identify_file,
+    transfer_ids::{copy_limit_entries, copy_maximum},
+};
 
 const EXTENSION: &str = "commands";
 /// A process that is suspended within a write must not stop the crediting of another that shares the file.
@@ -286,12 +290,13 @@ impl Journal {
         TemporaryFailure(format!("{}: another process writes to it", describe_journal(&self.path)))
     }
 
-    /// Continues `source`: takes its commands and its greatest id of a credit.
+    /// Continues `source`: takes its commands, and what it has of the credits.
     pub(super) fn import_journal(&mut self, source: &Self) -> Result<()> {
         let Header { owner, mut previous_database_ids, .. } = source.read_header()?;
         previous_database_ids.insert(owner.database_id);
         self.import_commands(source, 0)?;
         copy_maximum(source, self)?;
+        copy_limit_entries(source, self)?;
         self.change_header(|header| {
             previous_database_ids.remove(&header.owner.database_id);
             header.previous_database_ids.append(&mut previous_database_ids);

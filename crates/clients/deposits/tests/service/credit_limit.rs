@@ -322,3 +322,53 @@ fn raised_count_admits_no_credit_until_the_earlier_ones_have_it() {
     set_tip_height(15);
     assert_eq!(service.join().unwrap().unwrap(), receipts[2..]);
 }
+
+/// Starts the service, and returns once its `/ready` has `expected`.
+fn start_until_report(config: ServiceConfig, expected: &str) -> http_api::Service {
+    let address = http_api::select_address();
+    let service = http_api::Service::start(ServiceConfig {
+        metrics_address: Some(address.clone()),
+        ..config
+    });
+    pending::wait_until(|| {
+        std::net::TcpStream::connect(&address).is_ok()
+            && http_api::send_text(&address, "GET /ready HTTP/1.0\r\n\r\n").1.contains(expected)
+    });
+    service
+}
+
+/// The stock node confirms nothing, and the exchange's books keep the credit that the restore loses.
+#[test]
+fn limit_counts_credits_that_a_restore_has_lost() {
+    let ((setup, receipts), database) =
+        (roles::create_transfers([(9, 2), (9, 1)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    let create_config = |height| add_limit(setup.create_config(&database, height), &node, 1500);
+    setup.watch_recipients(&[1]);
+    run_with(create_config(0), |_| {}).unwrap();
+    create_backup(&database, 0);
+    // A credit that is written again counts once.
+    for _ in 0..2 {
+        assert_eq!(run_with(create_config(2), |_| {}).unwrap(), receipts[1..]);
+        restore_backup(&database, 0);
+    }
+    setup.watch_recipients(&[1, 2]);
+    let service = start_until_report(create_config(2), "crediting has reached a limit");
+    assert_eq!(database.read_credits(), []);
+    node.confirm_all_blocks();
+    assert_eq!(service.wait_for_exit().unwrap(), receipts);
+}
+
+/// The node has the deposit's block, with too few confirmations.
+#[test]
+fn stock_node_that_gets_no_more_blocks_is_reported() {
+    let ((setup, receipts), database) =
+        (roles::create_transfers([(9, 1)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    *node.chain.lock().unwrap() = PublicChain { shared_height: 2, tip_height: 3, is_down: false };
+    let config = add_limit(setup.create_config(&database, 1), &node, 0);
+    let config = ServiceConfig { stall_timeout: Duration::from_secs(1), ..config };
+    let service = start_until_report(config, "the stock node has stayed at height 3");
+    node.confirm_all_blocks();
+    assert_eq!(service.wait_for_exit().unwrap(), receipts);
+}

@@ -215,10 +215,8 @@ fn refused_request_changes_nothing(database: TestDatabase) {
     assert_eq!(service.post_json("/v1/addresses", create_registration(7, "first")).0, 200);
     wait_for_backfill(&database);
     wait_until(|| {
-        let state = read_state(&database);
-        let log = &state["command_log"];
-        state["is_network_proven"] == true
-            && log["journals"][0]["copied_position"] == log["position"]
+        let log = &read_state(&database)["command_log"];
+        log["journals"][0]["copied_position"] == log["position"]
     });
     let (state, new) = (read_state(&database), json!({"address": Address([1; 32])}));
     let add_address = |address: Value| json!({"role": "deposit", "addresses": [new, address]});

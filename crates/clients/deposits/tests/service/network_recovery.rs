@@ -1,6 +1,7 @@
 //! A database covers each block once across a recovery beside a Bitcoin-family chain, and only one history.
 
 use pawl_deposits::DifferenceKind;
+use serde_json::json;
 
 use crate::*;
 
@@ -163,4 +164,56 @@ fn backfill_credits_nothing_of_another_history_in_the_term_of_the_cursor() {
         drop(service.join().unwrap());
     });
     assert!(!database.read_credits().contains(&create_receipt(400)));
+}
+
+/// Commit b94fd333 wrote the fixture. It credited recipient 0 up to checkpoint 5, and then moved to the successor.
+#[test]
+fn address_added_after_a_move_by_an_earlier_release_gets_its_deposits() {
+    let previous = Setup::new(TestChain::create_sample(6));
+    let (next, committee) = (create_successor(&previous, 5, &[&[]]), &previous.chain.committees[0]);
+    let files = [5, 6].map(|height| {
+        let (file, urls) = (NamedTempFile::new().unwrap(), [SecretUrl::new(&previous.node.url)]);
+        pawl_deposits::export_history(&urls, committee, height, &file).unwrap();
+        file
+    });
+    for has_version_5 in [false, true] {
+        let database = TestDatabase::create_sqlite();
+        migration::restore_fixture(&database, "4-previous-network");
+        let config = next.create_config(&database, 1);
+        let check_report =
+            || assert_error(run_with(config.clone(), |_| {}), "add --previous-history");
+        next.watch_recipients(&[0, 1]);
+        check_report();
+        if has_version_5 {
+            // Release 0.4.0 kept nothing of the halted network.
+            edit_state(&database, |state| {
+                (state["halted_chains"], state["unscanned"]) = (json!([]), json!([]));
+                state["first_position"] = json!({"chain_index": 0, "height": 1});
+            });
+            database.execute_sql("UPDATE pawl_cursor SET version = 5");
+            check_report();
+        }
+        let run_with_file = |height: u64, has_pin: bool, first_height: Option<u64>| {
+            let chain_id = Some(committee.get_record().chain_id);
+            let config = ServiceConfig {
+                previous_history_files: vec![files[height as usize - 5].path().into()],
+                pin_hash: has_pin.then(|| previous.chain.get_certificate(height).checkpoint_hash),
+                rescan: first_height
+                    .map(|height| RescanRequest::From(CheckpointName { chain_id, height })),
+                ..config.clone()
+            };
+            run_with(config, |_| {})
+        };
+        assert_error(run_with_file(5, false, Some(1)), "--pin");
+        assert_error(run_with_file(5, true, None), "--rescan-from");
+        assert_error(run_with_file(6, true, Some(1)), "starts after block");
+        assert_eq!(database.read_credits().len(), 2);
+        run_with_file(5, true, Some(1)).unwrap();
+        next.watch_recipients(&[0, 1, 2, 3]);
+        run_with_file(5, false, None).unwrap();
+        assert_eq!(
+            sort_receipts(database.read_credits()),
+            sort_receipts(previous.list_receipts(5))
+        );
+    }
 }

@@ -5,70 +5,14 @@ use std::{collections::BTreeSet, time::Duration};
 use pawl_audit::verify_bundle;
 use pawl_certificate::hash_value;
 use pawl_client::StreamCursor;
-use pawl_deposits::{export_history, read_address_list};
+use pawl_deposits::read_address_list;
 use serde_json::Value;
 
 use crate::{
-    credit_limit::{MockStockNode, add_limit},
     descriptors::{CUSTOMER, create_payment},
     roles::create_transfers,
     *,
 };
-
-/// Returns a network that follows checkpoint 5 of `previous`, and has one empty checkpoint.
-fn create_successor(previous: &Setup) -> Setup {
-    let mut chain = TestChain::with_previous_network(&previous.chain, 5, SKEWED_STAKES, 3);
-    chain.append_checkpoint(Vec::new());
-    let next = Setup::new(chain);
-    next.node.set_network("litecoin-regtest");
-    next
-}
-
-/// Commit b94fd333 wrote the fixture. It credited recipient 0 up to checkpoint 5, and then moved to the successor.
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "the added address lacks its deposits of the halted network")]
-fn open_defect_address_added_after_an_earlier_move_gets_its_deposits() {
-    let (previous, database) =
-        (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
-    let (next, history_file) = (create_successor(&previous), NamedTempFile::new().unwrap());
-    let urls = [SecretUrl::new(&previous.node.url)];
-    export_history(&urls, &previous.chain.committees[0], 5, &history_file).unwrap();
-    migration::restore_fixture(&database, "4-previous-network");
-    let mut config = next.create_config(&database, 1);
-    run_with(config.clone(), |_| {}).unwrap();
-    config.previous_history_files = vec![history_file.path().into()];
-    let result = run_with(config, |_| {});
-    assert_eq!(
-        sort_receipts(database.read_credits()),
-        sort_receipts(previous.list_receipts(5)),
-        "the added address lacks its deposits of the halted network: {result:?}"
-    );
-}
-
-/// The stock node confirms nothing, and the exchange's books keep the credit that the restore loses.
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "the reported credits exceed the limit")]
-fn open_defect_limit_counts_credits_that_a_restore_has_lost() {
-    const LIMIT: u64 = 1500;
-    let ((setup, [_, lost]), database) =
-        (create_transfers([(9, 2), (9, 1)]), TestDatabase::create_sqlite());
-    let node = MockStockNode::new(&setup.chain);
-    let create_config = |height| add_limit(setup.create_config(&database, height), &node, LIMIT);
-    setup.watch_recipients(&[1]);
-    run_with(create_config(0), |_| {}).unwrap();
-    create_backup(&database, 0);
-    assert_eq!(run_with(create_config(2), |_| {}).unwrap(), std::slice::from_ref(&lost));
-    restore_backup(&database, 0);
-    setup.watch_recipients(&[1, 2]);
-    let (config, (sender, result)) = (create_config(1), mpsc::channel());
-    thread::spawn(move || sender.send(run_with(config, |_| {}).unwrap()));
-    // A service that applies the limit does not return.
-    let credits = result.recv_timeout(Duration::from_secs(120)).unwrap_or_default();
-    let amount: u64 = credits.iter().chain([&lost]).map(|it| it.amount.0).sum();
-    assert!(amount <= LIMIT, "the reported credits exceed the limit: {amount} > {LIMIT}");
-}
 
 #[test]
 #[ignore = "open defect"]

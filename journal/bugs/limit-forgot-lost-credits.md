@@ -1,0 +1,13 @@
+# The credit limit forgot credits that a restore had lost (K14)
+
+**Found by** the design of the limit, which listed it as a gap. After a restore, a newly registered address got an earlier deposit credited, although a lost credit, which the books still had, had used up the limit.
+
+**Cause.** The counted checkpoints were only in the state, which a restore moves back. The exchange's books do not move back.
+
+**Fix.** `admit_checkpoints`, the only writer of that list, also keeps it in the file beside the journal before the commit, and adds what the state lacks. An entry holds a checkpoint's total, so a credit that is written again counts once.
+
+**Rejected.** Counting the whole limit as used after a loss, as after a raise of the count. The greatest id is recorded before the commit, so a kill looks like a loss, and would hold crediting for all confirmations.
+
+**Cost.** Under a limit, one synced write for each checkpoint that changes the list. Each instance keeps only what it has seen, so the lost credits of another host count once that instance handles a checkpoint.
+
+**Test.** `limit_counts_credits_that_a_restore_has_lost`.
