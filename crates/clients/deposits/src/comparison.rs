@@ -87,6 +87,7 @@ impl Operator {
         self.store.run_transaction(false, |store| {
             store.call_database(|database| database.disable_idle_timeout())?;
             let (state, mut page_id, mut has_unbooked_credit) = (store.load_state()?, 0, false);
+            state.command_log.require_decisions()?;
             while let rows @ [.., last] = &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..] {
                 page_id = last.id;
                 let invalid_ids = find_invalid_credits(store, &state, rows.iter().map(|row| row.get_identity()))?;

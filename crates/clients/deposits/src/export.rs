@@ -334,6 +334,7 @@ impl Operator {
         let (state, period, start_check, positions) =
             self.store.run_transaction(false, |store| {
                 let state = store.load_state()?;
+                state.command_log.require_decisions()?;
                 let actual = state.cursor.chain_id;
                 ensure!(
                     actual == chain_id,

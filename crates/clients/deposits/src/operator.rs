@@ -403,6 +403,7 @@ impl Operator {
     ) -> Result<TransferRow> {
         let check_credit = |store: &mut Store, state: &State, id| {
             store.require_no_conflict()?;
+            state.command_log.require_decisions()?;
             state.credit_limit.require_confirmed_transfer(store, id)
         };
         let (row, _) = self.run_command(|store, state| {

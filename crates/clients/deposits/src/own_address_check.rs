@@ -6,8 +6,8 @@ use std::sync::{Mutex, MutexGuard};
 use crate::{Role, ServiceConfig, WalletDescriptor, address_file::FileRecord, state::State};
 
 #[derive(Debug, thiserror::Error)]
-#[error("the exchange's own addresses are being registered; repeat the request")]
-pub(crate) struct OwnAddressesPending;
+#[error("{0}")]
+pub(crate) struct OwnAddressesPending(String);
 
 pub(crate) struct OwnAddressCheck {
     descriptors: Vec<WalletDescriptor>,
@@ -33,6 +33,7 @@ impl OwnAddressCheck {
 
     /// `state` is that of the transaction which reads the credits.
     pub fn require_registered(&self, state: &State) -> Result<(), OwnAddressesPending> {
+        state.command_log.require_decisions().map_err(|it| OwnAddressesPending(it.0))?;
         let has_file = self
             .lock_record()
             .is_some_and(|it| it.is_none_or(|it| state.file_records.contains(&it)));
@@ -41,6 +42,7 @@ impl OwnAddressCheck {
             && state.has_descriptors(&self.descriptors)
             && records.all(|it| it.rescan_position.is_none())
             && (state.has_own_addresses || !state.needs_own_addresses);
-        is_registered.then_some(()).ok_or(OwnAddressesPending)
+        let reason = "the exchange's own addresses are being registered; repeat the request";
+        is_registered.then_some(()).ok_or_else(|| OwnAddressesPending(reason.into()))
     }
 }

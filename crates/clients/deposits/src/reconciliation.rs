@@ -279,6 +279,7 @@ impl Operator {
         let (coverage, entries, texts) = self.store.run_transaction(false, |store| {
             store.call_database(|database| database.disable_idle_timeout())?;
             let state = store.load_state()?;
+            state.command_log.require_decisions()?;
             state.require_scanned()?;
             let coverage = Coverage::new(&state);
             visit_rows(store, &state, |row| {

@@ -259,15 +259,9 @@ impl Worker {
                 let report = || report_credits(&credits);
                 self.watchdog.run_operation("the reader of the output", Duration::MAX, report)?;
             }
-            if self.config.until_height.is_some()
-                && self.state.borrow().command_log.blocks_crediting()
-            {
-                self.reload_state()?;
-                let messages = self.metrics.describe_uncompared_journals();
-                ensure!(
-                    !self.state.borrow().command_log.blocks_crediting(),
-                    messages.unwrap_or_default()
-                );
+            if self.config.until_height.is_some() {
+                // A repetition would fail again, so this is no temporary failure.
+                self.state.borrow().command_log.require_decisions().map_err(|it| anyhow!(it.0))?;
             }
             if self.has_reached_end() && self.is_finished()? {
                 return self
@@ -397,7 +391,7 @@ impl Worker {
             check_settings(&self.config, store, state)?;
             // A restore may have undone a registration.
             if !iter_valid_files(&self.files).all(|file| file.is_known_to_scans(state))
-                || state.command_log.blocks_crediting()
+                || state.command_log.require_decisions().is_err()
                 || self.live.stream.describe_dispute().is_some()
                 || !state.has_descriptors(&self.config.descriptors)
                 || (state.needs_own_addresses && !state.has_own_addresses)

@@ -50,6 +50,11 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    /// Returns the databases whose commands the journal has.
+    pub(super) fn list_database_ids(&self) -> BTreeSet<u64> {
+        self.previous_database_ids.iter().copied().chain([self.owner.database_id]).collect()
+    }
+
     /// Returns the header that a write of this one stores.
     pub fn get_successor(&self) -> Self {
         Self { revision: self.revision + 1, ..self.clone() }
@@ -108,6 +113,11 @@ fn create_file(directory: &Path, owner: &Owner, chain_id: Hash) -> Result<PathBu
     fs::rename(temporary_path, &path)?;
     directory.ancestors().take(2).try_for_each(|it| File::open(it)?.sync_all())?;
     Ok(path)
+}
+
+/// It is random, and stays when the directory is moved.
+pub(super) fn get_journal_name(path: &Path) -> String {
+    path.file_name().unwrap_or_default().display().to_string()
 }
 
 /// Returns the journals in `directory` in the order of their names.
@@ -292,8 +302,7 @@ impl Journal {
 
     /// Continues `source`: takes its commands, and what it has of the credits.
     pub(super) fn import_journal(&mut self, source: &Self) -> Result<()> {
-        let Header { owner, mut previous_database_ids, .. } = source.read_header()?;
-        previous_database_ids.insert(owner.database_id);
+        let mut previous_database_ids = source.read_header()?.list_database_ids();
         self.import_commands(source, 0)?;
         copy_maximum(source, self)?;
         copy_limit_entries(source, self)?;

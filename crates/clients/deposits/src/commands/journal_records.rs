@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CommandLog, Journal,
-    journal::Header,
+    journal::{Header, get_journal_name},
+    journal_selection::{Occasion, request_decisions},
     log::{LogPosition, copy_commands, has_commands},
 };
 use crate::{
@@ -88,8 +89,7 @@ impl JournalRecord {
 
     /// Returns whether an instance at `location_id` may take the commands of the journal.
     pub fn is_replayable(&self, location_id: u64) -> bool {
-        self.writer.as_ref().is_some_and(|it| it.1 == location_id)
-            || self.decision == Some(Decision::Accepted)
+        self.writer.as_ref().is_some_and(|it| it.1 == location_id) || self.is_accepted()
     }
 
     /// Returns `None` unless the journal is on this host.
@@ -102,12 +102,15 @@ impl JournalRecord {
         self.open_journal().is_some_and(|it| target.import_journal(&it).is_ok())
     }
 
-    /// Records the journal's copy in `directory`, if the original is gone. Call it only for a database that has moved
-    /// too: in a restore, a copy of the journal may lack commands.
+    pub fn is_accepted(&self) -> bool {
+        self.decision == Some(Decision::Accepted)
+    }
+
+    /// Records the journal's copy in `directory`, if the original is gone. If the database writes to it, call this only
+    /// after a move of that too: in a restore, a copy of the journal may lack commands.
     pub fn follow_move(&mut self, directory: &Path) {
-        if !self.path.exists()
-            && let Ok(copy) =
-                Journal::open(&directory.join(self.path.file_name().unwrap_or_default()))
+        if (!self.path.exists() || (self.writer.is_none() && self.open_journal().is_none()))
+            && let Ok(copy) = Journal::open(&directory.join(get_journal_name(&self.path)))
             && copy.read_header().is_ok_and(|it| it.copied_id >= self.copied_position.last_id)
         {
             (self.path, self.file_id) = (copy.path, copy.file_id);
@@ -137,9 +140,16 @@ impl JournalRecord {
 }
 
 impl CommandLog {
-    /// Returns whether crediting waits for the operator's decision about a journal, or for its import.
-    pub fn blocks_crediting(&self) -> bool {
-        self.journals.iter().any(|it| it.decision >= Some(Decision::Blocking))
+    /// Fails while a journal may have the role or the decision that makes a credit invalid, and the operator has yet to
+    /// decide about it, or an instance to import it. Nothing may then be credited, delivered or reported.
+    pub fn require_decisions(&self) -> Result<(), TemporaryFailure> {
+        if self.journals.iter().all(|it| it.decision < Some(Decision::Blocking)) {
+            return Ok(());
+        }
+        let records = self.journals.iter().filter(|it| it.decision.is_some());
+        Err(TemporaryFailure(
+            Vec::from_iter(records.map(JournalRecord::describe_repair)).join(". "),
+        ))
     }
 }
 
@@ -227,9 +237,15 @@ pub(crate) fn update_journal(store: &mut Store) -> Result<Vec<String>> {
             && it.renewal_time_s.abs_diff(get_unix_time_s()) < RENEWAL_INTERVAL_S
     });
     if !is_recorded || !imported.is_empty() {
+        let has_acceptance = imported.iter().any(JournalRecord::is_accepted);
         let imported_ids = Vec::from_iter(imported.into_iter().map(|it| it.file_id));
-        ((), state) =
-            store.update_state(|store, state| record_own_journal(store, state, &imported_ids))?;
+        ((), state) = store.update_state(|store, state| {
+            record_own_journal(store, state, &imported_ids)?;
+            if has_acceptance {
+                request_decisions(store, state, Occasion::SameLocation)?;
+            }
+            Ok(())
+        })?;
     }
     Ok(list_uncompared(&state).iter().map(JournalRecord::describe_repair).collect())
 }
@@ -250,11 +266,30 @@ pub(crate) fn select_listed_journal(store: &mut Store) -> Result<()> {
     Ok(())
 }
 
+/// Polls `is_done`. The error of a timeout has that between `failure` and `advice`.
+fn wait_for_instance(
+    failure: &str,
+    advice: &str,
+    mut is_done: impl FnMut() -> Result<bool>,
+) -> Result<()> {
+    let start_time = Instant::now();
+    while !is_done()? {
+        ensure!(
+            start_time.elapsed() < CONFIRMATION_TIMEOUT,
+            TemporaryFailure(format!("{failure} {CONFIRMATION_TIMEOUT:?}; {advice}"))
+        );
+        thread::sleep(CONFIRMATION_POLL_INTERVAL);
+    }
+    Ok(())
+}
+
 /// Returns once a journal has the committed commands `ids`, which are in ascending order.
 pub(crate) fn confirm_commands(store: &mut Store, ids: &[i64]) -> Result<()> {
-    let (Some(last_id), start_time) = (ids.last(), Instant::now()) else { return Ok(()) };
-    loop {
-        let is_copied = store.read_state_and_header(|store, state, header| {
+    let Some(last_id) = ids.last() else { return Ok(()) };
+    let failure = "the command is committed, but no instance has copied it to its journal within";
+    let advice = "a restore could lose it, so start the service, or give exactly its --database, and repeat the command";
+    wait_for_instance(failure, advice, || {
+        store.read_state_and_header(|store, state, header| {
             ensure!(
                 has_commands(store, ids)?,
                 TemporaryFailure(
@@ -269,23 +304,13 @@ pub(crate) fn confirm_commands(store: &mut Store, ids: &[i64]) -> Result<()> {
                 .as_ref()
                 .is_some_and(|journal| ids.iter().all(|id| journal.has_command(*id)))
                 || journals.iter().any(|it| has_copy(it.copied_position)))
-        })?;
-        if is_copied {
-            return Ok(());
-        }
-        ensure!(
-            start_time.elapsed() < CONFIRMATION_TIMEOUT,
-            TemporaryFailure(format!(
-                "the command is committed, but no instance has copied it to its journal within {CONFIRMATION_TIMEOUT:?}, \
-                 so a restore could lose it; start the service, or give exactly its --database, and repeat the command"
-            ))
-        );
-        thread::sleep(CONFIRMATION_POLL_INTERVAL);
-    }
+        })
+    })
 }
 
 impl Operator {
-    /// Makes the instance on its host replay the commands of the journal at `path`.
+    /// Returns once the log has the commands of the journal at `path`, which this process or the instance on its host
+    /// imports.
     pub fn accept_journal(&mut self, path: &Path) -> Result<()> {
         let has_name = |it: &JournalRecord| it.path.file_name() == path.file_name();
         let accept = |_: &mut Store, state: &mut State| {
@@ -299,7 +324,24 @@ impl Operator {
                 )
             })
         };
-        self.store.update_state(accept).map(drop)
+        select_listed_journal(&mut self.store)?;
+        self.store.update_state(accept)?;
+        let failure = "no instance has imported the journal within";
+        wait_for_instance(
+            failure,
+            "start the service on its host before any `forget-journals`",
+            || {
+                if self.store.journal.is_some() {
+                    update_journal(&mut self.store)?;
+                }
+                let records = self.store.read_state(|_, state| Ok(state.command_log.journals))?;
+                let is_imported = !records.iter().any(|it| has_name(it) && it.is_accepted());
+                for record in records.iter().filter(|it| is_imported && it.awaits_decision()) {
+                    tracing::warn!("{}", record.describe_repair());
+                }
+                Ok(is_imported)
+            },
+        )
     }
 
     /// Gives up the journals that await a decision or, if there are none, a comparison. Returns their paths.
@@ -309,7 +351,7 @@ impl Operator {
             let log = &mut state.command_log;
             let mut records =
                 Vec::from_iter(log.journals.extract_if(.., |it| it.awaits_decision()));
-            log.foreign_journal_ids.extend(records.iter().map(|it| it.file_id.clone()));
+            log.foreign_journal_names.extend(records.iter().map(|it| get_journal_name(&it.path)));
             if records.is_empty() {
                 records.extend(log.journals.extract_if(.., |it| !it.is_compared(&incarnation)));
             }

@@ -1,17 +1,46 @@
 //! What an instance does with the journals on its host when it starts.
 
-use std::path::Path;
+use std::{cmp::Reverse, path::Path};
 
 use anyhow::Result;
 
 use super::{
     Journal,
     earlier_release::import_unlogged_roles,
-    journal::{Owner, list_journals},
+    journal::{Owner, get_journal_name, list_journals},
     journal_records::{Decision, JournalRecord, lacks_commands, record_own_journal},
+    log::has_commands,
     restore_commands,
 };
 use crate::{state::State, store::Store, transfer_ids::copy_maximum};
+
+/// What has preceded a search for journals.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Occasion {
+    SameLocation,
+    NewLocation,
+    /// The database has just got its id, so any journal of its chain can be its own.
+    Upgrade,
+}
+
+/// Returns the id of a journal from an earlier stay at `location`, unless it has a command that the log lacks. The
+/// backups of that time have this id.
+fn find_former_id(
+    store: &mut Store,
+    directory: &Path,
+    database_id: u64,
+    location: &str,
+) -> Result<Option<u64>> {
+    let mut journals = if directory.is_dir() { list_journals(directory)? } else { Vec::new() };
+    journals.retain(|(_, it)| it.owner.database_id == database_id && it.owner.location == location);
+    journals.sort_by_key(|(_, it)| Reverse(it.copied_id));
+    for (journal, header) in journals {
+        if has_commands(store, &journal.list_ids()?)? {
+            return Ok(Some(header.owner.location_id));
+        }
+    }
+    Ok(None)
+}
 
 /// Gives `store` the journal in `directory` with the id that `state` has for its location, and makes the log complete.
 ///
@@ -29,7 +58,11 @@ pub(crate) fn open_instance_journal(
     }
     let location = store.call_database(|it| it.query_location())?;
     let known_id = log.journals.iter().find_map(|it| it.get_location_id(&location));
-    let location_id = known_id.unwrap_or_else(|| rand::random_range(1..1 << 53));
+    let location_id = match known_id {
+        Some(id) => id,
+        None => find_former_id(store, directory, log.database_id, &location)?
+            .unwrap_or_else(|| rand::random_range(1..1 << 53)),
+    };
     let owner = Owner { database_id: log.database_id, location_id, location };
     store.set_journal(Some(Journal::open_or_create(directory, &owner, chain_id)?));
     let journal = store.journal.as_mut().expect("it has just been set");
@@ -38,9 +71,13 @@ pub(crate) fn open_instance_journal(
     }
 
     // Not every restore changes the incarnation, so this includes the journals that count as compared.
-    let is_first_start = log.journals.iter().all(|it| it.file_id != journal.file_id);
+    let is_first_start =
+        log.journals.iter().all(|it| it.file_id != journal.file_id || it.writer.is_none());
     let mut imported_ids = Vec::new();
     for record in &mut log.journals {
+        if record.writer.is_none() {
+            record.follow_move(directory);
+        }
         if is_first_start && record.has_other_location(location_id) {
             record.follow_move(directory);
             // Whatever that location writes later may come from another database.
@@ -60,48 +97,53 @@ pub(crate) fn open_instance_journal(
     restore_commands(store, state)?;
     record_own_journal(store, state, &imported_ids)?;
 
-    let is_upgrade = has_no_id && store.load_state_text()?.is_some();
-    let first_id = request_decisions(store, state, directory, known_id.is_none(), is_upgrade)?;
-    first_id.filter(|_| is_upgrade).map_or(Ok(()), |id| import_unlogged_roles(store, state, id))
+    let occasion = match known_id {
+        None if has_no_id && store.load_state_text()?.is_some() => Occasion::Upgrade,
+        None => Occasion::NewLocation,
+        Some(_) => Occasion::SameLocation,
+    };
+    let first_id =
+        request_decisions(store, state, occasion)?.filter(|_| occasion == Occasion::Upgrade);
+    first_id.map_or(Ok(()), |id| import_unlogged_roles(store, state, id))
 }
 
 /// Records each journal on this host that may belong to this database, and has a command that the complete log lacks.
-/// Returns the first id in those. If `is_upgrade`, the database has just got its id, so any of its chain can be its own.
-fn request_decisions(
+/// Returns the first id in those.
+pub(super) fn request_decisions(
     store: &mut Store,
     state: &mut State,
-    directory: &Path,
-    is_new_location: bool,
-    is_upgrade: bool,
+    occasion: Occasion,
 ) -> Result<Option<i64>> {
     let (log, mut first_ids) = (&mut state.command_log, Vec::new());
-    let owner = store.read_journal_header()?.expect("an instance has a journal").owner;
-    let mut sources = list_journals(directory)?;
+    let journal = store.journal.as_ref().expect("an instance has a journal");
+    let own_header = journal.read_header()?;
+    let mut sources = list_journals(journal.path.parent().expect("the path is absolute"))?;
     for source in log.journals.iter().filter_map(JournalRecord::open_journal) {
         sources.push(source.read_header().map(|header| (source, header))?);
     }
     for (source, header) in sources {
-        let has_chain = header.chain_id == state.cursor.chain_id;
-        let has_location = has_chain && header.owner.location == owner.location;
-        let has_id = header.owner.database_id == owner.database_id
-            || header.previous_database_ids.contains(&owner.database_id);
+        let (has_chain, ids) =
+            (header.chain_id == state.cursor.chain_id, header.list_database_ids());
+        let has_id = ids.contains(&own_header.owner.database_id);
+        // A copy for tests must not stop a database that has stayed in place.
+        let may_be_predecessor = (has_id && occasion != Occasion::SameLocation)
+            || !ids.is_disjoint(&own_header.previous_database_ids)
+            || (has_chain
+                && (occasion == Occasion::Upgrade
+                    || header.owner.location == own_header.owner.location));
         let index = log.journals.iter().position(|it| it.file_id == source.file_id);
-        if header.owner == owner
-            || !(has_location || has_id || (has_chain && is_upgrade) || index.is_some())
-        {
+        if header.owner == own_header.owner || !(may_be_predecessor || has_id || index.is_some()) {
             continue;
         }
         // A greater id is harmless if `source` belongs to a copy.
         copy_maximum(&source, store.journal.as_mut().expect("it has a header"))?;
-        if log.foreign_journal_ids.contains(&source.file_id) || !lacks_commands(store, &source)? {
+        if log.foreign_journal_names.contains(&get_journal_name(&source.path))
+            || !lacks_commands(store, &source)?
+        {
             continue;
         }
         first_ids.extend(source.list_ids()?.first());
-        // A copy for tests, or a second database in the directory, must not stop a database that has stayed in place.
-        let decision = match has_location || (has_id && is_new_location) {
-            true => Decision::Blocking,
-            false => Decision::Pending,
-        };
+        let decision = if may_be_predecessor { Decision::Blocking } else { Decision::Pending };
         let record = match index {
             Some(index) => &mut log.journals[index],
             None => log.journals.push_mut(JournalRecord::new(&source)),

@@ -46,8 +46,8 @@ pub(crate) struct CommandLog {
     /// Replayed commands that wait for a row, a descriptor or a chain, in order.
     pub(super) deferred_commands: Vec<Command>,
     pub(super) journals: Vec<JournalRecord>,
-    /// The `file_id` of each journal that the operator has given up.
-    pub(super) foreign_journal_ids: Vec<String>,
+    /// The file name of each journal that the operator has assigned to another database.
+    pub(super) foreign_journal_names: Vec<String>,
     pub(super) succession: Option<Succession>,
 }
 

@@ -67,7 +67,7 @@ impl Service {
         )
     }
 
-    fn send_request(&self, method: &str, target: &str, body: &str) -> (u16, Value) {
+    pub fn send_request(&self, method: &str, target: &str, body: &str) -> (u16, Value) {
         let (status, text) =
             send_text(&self.address, &(Self::format_header(method, target, body.len()) + body));
         let (document, value) = (create_openapi_document(), serde_json::from_str(&text).unwrap());

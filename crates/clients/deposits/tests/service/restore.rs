@@ -28,6 +28,7 @@ test_on_each_database!(
     conflict_that_another_instance_has_stored_stops_every_delivery,
     new_database_after_a_conflict_gets_the_registry,
     commands_on_a_copy_never_reach_the_original,
+    accepted_journal_reveals_the_later_ones_of_its_database,
     moved_database_replays_no_command_of_a_successor_at_its_former_location,
     new_database_at_the_location_of_a_copy_leaves_the_original_ready,
     restore_at_the_location_of_a_copy_replays_none_of_its_commands,
@@ -525,14 +526,31 @@ fn backup_from_before_a_move_gets_the_commands_of_each_location(database: TestDa
 }
 
 fn backup_from_before_the_upgrade_is_not_ready_at_another_location(database: TestDatabase) {
-    let setup = Setup::new(TestChain::create_sample(1));
+    let (setup, [first, _]) = create_transfers([(9, 0), (9, 0)]);
     setup.run_until(&database, 1).unwrap();
     let backup = copy_database(&database);
     remove_log(&backup);
     set_role(&database, 0, Role::Own);
-    let path = get_unassigned_path(run_copy(&setup, &database, &backup));
+    let config = ServiceConfig {
+        database: create_database_config(&backup),
+        ..setup.create_config(&database, 2)
+    };
+    let path = get_unassigned_path(run_with(config.clone(), |_| {}));
+    assert_eq!(backup.read_credits(), [first]);
+    assert_error(open_operator(&backup).compare_keys(&[], None), "accept-journal");
+    let service = Service::start(ServiceConfig { until_height: None, ..config.clone() });
+    wait_until(|| {
+        let (status, page) = service.send_request("GET", "/v1/credits", "");
+        assert_eq!(status, 503, "{page}");
+        page.to_string().contains("accept-journal")
+    });
     open_operator(&backup).accept_journal(&path).unwrap();
-    run_copy(&setup, &database, &backup).unwrap();
+    service.wait_for_credits(0);
+    // Nothing else ends a service without a last height.
+    backup.execute_sql("INSERT INTO pawl_conflicts VALUES ('test', '', CURRENT_TIMESTAMP)");
+    assert_error(service.wait_for_exit(), "conflict");
+    backup.execute_sql("DELETE FROM pawl_conflicts");
+    run_with(config, |_| {}).unwrap();
     assert_eq!(read_roles(&backup)[0], "00 own");
 }
 
@@ -629,6 +647,55 @@ fn restore_at_the_location_of_a_copy_replays_none_of_its_commands(database: Test
     assert_eq!(open_operator(&copy).forget_journals().unwrap(), [path]);
     run_copy(&setup, &database, &copy).unwrap();
     assert_eq!(copy.read_credits(), receipts);
+}
+
+fn accepted_journal_reveals_the_later_ones_of_its_database(database: TestDatabase) {
+    let (setup, _) = create_transfers([(9, 1)]);
+    setup.run_until(&database, 0).unwrap();
+    set_role(&database, 0, Role::Own);
+    let moved = copy_database(&database);
+    run_copy(&setup, &database, &moved).unwrap();
+    set_role(&moved, 1, Role::Own);
+    replace_database(&database, None);
+    for _ in 0..2 {
+        let path = get_unassigned_path(setup.run_until(&database, 1));
+        open_operator(&database).accept_journal(&path).unwrap();
+    }
+    // No instance has run since the acceptance.
+    assert_eq!(open_operator(&database).forget_journals().unwrap(), [""; 0].map(PathBuf::from));
+    assert_eq!(setup.run_until(&database, 1).unwrap(), []);
+    assert_eq!(read_roles(&database)[..2], ["00 own", "01 own"]);
+}
+
+#[test]
+fn forgotten_journal_stays_so_after_a_move_of_the_directory() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    let copy = copy_database(&database);
+    run_copy(&setup, &database, &copy).unwrap();
+    set_role(&copy, 0, Role::Own);
+    let path = get_unassigned_path(setup.run_until(&database, 0));
+    let moved = move_with_journals(database);
+    assert_eq!(get_unassigned_path(setup.run_until(&moved, 0)).file_name(), path.file_name());
+    assert_eq!(open_operator(&moved).forget_journals().unwrap().len(), 1);
+    setup.run_until(&move_with_journals(moved), 1).unwrap();
+}
+
+#[test]
+fn one_start_at_another_location_makes_no_later_restore_wait() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    let [backup, moved] = [(); 2].map(|()| copy_database(&database));
+    run_copy(&setup, &database, &moved).unwrap();
+    set_role(&moved, 0, Role::Own);
+    replace_database(&database, Some(&moved));
+    setup.run_until(&database, 1).unwrap();
+    set_role(&database, 1, Role::Own);
+    replace_database(&database, Some(&backup));
+    setup.run_until(&database, 1).unwrap();
+    assert_eq!(read_roles(&database)[..2], ["00 own", "01 own"]);
 }
 
 #[test]
@@ -743,13 +810,18 @@ fn database_that_is_moved_with_its_journal_awaits_no_other() {
         (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
     setup.run_until(&database, 0).unwrap();
     set_role(&database, 0, Role::Own);
+    let moved = move_with_journals(database);
+    setup.run_until(&moved, 1).unwrap();
+    assert_eq!(read_roles(&moved)[0], "00 own");
+}
+
+/// Copies and deletes the files, as a move to another file system does.
+fn move_with_journals(database: TestDatabase) -> TestDatabase {
     let moved = copy_database(&database);
     let [source, target] = [&database, &moved].map(|it| it.get_directory().join("pawl-journals"));
     fs::create_dir(&target).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
     }
-    drop(database);
-    setup.run_until(&moved, 1).unwrap();
-    assert_eq!(read_roles(&moved)[0], "00 own");
+    moved
 }
