@@ -43,11 +43,12 @@ const SELECT_STALLED_SESSIONS: &str = "
     WHERE datname = current_database() AND usename = current_user
         AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '30s'";
 
-/// The rest of the path remains, for the operator's triggers.
+/// The rest of the path remains, for the operator's triggers. `$1` stands for the name in hexadecimal.
 const PREPEND_SCHEMA: &str = "
-    SELECT set_config('search_path',
+    SELECT 'schema', set_config('search_path',
         concat_ws(',', quote_ident(nspname), nullif(current_setting('search_path'), '')), true)
-    FROM pg_namespace WHERE nspname = $1 AND has_schema_privilege(oid, 'USAGE')";
+    FROM pg_namespace
+    WHERE nspname = convert_from(decode('$1', 'hex'), 'UTF8')::name AND has_schema_privilege(oid, 'USAGE');";
 
 /// Returns each schema with a cursor: its name, the table's qualified name, whether `search_path`
 /// selects it, and whether this role can read it.
@@ -78,6 +79,13 @@ pub(crate) struct PostgresDatabase {
     schema: Option<String>,
 }
 
+/// Returns whether a row of `messages` starts with `value`.
+fn has_row(messages: &[SimpleQueryMessage], value: &str) -> bool {
+    messages
+        .iter()
+        .any(|it| matches!(it, SimpleQueryMessage::Row(row) if row.get(0) == Some(value)))
+}
+
 impl PostgresDatabase {
     pub fn connect(
         url: &str,
@@ -94,12 +102,20 @@ impl PostgresDatabase {
         })
     }
 
-    fn set_search_path(&mut self) -> Result<()> {
-        if let Some(schema) = self.schema.clone() {
-            let rows = self.query_rows(PREPEND_SCHEMA, &[&schema])?;
-            ensure!(!rows.is_empty(), "schema {schema:?} does not exist or is not accessible");
-        }
-        Ok(())
+    /// Runs `statements` by `send`, and selects the schema in the same round trip.
+    fn run_in_schema(
+        &mut self,
+        statements: &str,
+        send: impl FnOnce(&mut Session, &str) -> Result<Vec<SimpleQueryMessage>>,
+    ) -> Result<Vec<SimpleQueryMessage>> {
+        let Some(schema) = &self.schema else { return send(&mut self.session, statements) };
+        let selection = PREPEND_SCHEMA.replace("$1", &const_hex::encode(schema));
+        let messages = send(&mut self.session, &format!("{statements}{selection}"))?;
+        ensure!(
+            has_row(&messages, "schema"),
+            "schema {schema:?} does not exist or is not accessible"
+        );
+        Ok(messages)
     }
 
     /// Returns the schema whose cursor `search_path` selects. Without one, returns the default
@@ -243,27 +259,24 @@ impl Database for PostgresDatabase {
 
     fn begin_transaction(&mut self, is_exclusive: bool) -> Result<()> {
         let level = if is_exclusive { "READ COMMITTED" } else { "REPEATABLE READ" };
-        let messages = self.session.begin_transaction(&format!(
+        let statements = format!(
             "BEGIN ISOLATION LEVEL {level}; {SET_TRANSACTION_OPTIONS}
              SELECT 'locked' WHERE {is_exclusive} AND NOT pg_try_advisory_xact_lock({LOCK_KEY});"
-        ))?;
-        if messages
-            .iter()
-            .any(|it| matches!(it, SimpleQueryMessage::Row(row) if row.get(0) == Some("locked")))
-        {
+        );
+        if has_row(&self.run_in_schema(&statements, Session::begin_transaction)?, "locked") {
             self.terminate_stalled_lock_holder()?;
             self.session.execute_batch(&format!("SELECT pg_advisory_xact_lock({LOCK_KEY})"))?;
         }
-        self.set_search_path()
+        Ok(())
     }
 
     /// The lock has two keys, so it is not that of an exclusive transaction.
     fn begin_cache_transaction(&mut self) -> Result<()> {
-        self.session.begin_transaction(&format!(
+        let statements = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED; {SET_TRANSACTION_OPTIONS}
              SET LOCAL synchronous_commit = off; SELECT pg_advisory_xact_lock({LOCK_KEY}, 1);"
-        ))?;
-        self.set_search_path()
+        );
+        self.run_in_schema(&statements, Session::begin_transaction).map(drop)
     }
 
     fn disable_idle_timeout(&mut self) -> Result<()> {
@@ -272,7 +285,10 @@ impl Database for PostgresDatabase {
 
     fn select_schema(&mut self, chain_id: &str) -> Result<()> {
         self.schema = Some(self.schema.clone().map_or_else(|| self.locate_schema(chain_id), Ok)?);
-        self.set_search_path()
+        self.run_in_schema("", |session, text| {
+            session.call_client(async |it| it.simple_query(text).await)
+        })
+        .map(drop)
     }
 
     fn drop_hash_constraint(&mut self, table: &str) -> Result<()> {

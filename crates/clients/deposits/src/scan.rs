@@ -11,6 +11,8 @@
 //! breach of that contract, as far as a receipt or a wallet shows one. If such a transfer has a credit, that is disputed. A staged address has the role that its entry
 //! will give it, as a sender and wherever it would otherwise be credited.
 
+use std::collections::HashMap;
+
 use anyhow::{Result, ensure};
 use pawl_api::Deposit;
 use pawl_bitcoin_types::list_senders;
@@ -22,7 +24,7 @@ use crate::{
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     recovery::correct_positions,
     registry::{Entry, load_entries, load_texts},
-    staging::find_staged_addresses,
+    staging::{find_staged_addresses, has_staged_rows},
     state::State,
     store::Store,
     wallet_check::WalletCheck,
@@ -134,7 +136,9 @@ pub(crate) fn scan_batch(
         (recipients.contains_key(&address) || state.wildcard_ranges.contains(position))
             .then_some(address)
     });
-    let staged_recipients = find_staged_addresses(store, addresses)?;
+    let is_staging = has_staged_rows(store)?;
+    let staged_recipients =
+        if is_staging { find_staged_addresses(store, addresses)? } else { HashMap::new() };
     // Each element has the recipient's role, and whether the wildcard applies.
     let transfers = Vec::from_iter(candidates.into_iter().filter_map(|(position, transfer)| {
         let is_wildcard = state.wildcard_ranges.contains(&position);
@@ -160,7 +164,8 @@ pub(crate) fn scan_batch(
     );
     let sender_addresses = guarded.flat_map(|(it, ..)| list_senders(&it.receipt));
     let sender_entries = load_entries(store, state, sender_addresses.clone())?;
-    let staged_senders = find_staged_addresses(store, sender_addresses)?;
+    let staged_senders =
+        if is_staging { find_staged_addresses(store, sender_addresses)? } else { HashMap::new() };
     let is_own_sender = |address: &Address| {
         let role = sender_entries.get(address).map(|it| it.role);
         role.or(staged_senders.get(address).map(|it| it.role)).is_some_and(|it| it != Role::Foreign)

@@ -71,12 +71,16 @@ fn delete_rows<'a>(store: &mut Store, rows: impl Iterator<Item = &'a StagedRow>)
     Ok(())
 }
 
+pub(crate) fn has_staged_rows(store: &mut Store) -> Result<bool> {
+    Ok(store.find_last_ids([STAGING_TABLE])? != [0])
+}
+
 /// Returns the rows of the buckets of `addresses`.
 fn load_rows(
     store: &mut Store,
     addresses: impl IntoIterator<Item = Address>,
 ) -> Result<Vec<StagedRow>> {
-    if store.find_last_ids([STAGING_TABLE])? == [0] {
+    if !has_staged_rows(store)? {
         return Ok(Vec::new());
     }
     let query = format!("{ROW_QUERY} WHERE bucket = $1");

@@ -4,7 +4,13 @@
 //! exceeds those that a restore has lost, and a credit that becomes valid again gets a second id for the HTTP API,
 //! whose pages have omitted it.
 
-use std::{fs::File, io, os::unix::fs::FileExt, time::UNIX_EPOCH};
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    sync::LazyLock,
+    time::UNIX_EPOCH,
+};
 
 use anyhow::{Context, Result};
 
@@ -13,8 +19,20 @@ use crate::{TemporaryFailure, commands::Journal, database::CREDITS_TABLE, store:
 pub(crate) const REPEATS_TABLE: &str = "pawl_repeated_credits";
 pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint NOT NULL";
 
+/// The file is synced only when its id enters another range of this size, about every 17 s. After a crash of the
+/// machine, the end of the stored id's range is therefore above every id that was used.
+const SYNC_RANGE_SIZE: i64 = 1 << 24;
+const TEXT_OFFSET: u64 = 16;
+
+/// Changes when unsynced writes may have been lost. It is 0 on a system without one, where every write is synced.
+static BOOT_ID: LazyLock<u64> = LazyLock::new(|| {
+    let text =
+        fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default().replace('-', "");
+    u128::from_str_radix(text.trim(), 16).map_or(0, |id| id as u64)
+});
+
 /// Runs `access` on the file beside the journal that has the greatest id of a credit that the instance knows. It
-/// has no lock that a suspended process could hold. The text of [`read_limit_entries`] follows the id's 8 bytes.
+/// has no lock that a suspended process could hold. The text of [`read_limit_entries`] follows the id and the boot id.
 fn access_maximum<T: Default>(
     journal: Option<&mut Journal>,
     access: impl FnOnce(&File) -> io::Result<T>,
@@ -25,17 +43,22 @@ fn access_maximum<T: Default>(
         .with_context(|| format!("cannot use {}", journal.get_last_id_path().display()))
 }
 
-/// A new file is empty.
+/// Returns an id that no used one exceeds. A new file is empty.
 fn read_maximum(file: &File) -> io::Result<i64> {
-    let mut bytes = [0; 8];
-    file.read_at(&mut bytes, 0).map(|_| i64::from_be_bytes(bytes))
+    let mut fields = [[0; 8]; 2];
+    file.read_at(fields.as_flattened_mut(), 0)?;
+    let (id, boot_id) = (i64::from_be_bytes(fields[0]), u64::from_be_bytes(fields[1]));
+    Ok(if [0, *BOOT_ID].contains(&boot_id) { id } else { id | (SYNC_RANGE_SIZE - 1) })
 }
 
 fn raise_maximum(file: &File, id: i64) -> io::Result<()> {
-    if id <= read_maximum(file)? {
+    let previous_id = read_maximum(file)?;
+    if id <= previous_id {
         return Ok(());
     }
-    file.write_all_at(&id.to_be_bytes(), 0).and_then(|()| file.sync_data())
+    file.write_all_at([id.to_be_bytes(), BOOT_ID.to_be_bytes()].as_flattened(), 0)?;
+    let is_covered = *BOOT_ID != 0 && id / SYNC_RANGE_SIZE == previous_id / SYNC_RANGE_SIZE;
+    if is_covered { Ok(()) } else { file.sync_data() }
 }
 
 /// Keeps `id` from being used again after a restore, whatever the clock shows.
@@ -44,13 +67,13 @@ pub(crate) fn record_id(store: &mut Store, id: i64) -> Result<()> {
 }
 
 fn read_text(file: &File) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; file.metadata()?.len().saturating_sub(8) as usize];
-    file.read_at(&mut bytes, 8).map(|_| bytes)
+    let mut bytes = vec![0; file.metadata()?.len().saturating_sub(TEXT_OFFSET) as usize];
+    file.read_at(&mut bytes, TEXT_OFFSET).map(|_| bytes)
 }
 
 fn write_text(file: &File, bytes: &[u8]) -> io::Result<()> {
-    file.write_all_at(bytes, 8)?;
-    file.set_len(8 + bytes.len() as u64).and_then(|()| file.sync_data())
+    file.write_all_at(bytes, TEXT_OFFSET)?;
+    file.set_len(TEXT_OFFSET + bytes.len() as u64).and_then(|()| file.sync_data())
 }
 
 /// Returns what the instance has last counted against the credit limit. Call it under the database's lock.
@@ -126,4 +149,23 @@ pub(crate) fn list_repeats(
         .iter()
         .map(|row| Ok((row[0].parse()?, row[1].parse()?)))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn crash_of_the_machine_frees_no_id_whose_write_was_not_synced() {
+        let (file, first_id) = (tempfile::tempfile().unwrap(), 5 * SYNC_RANGE_SIZE);
+        let last_id = first_id + SYNC_RANGE_SIZE - 1;
+        for id in [first_id, last_id - 1, last_id] {
+            raise_maximum(&file, id).unwrap();
+            assert_eq!(read_maximum(&file).unwrap(), id);
+        }
+        // Only the first write has reached the disk.
+        let fields = [first_id.to_be_bytes(), (!*BOOT_ID).to_be_bytes()];
+        file.write_all_at(fields.as_flattened(), 0).unwrap();
+        assert_eq!(read_maximum(&file).unwrap(), last_id);
+    }
 }

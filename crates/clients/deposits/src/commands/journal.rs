@@ -199,11 +199,14 @@ impl Journal {
 
     /// It stays open, so that crediting needs no free descriptor.
     pub fn get_last_id_file(&mut self) -> std::io::Result<&File> {
-        let path = self.get_last_id_path();
-        let file = self
-            .last_id_file
-            .take()
-            .map_or_else(|| File::options().read(true).write(true).open(path), Ok)?;
+        let file = match self.last_id_file.take() {
+            Some(file) => file,
+            None => {
+                let file = File::options().read(true).write(true).open(self.get_last_id_path())?;
+                // The last process may have been killed between a write and its sync.
+                file.sync_data().map(|()| file)?
+            }
+        };
         Ok(self.last_id_file.insert(file))
     }
 
