@@ -33,15 +33,16 @@ This also fixes the restore at the location of a former copy (`restore_at_the_lo
 
 **Cost.** A database that is missing by accident, and a backup from before the upgrade, now wait for one command. Both replayed by themselves before. The code did not shrink, because the wait and the first transaction's record are new.
 
-## What a tester found in this fix (N193 to N197)
+## What a tester found in this fix (N193 to N199)
 
-An independent tester (a model) found no journal that was replayed unasked, but these faults around the operator's decision.
+An independent tester (a model) found these faults. N195 to N197 were new, and came from the wait.
 
 | Id | How it showed | Fix | Test |
 |---|---|---|---|
 | N193 | After a new database had accepted a journal, it was ready without the later journal of the same database. | Journals are related if their sets of database ids intersect, and an acceptance repeats the search. | `accepted_journal_reveals_the_later_ones_of_its_database` |
-| | `forget-journals` right after `accept-journal` gave up the accepted one. | Like any command, `accept-journal` succeeds only once it has taken effect. | The same |
+| N198 | `forget-journals` right after `accept-journal` gave up the accepted one. | Like any command, `accept-journal` succeeds only once it has taken effect. | The same |
 | N194 | A backup from before the upgrade kept crediting under another name. | It waits too. So does the upgrade of a second database in the same directory, which looks the same. | `backup_from_before_the_upgrade_is_not_ready_at_another_location` |
 | N195 | While crediting waited, the API, the webhook and `compare` gave out a credit that the journal makes invalid. | They, `resolve`, `export` and `reconcile` pass `require_decisions`. | The same |
 | N196 | A forgotten journal stopped crediting after a move of the directory. | It is remembered by its random name, not its inode. | `forgotten_journal_stays_so_after_a_move_of_the_directory` |
 | N197 | One start with another URL gave the usual one a new id, so the next restore asked about the database's own journal. | A database that returns continues its former journal, if that has no further command. | `one_start_at_another_location_makes_no_later_restore_wait` |
+| N199 | A restore of the original over a running copy got the copy's commands. | The replay itself, and not only a start, requires that the state has the journal's id. | `running_instance_of_a_copy_replays_nothing_after_a_restore_of_the_original` |

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CommandLog, Journal,
-    journal::{Header, get_journal_name},
+    journal::{Header, Owner, get_journal_name},
     journal_selection::{Occasion, request_decisions},
     log::{LogPosition, copy_commands, has_commands},
 };
@@ -80,6 +80,10 @@ impl JournalRecord {
 
     pub fn get_location_id(&self, location: &str) -> Option<u64> {
         self.writer.as_ref().filter(|it| it.0 == location).map(|it| it.1)
+    }
+
+    pub fn has_owner(&self, owner: &Owner) -> bool {
+        self.get_location_id(&owner.location) == Some(owner.location_id)
     }
 
     /// Returns whether this database writes to the journal at another location than `location_id`.

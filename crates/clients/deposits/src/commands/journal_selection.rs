@@ -94,6 +94,11 @@ pub(crate) fn open_instance_journal(
             journal.import_journal(&source)?;
         }
     }
+    if !log.journals.iter().any(|it| it.has_owner(&owner)) {
+        let mut record = JournalRecord::new(journal);
+        record.writer = Some((owner.location, location_id));
+        log.journals.push(record);
+    }
     restore_commands(store, state)?;
     record_own_journal(store, state, &imported_ids)?;
 

@@ -125,6 +125,12 @@ pub(crate) fn restore_commands(store: &mut Store, state: &mut State) -> Result<(
     let logged_ids = rows.iter().map(|row| row[0].parse()).collect::<Result<Vec<i64>, _>>()?;
     let lost_ids =
         Vec::from_iter(journal_ids.iter().filter(|id| logged_ids.binary_search(id).is_err()));
+    // A restore under a running instance can bring a state that never had its location.
+    let records = &state.command_log.journals;
+    ensure!(
+        lost_ids.is_empty() || header.as_ref().is_some_and(|header| records.iter().any(|it| it.has_owner(&header.owner))),
+        TemporaryFailure("the database no longer lists the journal of this process, and lacks some of its commands".into())
+    );
     for id in &lost_ids {
         let text = store.journal.as_ref().expect("it has listed the id").read_command(**id)?;
         insert_command(store, **id, &text)?;

@@ -28,6 +28,7 @@ test_on_each_database!(
     conflict_that_another_instance_has_stored_stops_every_delivery,
     new_database_after_a_conflict_gets_the_registry,
     commands_on_a_copy_never_reach_the_original,
+    running_instance_of_a_copy_replays_nothing_after_a_restore_of_the_original,
     accepted_journal_reveals_the_later_ones_of_its_database,
     moved_database_replays_no_command_of_a_successor_at_its_former_location,
     new_database_at_the_location_of_a_copy_leaves_the_original_ready,
@@ -600,22 +601,27 @@ pub(crate) fn replace_database(target: &TestDatabase, source: Option<&TestDataba
 
 /// The successor is a new database, and then a backup from before the move.
 fn moved_database_replays_no_command_of_a_successor_at_its_former_location(database: TestDatabase) {
-    let (setup, receipts) = create_transfers([(9, 0)]);
+    let (setup, receipts) = create_transfers([(9, 0); 4]);
     setup.run_until(&database, 0).unwrap();
     let [moved, backup] = [(); 2].map(|()| copy_database(&database));
     run_copy(&setup, &database, &moved).unwrap();
-    for source in [None, Some(&backup)] {
+    for (height, source) in [(2, None), (3, Some(&backup))] {
         replace_database(&database, source);
         _ = setup.run_until(&database, 0);
         set_role(&database, 0, Role::Own);
         // Only a backup may be an earlier state of the moved database.
-        assert_eq!(run_copy(&setup, &database, &moved).is_ok(), source.is_none());
+        let config = ServiceConfig {
+            database: create_database_config(&moved),
+            ..setup.create_config(&database, height)
+        };
+        assert_eq!(run_with(config, |_| {}).is_ok(), source.is_none());
+        assert_eq!(moved.read_credits(), receipts[..height as usize]);
         assert_eq!(read_roles(&moved)[0], "00 deposit");
     }
     replace_database(&database, Some(&moved));
-    assert_error(setup.run_until(&database, 1), "crediting waits");
+    assert_error(setup.run_until(&database, 4), "crediting waits");
     open_operator(&database).forget_journals().unwrap();
-    setup.run_until(&database, 1).unwrap();
+    setup.run_until(&database, 4).unwrap();
     assert_eq!(
         (&read_roles(&database)[0][..], database.read_credits()),
         ("00 deposit", receipts.into())
@@ -647,6 +653,26 @@ fn restore_at_the_location_of_a_copy_replays_none_of_its_commands(database: Test
     assert_eq!(open_operator(&copy).forget_journals().unwrap(), [path]);
     run_copy(&setup, &database, &copy).unwrap();
     assert_eq!(copy.read_credits(), receipts);
+}
+
+fn running_instance_of_a_copy_replays_nothing_after_a_restore_of_the_original(
+    database: TestDatabase,
+) {
+    let (setup, _) = create_transfers([(9, 1), (9, 0)]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    let copy = copy_database(&database);
+    setup.node.set_final_height(1);
+    let result = run_with(setup.create_config(&copy, 2), |commit_count| {
+        if commit_count == 1 {
+            set_role(&copy, 0, Role::Foreign);
+            restore_backup(&copy, 0);
+            setup.node.set_final_height(2);
+        }
+    });
+    assert_eq!(read_roles(&copy)[0], "00 deposit");
+    assert!(is_temporary_failure(&result.unwrap_err()));
+    get_unassigned_path(setup.run_until(&copy, 2));
 }
 
 fn accepted_journal_reveals_the_later_ones_of_its_database(database: TestDatabase) {
