@@ -27,6 +27,8 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Pending deposits are a view over a cache](pending-deposits.md)
 - [Certified blocks, reconciliation by output, and bundles](reconciliation-and-bundles.md)
 - [A new feed hashes the genesis to the chain id](chain-id-preimage.md)
+- [What a commit of credits costs after 0.4.0](crediting-commit-cost.md)
+- [Why some defects of crediting stay open](crediting-open-defects.md)
 - [The verified deposit stream and the crediting service](deposit-stream.md)
 - [What the crediting service stores, and when it stops](crediting-state.md) (replaced by [Roles and one scan replace the crediting rule](crediting-roles.md))
 - [Changes of the address list credited sweeps and skipped deposits](sweep-classification.md) (replaced by [Roles and one scan replace the crediting rule](crediting-roles.md))

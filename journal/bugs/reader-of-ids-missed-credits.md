@@ -12,6 +12,6 @@
 
 **A fault of the first fix.** It opened that file at each use, and took a failed read for 0. Five seconds without a free descriptor then ended the service with status 1, in a tester's `address_file_not_read_after_transient_error.py`. The file now stays open, a failed read is an error, and a failed reconnection gives status 75. The test is `running_instance_does_not_open_the_file_of_its_greatest_id_again`.
 
-**Cost.** One more query and one synced write of 8 bytes for each 10,000 credits or fewer, and one more query for each page of the API.
+**Cost.** One more query for each 10,000 credits or fewer, [a synced write](../crediting-commit-cost.md) every 17 s, and one more query for each page of the API.
 
 **Tests.** `rewritten_credit_gets_an_id_above_the_lost_ones_although_the_clock_is_behind` and `api_reader_gets_the_credits_of_an_address_that_regains_its_role`. The third case is `open_defect_reader_of_ids_gets_a_row_that_a_backup_brings_back`.
