@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Context, DagConfig, DagMessage, MAX_MESSAGE_TRANSACTIONS, Mirror, message::TRANSACTION_COST,
+    transaction_rate::PUSH_BURST_DURATION,
 };
 
 /// Transactions that stay pending are announced to one peer this often.
@@ -64,7 +65,7 @@ impl LinkQueue {
         short_ids.extend(relayed_ids);
         let mut reserve_push = |count: usize| {
             let end = now.max(*pushed_until) + mirror.transaction_rate.compute_push_time(count);
-            (end <= now + Duration::from_secs(1)).then(|| *pushed_until = end).map(|()| count)
+            (end <= now + PUSH_BURST_DURATION).then(|| *pushed_until = end).map(|()| count)
         };
         let pushed_count =
             (!mirror.transaction_rate.is_high()).then(|| reserve_push(short_ids.len())).flatten();

@@ -36,7 +36,7 @@ pub struct EngineConfig {
     pub transaction_batch_delay: Duration,
     /// How many links get a frame when that time is over. The others wait for their next message.
     pub transaction_push_count: usize,
-    /// From this many transactions per second, they are announced by short id and requested once.
+    /// From a sustained rate of this many transactions per second, they are announced by short id and requested once.
     /// Below it, duplicates cost less than the frames of the requests.
     pub max_transaction_push_rate: usize,
     /// Whether jobs do the work on the ledger and the mempool also at a low load. It only costs thread wakeups
@@ -75,7 +75,7 @@ impl EngineConfig {
             max_link_count: usize::MAX,
             transaction_batch_delay: Duration::from_millis(200),
             transaction_push_count: 2,
-            max_transaction_push_rate: 256,
+            max_transaction_push_rate: 512,
             always_uses_state_jobs: false,
             voter: VoterConfig::default(),
             remote_signer: None,

@@ -93,3 +93,32 @@ fn saturated_peers_cause_no_refusal_at_an_idle_node() {
     assert_eq!(simulation.get_outcome().coverage.get_count("overload_refusals_by_idle_nodes"), 0);
     assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
 }
+
+/// Returns the frames per node and second at 100 transfers a second. Every 5 s, `burst_count` more arrive in 250 ms.
+fn measure_frame_rate(burst_count: u32) -> f64 {
+    let mut simulation = Simulation::new(Config::with_relay_network(NETWORK_SIZE, 4, 5.0));
+    simulation.run_for(Duration::from_secs(6));
+    let count_frames = |it: &Simulation| it.get_outcome().messages.get_count("frames") as f64;
+    let initial_count = count_frames(&simulation);
+    for _ in 0..2 {
+        for (deposits_per_second, duration_ms) in
+            [(100.0 + 4.0 * f64::from(burst_count), 250), (100.0, 4750)]
+        {
+            simulation.apply_action(Action::SetDepositRate { deposits_per_second });
+            simulation.run_for(Duration::from_millis(duration_ms));
+        }
+    }
+    let frame_count = count_frames(&simulation) - initial_count;
+    assert_eq!(simulation.finish().list_failures(), Vec::<String>::new());
+    frame_count / (10 * NETWORK_SIZE) as f64
+}
+
+/// A burst that is announced costs a request and a response on each link, when every node has the most work.
+#[test]
+fn bursts_at_a_low_mean_rate_add_few_frames() {
+    let [steady_rate, bursty_rate] = [0, 600].map(measure_frame_rate);
+    assert!(
+        bursty_rate < 1.1 * steady_rate,
+        "a node sends {bursty_rate} frames a second with bursts, and {steady_rate} without"
+    );
+}
