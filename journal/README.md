@@ -126,6 +126,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Whom a full table evicts](shared-limits.md)
 - [One deadline per link](fetch-deadlines.md)
 - [Transaction gossip: push at a low rate, announce and request at a high one](transaction-gossip.md)
+- [A burst is pushed, and only a sustained rate is announced (K49)](gossip-bursts.md)
 - [A node that fell behind a busy chain never caught up](backlog-download.md) (replaced by [One queue of missing data](fetch-queue.md))
 - [One queue of missing data, with a window per link](fetch-queue.md)
 - [Batches on the wire: built, and worse under overload](batches.md)
@@ -196,6 +197,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Runs at full size and on many machines](large-runs.md)
 - [10,000 nodes, and 500 machines](runs-of-0.4.0.md)
 - [Where the time goes at full size](time-at-full-size.md)
+- [Where a node's CPU time goes in `signer-faults` (K49)](time-per-node.md)
 - [2,000 nodes on one machine](crowded-machine.md)
 - [Meeting the attack targets at full size](attack-scenarios.md)
 - [What the fixes since 0.3.0 cost under signer faults](cost-of-the-fixes.md)

@@ -1,5 +1,7 @@
 # Transaction gossip: push at a low rate, announce and request at a high one
 
+> Partly replaced by [A burst is pushed, and only a sustained rate is announced](gossip-bursts.md).
+
 ## Problem
 
 Every transaction was pushed on every link. Concurrent blocks each fetched the same missing transactions from a different peer, and a node that missed one block fetched whole bodies.

@@ -1,0 +1,42 @@
+# A burst is pushed, and only a sustained rate is announced (K49)
+
+Replaces the threshold of [transaction-gossip.md](transaction-gossip.md), which had not been measured on processes.
+
+## Problem
+
+At the 111 transfers a second of `signer-faults`, every transaction should travel whole. [The counts](time-per-node.md) showed that a relay got 8.6 frames a second with short ids, requests and responses, and a signer 17.6.
+A fifth of the traffic arrives in bursts, each with 2 s' worth in 0.25 s. One second with 256 transactions made the rate *high* for 3 s, on all nodes at once, about every 10 s. A link's own limit of 256 had the same effect.
+
+So each burst added frames when the nodes had the most signatures to verify. A frame costs a node 100 to 200 µs with cold caches, and a duplicate transaction about 2 µs (estimated from the profile).
+
+**Invariant.** A node announces only when the mean rate is high. A burst within that mean adds no frame.
+
+## Design
+
+The rate is a leaky bucket, which drains at 512 a second and holds 1,024. A link's limit has the same two values. A flood is still announced from its first tick.
+
+| Option | Outcome |
+|---|---|
+| The bucket, at the old 256 a second | Not built. By calculation, it would overflow for about a fifth of the time at 230 a second. |
+| 1,024 a second or more, where the CPU times would break even by estimate | Not built. No window limits pushes, and five copies of 512 transfers already take 380 kB/s of the 600 in [the model of slow links](fetch-queue.md). |
+| A bucket that starts empty | Two tests of `gossip.rs` had 1.16 copies for their limit of 1.15. It now starts full, which is the old behavior for a node that starts. |
+
+## Results
+
+On processes. The two builds ran **at the same time** as separate networks on one machine with 32 cores, with the sites and traffic of `signer-faults`, no fault, a 10 s delay and 58 s of peak. Each row is one pair.
+Both builds had counters and no link-time optimization, and that machine was about 40% slower than the one of [the table](time-per-node.md), so only the figures of one row compare. The bucket started empty.
+Each cell has the figure before and after. CPU time is that of the median node, and the counts are means per node and second.
+
+| Transfers/s; nodes; signers | Relay: ms/s | Frames in | kB sent | Signer: ms/s | Frames in | Block copies at a relay | Wait, p50 (s) | Wait, p99 (s) |
+|---|---|---|---|---|---|---|---|---|
+| 111; 350; 100 | 20.6; 19.2 | 25.8; 21.9 | 51; 56 | 40.3; 38.7 | 83; 73 | 7.3; 8.3 | 1.92; 1.87 | 4.1; 3.7 |
+| The same, another seed | 21.6; 20.1 | 28.0; 22.5 | 49; 56 | 42.1; 40.6 | 86; 73 | 8.2; 8.7 | 1.99; 1.93 | 3.2; 4.1 |
+| 230; 250; 70 | 34.3; 28.5 | 43.2; 25.5 | 81; 123 | 58.3; 48.8 | 123; 82 | 8.4; 9.3 | 2.12; 1.83 | 3.4; 3.7 |
+
+The new build happened to mine 6 to 14% more blocks in all three pairs, which costs CPU time and shortens the wait. The p99 of so short a run is its longest gap between blocks.
+
+The cost is bandwidth: between 256 and 512 transfers a second, a node receives about four copies in place of one.
+
+## Tests
+
+`bursts_at_a_low_mean_rate_add_few_frames`, in the simulator: 600 transfers in 250 ms raised a node's frames from 44.7 to 62.9 a second before, and leave them at 44.7 now. `transaction_rate.rs` has the bucket's cases.
