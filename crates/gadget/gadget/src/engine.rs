@@ -29,7 +29,10 @@ use crate::{
     history::History,
     lease_proofs::{LeaseProofs, Route},
     link_view::LinkView,
-    readiness::{ChainPosition, HeartbeatState, NotReadyReason, check_chain, check_readiness},
+    readiness::{
+        ChainPosition, HeartbeatState, NotReadyReason, check_chain, check_readiness,
+        find_contact_age,
+    },
     signing::{Signing, VoterInput},
     snapshot::complete_installation,
     status::{StatusSource, find_attested_height},
@@ -680,11 +683,11 @@ impl<B: ChainBackend> Gadget<B> {
             delay,
         );
         if check_chain(context, backend, finalizer, signing).is_ok()
-            && let Some(age) = context.peers.get_leases().get_age(lease_time)
+            && let Some(age) = find_contact_age(context)
         {
             let position =
                 ChainPosition { tip: backend.get_tip(), suspended_time: lease_time - now };
-            signing.outage_monitor.record_lease(lease_time, age, position, delay);
+            signing.outage_monitor.record_contact(lease_time, age, position, delay);
         }
         let state = match check_readiness(context, backend, finalizer, signing, (now, lease_time)) {
             _ if signing.voter.is_standby() => HeartbeatState::Standby,

@@ -162,7 +162,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
             return (FinalityState::Syncing, reason);
         }
         let reason = format!(
-            "this node may be in a minority partition: no third of the seats confirms that checkpoint {height} is the newest"
+            "this node may be in a minority partition: fewer than two thirds of the seats confirm that checkpoint {height} is the newest"
         );
         match finality {
             FinalityState::Paused => (finality, format!("{progress}; {reason}")),

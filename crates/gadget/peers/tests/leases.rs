@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_certificate::{Committee, CommitteeRecord, Hash, Member, PublicKey};
 use pawl_peers::{ConnectionId, lease::*};
 
-const SEATS: [u32; 3] = [99, 1, 200];
+const SEATS: [u32; 3] = [198, 1, 101];
 
 fn get_key(index: u8) -> PublicKey {
     PublicKey([index; 48])
@@ -61,7 +61,7 @@ impl Node {
 }
 
 #[test]
-fn lease_needs_100_seats_and_has_the_age_of_the_oldest_required_attestation() {
+fn lease_needs_199_seats_and_has_the_age_of_the_oldest_required_attestation() {
     let mut node = Node::new(Duration::from_secs(60));
     for _ in 0..2 {
         node.receive_attestation(0, Duration::ZERO, 0);
@@ -75,8 +75,10 @@ fn lease_needs_100_seats_and_has_the_age_of_the_oldest_required_attestation() {
 #[test]
 fn attestation_counts_once_its_height_is_executed() {
     let mut node = Node::new(Duration::from_secs(60));
-    node.receive_attestation(2, Duration::from_secs(2), 1);
-    node.receive_attestation(2, Duration::from_secs(1), 2);
+    for index in 0..2 {
+        node.receive_attestation(index, Duration::from_secs(2), 1);
+        node.receive_attestation(index, Duration::from_secs(1), 2);
+    }
     let ages = [0, 1, 2].map(|height| node.compute_age(height).map(|age| age.as_secs()));
     assert_eq!(ages, [None, Some(2), Some(1)]);
 }
@@ -102,6 +104,7 @@ fn no_delay_or_clock_offset_makes_an_attestation_newer() {
             let message = sender.leases.create_message(now, link).unwrap();
             receiver.now += reading_delay + hold_time + frame_delay;
             receiver.leases.handle_message(receiver.now, link, Some(get_key(2)), &message);
+            receiver.receive_attestation(0, Duration::ZERO, 0);
             let age = receiver.compute_age(0).unwrap();
             let max_age = frame_delay + reading_delay + hold_time / 10;
             assert!((frame_delay..=max_age).contains(&age), "{intervals:?}, {clock_rate}: {age:?}");

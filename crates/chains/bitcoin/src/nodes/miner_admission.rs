@@ -7,7 +7,7 @@ use pawl_certificate::BlockId;
 use super::{BorderLag, Step};
 use crate::{ActivationSignal, NodeRole, activation::Activation};
 
-/// A lease needs over a third of the seats, and mining must continue without them.
+/// A lease needs two thirds of the seats, and mining must continue without them.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the peers' report that no certificate exists stays evidence. It covers the outage of a pool's other stack.
 const INACTIVITY_EVIDENCE_LIFETIME: Duration = Duration::from_secs(3600);

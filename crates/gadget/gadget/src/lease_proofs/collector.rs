@@ -8,17 +8,19 @@ use std::{
 };
 
 use borsh::BorshSerialize;
-use pawl_certificate::{Committee, Hash, PublicKey, Signature, SignatureScheme, SignerSet};
+use pawl_certificate::{
+    Committee, Hash, PublicKey, Seats, Signature, SignatureScheme, SignerSet, merkle::hash_pair,
+};
 use pawl_peers::{
     LEASE_DURATION,
-    lease::{LeaseProof, SignedLease, get_seats, is_lease_weight},
+    lease::{LeaseProof, SignedLease, get_seats, is_lease_weight, is_tagged_root},
 };
 use pawl_signer::compute_lease_hash;
 
 use super::{
-    LeaseProofMessage, LeaseVerdict, Outbox, Route,
+    LeaseProofMessage, LeaseVerdict, Outbox, PathStep, Route,
     batch::{Batch, RequestQueue},
-    schedule::Stage,
+    schedule::{RENEWAL_PERIOD, Stage},
 };
 use crate::{
     Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
@@ -34,11 +36,23 @@ pub(crate) struct Aggregation {
     result: Result<LeaseProof, Vec<PublicKey>>,
 }
 
+pub(super) struct Share {
+    pub route: Route,
+    /// In the current committee.
+    pub seats: Seats,
+    pub height: u64,
+    pub signature: Signature,
+}
+
 struct Round {
     batch: Batch,
+    /// Leads from the root of `batch` to the tagged one.
+    tag_step: PathStep,
     started_at: Duration,
-    /// Each member's first share, with its height.
-    shares: BTreeMap<PublicKey, (u64, Signature)>,
+    /// Each member's share of the greatest height.
+    shares: BTreeMap<PublicKey, Share>,
+    /// The `min_height` of the newest repeated request to each member.
+    requested_heights: BTreeMap<PublicKey, u64>,
     is_aggregating: bool,
     has_new_share: bool,
 }
@@ -54,8 +68,11 @@ pub(super) struct Collector {
 }
 
 impl Collector {
-    pub fn enter_term(&mut self) {
+    pub fn enter_term(&mut self, committee: &Committee) {
         self.excluded_members.clear();
+        for (member, share) in self.rounds.values_mut().flat_map(|round| &mut round.shares) {
+            share.seats = get_seats(committee, member);
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -66,11 +83,12 @@ impl Collector {
         self.rounds.retain(|_, round| now < round.started_at + LEASE_DURATION);
     }
 
-    pub fn add_share(&mut self, root: &Hash, member: PublicKey, height: u64, signature: Signature) {
+    pub fn add_share(&mut self, root: &Hash, member: PublicKey, share: Share) {
         if let Some(round) = self.rounds.get_mut(root)
             && !self.excluded_members.contains(&member)
+            && round.shares.get(&member).is_none_or(|held| held.height < share.height)
         {
-            round.shares.entry(member).or_insert((height, signature));
+            round.shares.insert(member, share);
             round.has_new_share = true;
         }
     }
@@ -94,26 +112,37 @@ impl Collector {
             return;
         }
         let earliest_start = self.queue.get_next_batch_time();
-        self.spacing = *now..Stage::Collector.find_time_from(context, earliest_start);
-        let (root, min_height) = (batch.get_root(), checkpoints.get_executed().height);
+        self.spacing =
+            *now..Stage::Collector.find_time_from(context, earliest_start, RENEWAL_PERIOD);
+        let (root, tag_step) = tag_root(&batch.get_root());
+        // The others have signed that height too, or are about to.
+        let min_height =
+            signing.voter.get_status().last_signed_height.max(checkpoints.get_executed().height);
         let members = peers
             .iter()
             .filter(|(_, peer)| peer.signer.is_some_and(|key| checkpoints.is_member(&key)));
         for route in members.map(|(link, _)| Route::Link(link)).chain([Route::Local]) {
             outbox.push_message(route, LeaseProofMessage::Sign { root, min_height });
         }
-        let (started_at, shares) = (*now, BTreeMap::new());
-        let round =
-            Round { batch, started_at, shares, is_aggregating: false, has_new_share: false };
+        let round = Round {
+            batch,
+            tag_step,
+            started_at: *now,
+            shares: BTreeMap::new(),
+            requested_heights: BTreeMap::new(),
+            is_aggregating: false,
+            has_new_share: false,
+        };
         self.rounds.entry(root).or_insert(round);
     }
 
-    /// Aggregates each round that has enough shares.
-    pub fn aggregate_rounds<M>(
+    /// Aggregates each round that has enough shares of one height, or asks for more of that height.
+    pub fn advance_rounds<M>(
         &mut self,
         context: &mut Context<M>,
         scheme: &Arc<dyn SignatureScheme>,
         has_new_height: bool,
+        outbox: &mut Outbox,
     ) {
         let executed_height = context.checkpoints.get_executed().height;
         for (&root, round) in &mut self.rounds {
@@ -122,11 +151,18 @@ impl Collector {
                 continue;
             }
             let committee = context.checkpoints.get_committee().clone();
-            let Some(height) = round.find_provable_height(&committee, executed_height) else {
+            let seats_by_height = round.count_seats_by_height(executed_height);
+            let has_weight = |seats| is_lease_weight(&committee, seats);
+            let Some((&height, _)) = seats_by_height.iter().find(|it| has_weight(*it.1)) else {
+                if let Some((&height, _)) = seats_by_height.last_key_value()
+                    && has_weight(seats_by_height.values().sum())
+                {
+                    round.repeat_requests(root, height, outbox);
+                }
                 continue;
             };
-            let shares = round.shares.iter().filter(|(_, share)| share.0 == height);
-            let shares = Vec::from_iter(shares.map(|(key, share)| (*key, share.1)));
+            let shares = round.shares.iter().filter(|(_, share)| share.height == height);
+            let shares = Vec::from_iter(shares.map(|(key, share)| (*key, share.signature)));
             let scheme = scheme.clone();
             let aggregate = move || {
                 let result = aggregate_shares(scheme, committee, root, height, &shares);
@@ -154,7 +190,7 @@ impl Collector {
                 if round.started_at == *start {
                     *end = (*start + ROUND_SPACING_FACTOR * (now - *start)).min(*end);
                 }
-                outbox.push_answers(round.batch.iter_answers(&[], &proof));
+                outbox.push_answers(round.batch.iter_answers(&[round.tag_step], &proof));
             }
             // The keys add up to the identity, so no further attempt can succeed.
             Err(invalid_members) if invalid_members.is_empty() => {}
@@ -171,16 +207,33 @@ impl Collector {
 }
 
 impl Round {
-    /// Returns a height whose shares have the weight of a lease. It is at most `executed_height`: a
-    /// greater one may never be certified.
-    fn find_provable_height(&self, committee: &Committee, executed_height: u64) -> Option<u64> {
+    /// Omits the heights above `executed_height`, which may never be certified.
+    fn count_seats_by_height(&self, executed_height: u64) -> BTreeMap<u64, Seats> {
         let mut seats_by_height = BTreeMap::new();
-        for (member, (height, _)) in self.shares.iter().filter(|it| it.1.0 <= executed_height) {
-            *seats_by_height.entry(*height).or_insert(0) += get_seats(committee, member);
+        for share in self.shares.values().filter(|share| share.height <= executed_height) {
+            *seats_by_height.entry(share.height).or_insert(0) += share.seats;
         }
-        let mut groups = seats_by_height.into_iter();
-        groups.find(|(_, seats)| is_lease_weight(committee, *seats)).map(|(height, _)| height)
+        seats_by_height
     }
+
+    /// Asks each member whose share is below `min_height` for another, once per height.
+    fn repeat_requests(&mut self, root: Hash, min_height: u64, outbox: &mut Outbox) {
+        for (member, share) in self.shares.iter().filter(|(_, share)| share.height < min_height) {
+            if self.requested_heights.insert(*member, min_height) < Some(min_height) {
+                outbox.push_message(share.route, LeaseProofMessage::Sign { root, min_height });
+            }
+        }
+    }
+}
+
+/// Returns a parent of `root` that has the tag, and the step to it. Takes 256 hashes on average.
+fn tag_root(root: &Hash) -> (Hash, PathStep) {
+    let mut candidates = (0_u64..).map(|counter| {
+        let mut sibling = Hash::ZERO;
+        sibling.0[..8].copy_from_slice(&counter.to_le_bytes());
+        (hash_pair(root, &sibling), PathStep::Right(sibling))
+    });
+    candidates.find(|(parent, _)| is_tagged_root(parent)).expect("the counter is unbounded")
 }
 
 /// Ignores the shares of keys outside `committee`.

@@ -13,7 +13,8 @@ pub enum LeaseProofMessage {
     Request { hash: Hash, hop_count: u8 },
     /// From a member: asks the receiver to collect the signatures for `hash` itself.
     Collect { hash: Hash },
-    /// From a collector: asks for a `Share` of `root`, with a height of at least `min_height`.
+    /// From a collector: asks for a `Share` of `root`, with a height of at least `min_height`. It is repeated
+    /// with a greater one if a checkpoint has divided the shares.
     Sign { root: Hash, min_height: u64 },
     /// After it had learned `root`, the sender's key had signed no checkpoint above `height`.
     Share { root: Hash, height: u64, signature: Signature },

@@ -1,4 +1,4 @@
-//! Obtains signed leases for the nodes whose own links do not reach a third of the seats (rule R5).
+//! Obtains signed leases for the nodes whose own links do not reach two thirds of the seats (rule R5).
 //!
 //! A node sends a nonce toward the members. Each hop joins the requests of its peers in a Merkle tree,
 //! and a collector has the members sign the last root. The proof returns along the same hops. It is
@@ -17,10 +17,13 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use attester::{Attester, Statement};
 use borsh::BorshSerialize;
-use collector::{Aggregation, Collector};
+use collector::{Aggregation, Collector, Share};
 pub use message::{LeaseAnswer, LeaseProofMessage, PathStep};
 use pawl_certificate::{Hash, Signature, SignatureScheme};
-use pawl_peers::ConnectionId;
+use pawl_peers::{
+    ConnectionId,
+    lease::{get_seats, is_tagged_root},
+};
 use requester::Requester;
 use schedule::Stage;
 
@@ -132,7 +135,8 @@ impl LeaseProofs {
         let member = sender.filter(|key| context.checkpoints.is_member(key));
         match (message, route, member.zip(signing)) {
             (LeaseProofMessage::Request { hash, hop_count }, Route::Link(connection), _) => {
-                self.requester.receive_request(context, connection, hash, hop_count);
+                let due_at = self.requester.find_forwarding_time(context);
+                self.requester.receive_request(context, connection, hash, hop_count, due_at);
             }
             (LeaseProofMessage::Answer(answer), ..) => {
                 self.requester.receive_answer(context.now, (route, member), answer)
@@ -142,7 +146,7 @@ impl LeaseProofs {
             (LeaseProofMessage::Collect { hash }, Route::Link(connection), Some(_))
                 if !self.requester.is_collecting(context, signing) =>
             {
-                self.requester.receive_request(context, connection, hash, 0);
+                self.requester.receive_request(context, connection, hash, 0, context.now);
             }
             (LeaseProofMessage::Collect { hash }, _, Some(_)) => {
                 let queue = &mut self.collector.queue;
@@ -152,10 +156,13 @@ impl LeaseProofs {
                 queue.push_request(route, hash);
             }
             (LeaseProofMessage::Share { root, height, signature }, _, Some((member, _))) => {
-                self.collector.add_share(&root, member, height, signature);
+                let seats = get_seats(context.checkpoints.get_committee(), &member);
+                let share = Share { route, seats, height, signature };
+                self.collector.add_share(&root, member, share);
             }
             (LeaseProofMessage::Sign { root, min_height }, _, Some((collector, signing))) => {
-                if context.peers.get_leases().is_attesting()
+                if is_tagged_root(&root)
+                    && context.peers.get_leases().is_attesting()
                     && let Some(height) = find_attested_height(&signing.voter, &context.checkpoints)
                 {
                     let height = height.max(min_height);
@@ -201,7 +208,7 @@ impl LeaseProofs {
         let mut has_new_height = mem::replace(&mut self.executed_height, height) != height;
         if mem::replace(&mut self.committee_hash, committee.get_hash()) != committee.get_hash() {
             self.requester.enter_term(committee.clone());
-            self.collector.enter_term();
+            self.collector.enter_term(committee);
         }
         loop {
             let Self { scheme, requester, collector, outbox, .. } = self;
@@ -209,7 +216,7 @@ impl LeaseProofs {
             if let Some(signing) = signing.as_deref() {
                 collector.start_due_round(context, signing, outbox);
             }
-            collector.aggregate_rounds(context, scheme, mem::take(&mut has_new_height));
+            collector.advance_rounds(context, scheme, mem::take(&mut has_new_height), outbox);
             if outbox.0.is_empty() {
                 break;
             }

@@ -19,7 +19,7 @@ use super::{
     collector_choice::CollectorChoice,
     hedge_timer::{HedgeTimer, MIN_COLLECTOR_TIMEOUT},
     message::MAX_PATH_STEPS,
-    schedule::{RENEWAL_PERIOD, STAGE_INTERVAL, Stage},
+    schedule::{FORWARDING_PERIOD, RENEWAL_PERIOD, SLOW_LINK_PERIOD, STAGE_INTERVAL, Stage},
 };
 use crate::{
     Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
@@ -35,6 +35,8 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(900);
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1250);
 /// A node skips a scheduled request if attestations have given it a lease below this age.
 const MAX_ATTESTED_AGE: Duration = Duration::from_millis(1300);
+/// From this round trip to its nearest source on, a node requests a proof every `SLOW_LINK_PERIOD`.
+const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// A node polls its members in place of requesting a proof, if it has at most this many links to them.
 const MAX_POLLED_LINKS: usize = 16;
 /// A request that has been passed on this often waits for another, so that a cycle of peers becomes idle.
@@ -66,6 +68,8 @@ struct SentBatch {
     batch: Batch,
     /// When its nonce was created, on the clock of leases.
     created_at: Duration,
+    /// The executed height at that time. A proof of a lower one is false, as is any new one of a past term.
+    min_height: u64,
     answers: BTreeMap<Route, AnswerState>,
     /// How long each answer took, and the member that sent it.
     arrivals: BTreeMap<Route, (Duration, Option<PublicKey>)>,
@@ -89,10 +93,11 @@ struct Demand {
     hop_count: u8,
     /// The link from which all of the demand has come.
     sole_source: Option<ConnectionId>,
+    due_at: Duration,
 }
 
 impl Demand {
-    const OWN: Self = Self { hop_count: 0, sole_source: None };
+    const OWN: Self = Self { hop_count: 0, sole_source: None, due_at: Duration::ZERO };
 }
 
 pub(super) struct Requester {
@@ -104,6 +109,7 @@ pub(super) struct Requester {
     stage: Stage,
     /// The time of the next scheduled request, unless this node can poll.
     scheduled_at: Option<Duration>,
+    has_slow_links: bool,
     /// When the newest batch was sent, on the clock of leases.
     batch_sent_at: Duration,
     /// Whether a member has answered since the last urgent request. Until then, the other sources are asked
@@ -133,6 +139,7 @@ impl Requester {
             renew_at: Duration::ZERO,
             stage: Stage::default(),
             scheduled_at: None,
+            has_slow_links: false,
             batch_sent_at: Duration::ZERO,
             has_member_answer: false,
             eager_until: Duration::ZERO,
@@ -154,13 +161,16 @@ impl Requester {
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        let batch_time = self.demand.as_ref().map(|_| self.queue.get_next_batch_time());
         self.batches
             .values()
             .filter_map(|sent| sent.hedge_at)
-            .chain(batch_time)
+            .chain(self.get_batch_time())
             .chain(self.scheduled_at)
             .min()
+    }
+
+    fn get_batch_time(&self) -> Option<Duration> {
+        self.demand.as_ref().map(|demand| demand.due_at.max(self.queue.get_next_batch_time()))
     }
 
     /// Returns the least height that this node must execute to use a proof that it has received. Such a
@@ -217,6 +227,10 @@ impl Requester {
             _ if member_links.is_empty() => Stage::Indirect,
             _ => Stage::Subscriber,
         };
+        let sources = peers.iter().filter(|(_, peer)| is_source(peer, peers.was_evicted()));
+        let round_trip =
+            sources.filter_map(|(link, _)| peers.get_leases().get_round_trip(link)).min();
+        self.has_slow_links = self.stage != Stage::Member && round_trip >= Some(SLOW_ROUND_TRIP);
         let age = peers.get_leases().get_claimed_age(*lease_time).unwrap_or(Duration::MAX);
         let is_renewal_due = age >= RENEWAL_AGE && *now >= self.renew_at;
         if is_renewal_due && can_poll {
@@ -235,7 +249,20 @@ impl Requester {
         // A tick that is late for the scheduled time must not skip that request.
         let due_time = self.scheduled_at.filter(|time| *time <= context.now);
         self.scheduled_at =
-            (!can_poll).then(|| due_time.unwrap_or(self.stage.get_next_time(context)));
+            (!can_poll).then(|| due_time.unwrap_or(self.find_request_time(context, context.now)));
+    }
+
+    fn find_request_time<M>(&self, context: &Context<M>, start: Duration) -> Duration {
+        let period = if self.has_slow_links { SLOW_LINK_PERIOD } else { RENEWAL_PERIOD };
+        self.stage.find_time_from(context, start, period)
+    }
+
+    /// Returns the earliest time at which a peer's `Request` may cause a batch.
+    pub fn find_forwarding_time<M>(&self, context: &Context<M>) -> Duration {
+        match self.stage {
+            Stage::Member => self.stage.find_time_from(context, context.now, FORWARDING_PERIOD),
+            _ => context.now,
+        }
     }
 
     /// Returns whether this member collects for the others. Otherwise it passes their requests on to
@@ -258,6 +285,7 @@ impl Requester {
         connection: ConnectionId,
         hash: Hash,
         hop_count: u8,
+        due_at: Duration,
     ) {
         self.queue.push_request(Route::Link(connection), hash);
         // A node without a lease sends its own request once a second, and causes no further ones.
@@ -265,7 +293,7 @@ impl Requester {
         if hop_count < MAX_HOP_COUNT && age.is_some_and(|age| age <= LEASE_DURATION) {
             self.add_demand(
                 context,
-                Demand { hop_count: hop_count + 1, sole_source: Some(connection) },
+                Demand { hop_count: hop_count + 1, sole_source: Some(connection), due_at },
             );
         }
     }
@@ -276,6 +304,7 @@ impl Requester {
             self.demand = Some(added);
             return;
         };
+        demand.due_at = demand.due_at.min(added.due_at);
         demand.hop_count = demand.hop_count.min(added.hop_count);
         demand.sole_source = demand.sole_source.filter(|source| Some(*source) == added.sole_source);
     }
@@ -328,6 +357,9 @@ impl Requester {
             }
         }
         if self.scheduled_at.take_if(|time| now >= *time).is_some() {
+            // Otherwise a tick precedes the next request, and schedules it.
+            self.scheduled_at =
+                self.has_slow_links.then(|| self.find_request_time(context, now + STAGE_INTERVAL));
             let age = context.peers.get_leases().get_claimed_age(context.lease_time);
             // No proof is younger than the newest batch.
             let batch_age = context.lease_time - self.batch_sent_at;
@@ -335,7 +367,8 @@ impl Requester {
                 self.add_demand(context, Demand::OWN);
             }
         }
-        if let Some(demand) = self.demand.take_if(|_| now >= self.queue.get_next_batch_time()) {
+        let is_batch_due = self.get_batch_time().is_some_and(|time| now >= time);
+        if let Some(demand) = self.demand.take_if(|_| is_batch_due) {
             self.send_batch(context, signing, demand, outbox);
         }
         self.hedge_batches(context, signing, outbox);
@@ -377,10 +410,10 @@ impl Requester {
         &mut self,
         context: &Context<M>,
         signing: Option<&Signing>,
-        Demand { hop_count, sole_source }: Demand,
+        Demand { hop_count, sole_source, .. }: Demand,
         outbox: &mut Outbox,
     ) {
-        let Context { now, lease_time, peers, .. } = context;
+        let Context { now, lease_time, checkpoints, peers, .. } = context;
         // The clock's reading makes the nonce differ after the restore of a virtual machine, too.
         let nonce = hash_value("pawl/lease-nonce", &(self.secret, lease_time.as_nanos()));
         let batch = self.queue.take_batch(*now, Some(nonce));
@@ -395,9 +428,7 @@ impl Requester {
         if collector.is_none() || age.is_none_or(|age| age > LEASE_DURATION) {
             let sources = || {
                 peers.iter().filter(|(connection, peer)| {
-                    (peer.is_trusted || peers.was_evicted() && peer.own_subscription.relay)
-                        && peer.own_subscription.finality
-                        && Some(*connection) != sole_source
+                    is_source(peer, peers.was_evicted()) && Some(*connection) != sole_source
                 })
             };
             let asks_only_members =
@@ -414,6 +445,7 @@ impl Requester {
         let sent = SentBatch {
             batch,
             created_at: *lease_time,
+            min_height: checkpoints.get_executed().height,
             answers,
             arrivals: BTreeMap::new(),
             collector,
@@ -439,7 +471,8 @@ impl Requester {
                 let AnswerState::Pending(answer) = state else { continue };
                 let mut committees = self.committees.iter();
                 let committee = committees.find(|it| it.get_record().term == answer.proof.term);
-                let Some(committee) = committee.filter(|_| answer.proof.height <= executed_height)
+                let heights = sent.min_height..=executed_height;
+                let Some(committee) = committee.filter(|_| heights.contains(&answer.proof.height))
                 else {
                     continue;
                 };
@@ -518,6 +551,12 @@ impl Requester {
             self.suspects.extend(member);
         }
     }
+}
+
+/// Returns whether this node may request proofs from `peer`.
+fn is_source(peer: &Peer, was_evicted: bool) -> bool {
+    (peer.is_trusted || was_evicted && peer.own_subscription.relay)
+        && peer.own_subscription.finality
 }
 
 fn is_member<M>(context: &Context<M>, peer: &Peer) -> bool {

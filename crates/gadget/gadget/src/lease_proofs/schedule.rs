@@ -1,18 +1,22 @@
 //! Aligns the renewals of all nodes, so that one round of signatures serves them.
 //!
-//! The phases are on the wall clock. A node with a wrong one causes further batches, and nothing else:
-//! a lease is dated on the node's own monotonic clock, and no batch waits longer than without a schedule.
+//! The phases are on the wall clock. A node with a wrong one causes further batches, and its requests wait for
+//! up to `FORWARDING_PERIOD`. A lease is dated on the node's own monotonic clock.
 
 use std::time::Duration;
 
 use crate::Context;
 
 pub(super) const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+/// A member passes on the requests of others once per this period, so they can at most double the rounds.
+pub(super) const FORWARDING_PERIOD: Duration = Duration::from_secs(1);
+/// Over a slow link a proof is old when it arrives, so each of the members' batches needs a recent nonce.
+pub(super) const SLOW_LINK_PERIOD: Duration = Duration::from_millis(500);
 /// The time between two stages. It covers the one-way delay between continents.
 pub(super) const STAGE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The hops of a request, in order.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Stage {
     /// A node without a link to a member.
     Indirect,
@@ -25,11 +29,16 @@ pub(super) enum Stage {
 impl Stage {
     /// Returns when the next scheduled batch of this stage is due, on the monotonic clock.
     pub fn get_next_time<M>(self, context: &Context<M>) -> Duration {
-        self.find_time_from(context, context.now)
+        self.find_time_from(context, context.now, RENEWAL_PERIOD)
     }
 
-    /// As [`Self::get_next_time`], from `start` on.
-    pub fn find_time_from<M>(self, context: &Context<M>, start: Duration) -> Duration {
-        context.find_next_phase(start, RENEWAL_PERIOD, STAGE_INTERVAL * self as u32)
+    /// As [`Self::get_next_time`], from `start` on. `period` divides `RENEWAL_PERIOD`.
+    pub fn find_time_from<M>(
+        self,
+        context: &Context<M>,
+        start: Duration,
+        period: Duration,
+    ) -> Duration {
+        context.find_next_phase(start, period, STAGE_INTERVAL * self as u32)
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 pub use heartbeats::{Heartbeat, HeartbeatState};
 pub(crate) use heartbeats::{Heartbeats, MemberState};
-pub(crate) use outage_monitor::{ChainPosition, OutageMonitor};
+pub(crate) use outage_monitor::{ChainPosition, OutageMonitor, find_contact_age};
 use pawl_agreement::VoterState;
 use pawl_certificate::Seats;
 use pawl_signer::TakeoverPriority;

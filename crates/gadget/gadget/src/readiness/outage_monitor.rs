@@ -5,8 +5,11 @@
 
 use std::time::Duration;
 
+use borsh::BorshSerialize;
 use pawl_certificate::BlockId;
 use pawl_peers::LEASE_DURATION;
+
+use crate::Context;
 
 /// A shorter suspension is not noticed. It covers the error of the host's measurement.
 const MIN_SUSPENSION: Duration = Duration::from_secs(1);
@@ -17,6 +20,19 @@ pub(crate) struct ChainPosition {
     pub tip: BlockId,
     /// The total time for which the monotonic clock has stood still.
     pub suspended_time: Duration,
+}
+
+/// Returns the time since this node was last known to be connected to the committee. A pause ends its
+/// lease, and is no outage.
+pub(crate) fn find_contact_age<M: BorshSerialize + Clone>(
+    Context { lease_time, checkpoints, peers, .. }: &Context<M>,
+) -> Option<Duration> {
+    let leases = peers.get_leases();
+    let lease_age = leases.get_age(*lease_time);
+    lease_age.filter(|age| *age <= LEASE_DURATION / 2).or_else(|| {
+        let contact_age = leases.get_member_contact_age(*lease_time, checkpoints.get_committee());
+        contact_age.into_iter().chain(lease_age).min()
+    })
 }
 
 /// An outage that has ended, and in which the signer is not yet known to have missed anything.
@@ -32,7 +48,7 @@ struct Outage {
 pub(crate) struct OutageMonitor {
     /// The latest time at which this process is known to have followed the chain.
     synced_at: Option<Duration>,
-    /// As of the newest lease that was valid when it was recorded.
+    /// As of the newest contact that was recent when it was recorded.
     synced_position: Option<ChainPosition>,
     outage: Option<Outage>,
     /// Since when the node has been unable to validate blocks.
@@ -41,15 +57,15 @@ pub(crate) struct OutageMonitor {
 }
 
 impl OutageMonitor {
-    /// Records that the node can validate blocks, and holds a lease of `lease_age`.
-    pub fn record_lease(
+    /// Records that the node can validate blocks, and the result of [`find_contact_age`].
+    pub fn record_contact(
         &mut self,
         now: Duration,
-        lease_age: Duration,
+        contact_age: Duration,
         position: ChainPosition,
         confirmation_delay: Duration,
     ) {
-        let synced_at = now.saturating_sub(lease_age);
+        let synced_at = now.saturating_sub(contact_age);
         let previous = self.synced_at.replace(synced_at);
         if previous.is_some_and(|previous| synced_at > previous + LEASE_DURATION)
             && let Some(previous_position) = self.synced_position
@@ -62,7 +78,7 @@ impl OutageMonitor {
                 || position.suspended_time >= previous_position.suspended_time + MIN_SUSPENSION
         });
         self.outage.take_if(|outage| now >= outage.harmless_at);
-        if previous.is_none() || previous < Some(synced_at) && lease_age <= LEASE_DURATION {
+        if previous.is_none() || previous < Some(synced_at) && contact_age <= LEASE_DURATION {
             self.synced_position = Some(position);
         }
     }

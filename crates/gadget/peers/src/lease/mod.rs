@@ -1,7 +1,7 @@
 //! Leases: evidence that a node has every checkpoint that existed at a recent time (rule R5).
 //!
-//! A member *attests* that it has signed nothing above some height. Attestations of more than a third
-//! of the seats show that no certificate above it exists. A node gets them on its own links to those
+//! A member *attests* that it has signed nothing above some height. Attestations of two thirds of the
+//! seats include an honest signer of any certificate, so they show that none exists above it. A node gets them on its own links to those
 //! members, or as a [`LeaseProof`]; it takes no peer's word for them. A statement counts only once the
 //! node has executed its height, so a false claim to be ahead revokes nothing.
 //!
@@ -26,7 +26,8 @@ pub use evidence::get_seats;
 use evidence::{Attestation, Evidence};
 pub use message::{Echo, LeaseMessage};
 use pawl_certificate::{Committee, PublicKey};
-pub use proof::{LeaseProof, SignedLease, is_lease_weight};
+use proof::includes_honest_member;
+pub use proof::{LeaseProof, SignedLease, is_lease_weight, is_tagged_root};
 use round_trip::RoundTrip;
 
 use crate::ConnectionId;
@@ -56,6 +57,7 @@ struct LeaseLink {
     round_trip: RoundTrip,
     piggyback_at: Duration,
     is_poll_due: bool,
+    newest_attestation: Option<Attestation>,
     /// Attestations above the executed height.
     pending: Vec<Attestation>,
 }
@@ -114,6 +116,23 @@ impl Leases {
     /// Returns whether a message has arrived that was sent within `LEASE_DURATION`.
     pub fn has_contact(&self, now: Duration) -> bool {
         self.contact_at.is_some_and(|contact_at| now <= contact_at + LEASE_DURATION)
+    }
+
+    /// Returns the time since this node was provably in contact with an honest member of `committee`.
+    /// Unlike a lease, that contact outlasts a pause which leaves a third of the seats connected.
+    pub fn get_member_contact_age(&self, now: Duration, committee: &Committee) -> Option<Duration> {
+        let attestations = self.links.values().filter_map(|link| link.newest_attestation);
+        let own_contact = self.attestation.map(|(member, _)| (now, member));
+        let mut contacts =
+            Vec::from_iter(attestations.map(|it| (it.attested_at, it.member)).chain(own_contact));
+        contacts.sort_unstable_by_key(|(time, _)| Reverse(*time));
+        let (mut members, mut seats) = (BTreeSet::new(), 0);
+        contacts.retain(|(_, member)| members.insert(*member));
+        let (time, _) = contacts.into_iter().find(|(_, member)| {
+            seats += get_seats(committee, member);
+            includes_honest_member(committee, seats)
+        })?;
+        Some(now.saturating_sub(time))
     }
 
     /// Returns whether this node's key attests.
@@ -225,6 +244,7 @@ impl Leases {
         self.contact_at = self.contact_at.max(Some(attested_at));
         let Some((height, member)) = attested_height.zip(member) else { return };
         let attestation = Attestation { attested_at, height, member };
+        link.newest_attestation = Some(attestation);
         if height <= self.executed_height {
             self.evidence.add_attestation(attestation);
         } else if link.pending.len() < MAX_PENDING_ATTESTATIONS {

@@ -1,4 +1,4 @@
-//! A lease that any node can check: members with a third of the seats sign a hash of its nonce.
+//! A lease that any node can check: members with two thirds of the seats sign a hash of its nonce.
 
 use std::sync::{Arc, OnceLock};
 
@@ -6,9 +6,27 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use pawl_certificate::{Committee, Hash, Seats, Signature, SignatureScheme, SignerSet};
 use pawl_signer::compute_lease_hash;
 
-/// Returns whether members with `seats` intersect every quorum of `committee`.
+/// Returns whether members with `seats` share an honest one with every quorum of `committee`: 199 of 300.
 pub fn is_lease_weight(committee: &Committee, seats: Seats) -> bool {
-    seats > committee.get_total_seats() - committee.get_quorum()
+    seats > 2 * count_tolerated_seats(committee)
+}
+
+/// Returns whether members with `seats` include an honest one: 100 of 300.
+pub(super) fn includes_honest_member(committee: &Committee, seats: Seats) -> bool {
+    seats > count_tolerated_seats(committee)
+}
+
+fn count_tolerated_seats(committee: &Committee) -> Seats {
+    committee.get_total_seats() - committee.get_quorum()
+}
+
+/// Returns whether `root` needs the weight of a lease. A member signs no other root.
+///
+/// Release 0.4.0 signs any root, and its collectors stop at 100 seats. Such a proof stays valid for a root
+/// without the tag, which takes 100 seats that are faulty or not upgraded. The tag is in the hash because
+/// that release passes on no other field (journal/quorum-leases.md).
+pub fn is_tagged_root(root: &Hash) -> bool {
+    root.0[31] == 0
 }
 
 /// After they had learned a root, `signers` had signed no checkpoint above `height`.
@@ -56,11 +74,13 @@ impl SignedLease {
             let Self { proof, root, committee, scheme, .. } = self;
             let record = committee.get_record();
             let message = compute_lease_hash(&record.chain_id, root, proof.height);
+            let has_weight = |seats| match is_tagged_root(root) {
+                true => is_lease_weight(committee, seats),
+                false => includes_honest_member(committee, seats),
+            };
             // Another committee signs the checkpoint after `last_height`.
             proof.height < record.last_height
-                && committee
-                    .count_seats(&proof.signers)
-                    .is_ok_and(|seats| is_lease_weight(committee, seats))
+                && committee.count_seats(&proof.signers).is_ok_and(has_weight)
                 && committee
                     .verify_aggregate(&**scheme, &proof.signers, &message, &proof.signature)
                     .is_ok()

@@ -1,17 +1,14 @@
 //! Checks rule R5 against the time at which each checkpoint first became final.
 //!
-//! While every key attests truly, a current node has all that was final *on any node* 5 s ago. Faulty keys
-//! can attest falsely. The node then has all that was final 5 s ago
-//!
-//! - on honest members that are a quorum of the committee that its lease is from, whichever peers it has; or
-//! - on an honest peer to which it has been subscribed for that long (rule S13), provided that neither had
-//!   a fault meanwhile. A node at a remote site counts as lagging, since a certificate alone can take
-//!   that long to reach it.
+//! While the keys that attest falsely are within the fault bound, a current node has all that was final *on any
+//! node* 5 s ago. Otherwise it has all that was final 5 s ago on an honest peer to which it has been subscribed
+//! for that long (rule S13), provided that neither had a fault meanwhile. A node at a remote site counts as
+//! lagging, since a certificate alone can take that long to reach it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pawl_api::Status;
-use pawl_certificate::Committee;
+use pawl_certificate::{Committee, Seats};
 use pawl_engine::{LeaseMessage, LeaseProofMessage, LinkMessage, Message};
 use pawl_signer::compute_lease_hash;
 
@@ -114,15 +111,14 @@ impl Simulation {
 
     /// Checks a status from which the honest `node` answers clients.
     pub(super) fn check_freshness(&mut self, node: usize, status: &Status) {
-        let has_faulty_key = self.nodes.iter().any(|it| it.key.is_some() && !it.is_honest)
-            || self.outcome.faults.get_count("old_guard") > 0;
+        let has_faulty_key = self.nodes.iter().any(|it| it.key.is_some() && !it.is_honest);
+        // A restored guard makes an honest key attest falsely.
+        let is_lease_true = self.outcome.faults.get_count("old_guard") == 0
+            && (!has_faulty_key || self.is_within_fault_bound(node, status) == Some(true));
         let height = status.checkpoint_height;
-        let superseded_at = match has_faulty_key {
-            true => {
-                let quorum_time = self.find_successor_time_of_quorum(node, status);
-                quorum_time.into_iter().chain(self.find_successor_time_of_peers(node, height)).min()
-            }
-            false => self.chain.freshness.network_times.get_successor_time(height),
+        let superseded_at = match is_lease_true {
+            true => self.chain.freshness.network_times.get_successor_time(height),
+            false => self.find_successor_time_of_peers(node, height),
         };
         let Some(superseded_at) = superseded_at else { return };
         self.outcome.coverage.add_count("freshness_checks_with_faulty_keys", has_faulty_key.into());
@@ -136,7 +132,7 @@ impl Simulation {
         }
         // `staleness_ms` is rounded down, and a false lease can make it too low.
         let reported = Duration::from_millis(status.staleness_ms.map_or(0, |value| value + 1));
-        if staleness > MAX_STALENESS || (staleness > reported && !has_faulty_key) {
+        if staleness > MAX_STALENESS || (staleness > reported && is_lease_true) {
             let description = format!(
                 "current at checkpoint {height} with a staleness of {staleness:?}; it reports \
                  {reported:?}, and the bound is {MAX_STALENESS:?}"
@@ -145,56 +141,37 @@ impl Simulation {
         }
     }
 
-    /// Returns since when honest members that are a quorum have had the checkpoint after that of `status`.
-    fn find_successor_time_of_quorum(&mut self, node: usize, status: &Status) -> Option<Duration> {
-        let height = status.checkpoint_height;
+    /// Returns whether each committee that the lease of `status` can be from has an honest quorum, if that is known.
+    fn is_within_fault_bound(&mut self, node: usize, status: &Status) -> Option<bool> {
         let committee = self.get_engine(node)?.get_checkpoints().get_committee().clone();
         let mut term = committee.get_record().term;
-        self.chain.freshness.committees.entry(term).or_insert_with(|| committee.clone());
-        // A restored guard makes an honest key attest falsely.
-        if !committee.covers_height(height + 1) || self.outcome.faults.get_count("old_guard") > 0 {
-            return None;
-        }
+        self.chain.freshness.committees.entry(term).or_insert(committee);
         let lease_age = status.staleness_ms.map(Duration::from_millis);
         let lease_age = lease_age.filter(|age| *age <= MAX_STALENESS).unwrap_or_default();
         let issued_at = self.now.saturating_sub(lease_age);
-        let mut time = Duration::ZERO;
         // A lease from before a handoff rests on the seats of the previous committee.
         loop {
             let committee = self.chain.freshness.committees.get(&term)?.clone();
-            time = time.max(self.find_quorum_time(&committee, height)?);
+            if self.count_honest_seats(&committee) < committee.get_quorum() {
+                return Some(false);
+            }
             let Some(before_handoff) = committee.get_record().first_height.checked_sub(2) else {
-                return Some(time);
+                return Some(true);
             };
             let handoff_at =
                 self.chain.freshness.node_times[node].get_successor_time(before_handoff);
             if issued_at >= handoff_at.unwrap_or(self.now) {
-                return Some(time);
+                return Some(true);
             }
             term -= 1;
         }
     }
 
-    /// Returns since when honest members with a quorum of `committee` have had the checkpoint after `height`.
-    fn find_quorum_time(&mut self, committee: &Committee, height: u64) -> Option<Duration> {
-        let mut times = BTreeMap::new();
-        for (index, machine) in self.nodes.iter().enumerate() {
-            let Some(key) = self.get_public_key(index) else { continue };
-            let time = self.chain.freshness.node_times[index].get_successor_time(height);
-            let time = time.filter(|_| machine.is_honest).unwrap_or(Duration::MAX);
-            let latest_time = times.entry(key).or_insert(time);
-            *latest_time = time.max(*latest_time);
-        }
+    fn count_honest_seats(&self, committee: &Committee) -> Seats {
+        let faulty_nodes = (0..self.nodes.len()).filter(|node| !self.nodes[*node].is_honest);
+        let faulty_keys = Vec::from_iter(faulty_nodes.filter_map(|node| self.get_public_key(node)));
         let members = committee.get_record().members.iter();
-        let mut times =
-            Vec::from_iter(members.filter_map(|it| Some((*times.get(&it.public_key)?, it.seats))));
-        times.sort_unstable();
-        let mut total_seats = 0;
-        let (time, _) = times.into_iter().find(|(_, seats)| {
-            total_seats += seats;
-            total_seats >= committee.get_quorum()
-        })?;
-        (time < Duration::MAX).then_some(time)
+        members.filter(|it| !faulty_keys.contains(&it.public_key)).map(|it| it.seats).sum()
     }
 
     /// Returns since when an honest peer has had the checkpoint after `height`, and could send it to `node`.

@@ -1,4 +1,4 @@
-//! Signed leases in a committee of which no node's two member links hold a third (rule R5).
+//! Signed leases in a committee of which no node's two member links hold two thirds (rule R5).
 
 use std::{
     collections::BTreeSet,
@@ -149,13 +149,13 @@ fn isolate_with_observers(simulation: &mut Simulation, signers: Range<usize>) ->
 }
 
 #[test]
-fn group_keeps_its_leases_with_100_seats_and_loses_them_with_90() {
+fn group_keeps_its_leases_with_200_seats_and_loses_them_with_190() {
     let mut simulation = start_simulation(0.0);
-    let group = isolate_with_observers(&mut simulation, 0..10);
+    let group = isolate_with_observers(&mut simulation, 0..20);
     // An observer must first find a member of its group.
     simulation.run_for(Duration::from_secs(60));
     expect_current_for(&mut simulation, &group, 20);
-    let group = isolate_with_observers(&mut simulation, 0..9);
+    let group = isolate_with_observers(&mut simulation, 0..19);
     simulation.run_for(Duration::from_millis(5100));
     for node in group {
         assert!(!simulation.query_status(node).unwrap().is_current(), "node {node}");
@@ -290,7 +290,9 @@ fn members_that_are_no_candidates_share_one_rate_of_signatures() {
         Some(Duration::ZERO)
     });
     for step_index in 0..50 {
-        let request = LeaseProofMessage::Sign { root: Hash([step_index; 32]), min_height: 0 };
+        let mut root = Hash::ZERO;
+        root.0[0] = step_index;
+        let request = LeaseProofMessage::Sign { root, min_height: 0 };
         for member in 67..100 {
             simulation.originate_message(member, 0, &Message::LeaseProof(request.clone()));
         }
@@ -366,5 +368,75 @@ fn wrong_wall_clocks_end_no_lease() {
     for seed in 0..4 {
         let [round_count, _] = count_batches(seed, 90);
         assert!(round_count <= 51, "seed {seed}: {round_count} rounds in 20 s");
+    }
+}
+
+/// A proof then needs every other member, and a checkpoint can divide their shares between two heights.
+#[test]
+fn no_lease_ends_while_90_seats_send_no_share() {
+    for seed in 0..4 {
+        let mut simulation = start_wide_simulation(seed, 0);
+        let hashes = record_hashes(&mut simulation, |sender, receiver, message| match message {
+            LeaseProofMessage::Share { .. } if sender >= WIDE_NODE_COUNT - 9 => None,
+            // Half of the members are asked later than the others.
+            LeaseProofMessage::Sign { .. } => {
+                Some(Duration::from_millis(150) * (receiver % 2) as u32)
+            }
+            _ => Some(Duration::ZERO),
+        });
+        expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 30);
+        let round_count = hashes.lock().unwrap().roots.len();
+        assert!(round_count <= 45, "seed {seed}: {round_count} rounds in 30 s");
+    }
+}
+
+/// An observer sends each member that it has a link to ten requests a second.
+#[test]
+fn requests_of_a_node_without_stake_cause_at_most_one_round_a_second() {
+    let mut simulation = start_simulation(0.0);
+    let hashes = record_hashes(&mut simulation, |_, _, _| Some(Duration::ZERO));
+    for step_index in 0..200 {
+        let request = LeaseProofMessage::Request { hash: Hash([step_index; 32]), hop_count: 0 };
+        for member in 0..SIGNER_COUNT {
+            simulation.originate_message(
+                SIGNER_COUNT,
+                member,
+                &Message::LeaseProof(request.clone()),
+            );
+        }
+        simulation.run_for(SAMPLE_INTERVAL);
+    }
+    let round_count = hashes.lock().unwrap().roots.len();
+    assert!((15..=21).contains(&round_count), "{round_count} rounds in 20 s");
+}
+
+#[test]
+fn observer_stays_current_over_a_link_with_a_round_trip_of_up_to_2400_ms() {
+    for (seed, round_trip_ms) in (0..).zip([800, 1200, 1600, 2000, 2400]) {
+        let mut simulation = start_wide_simulation(seed, 0);
+        // The other 100 ms of each way are the network's.
+        let lag = Duration::from_millis(round_trip_ms / 2 - 100);
+        simulation.apply_action(Action::SetNodeLag { node: 10, lag });
+        simulation.run_for(Duration::from_secs(25));
+        expect_current_for(&mut simulation, &[10], 30);
+    }
+}
+
+/// Half of the signers hang. A pause ends the others' leases, but they miss no block.
+#[test]
+fn signers_are_ready_soon_after_a_pause_that_they_were_connected_in() {
+    let mut config = Config::with_equal_signers(6, Duration::from_secs(60));
+    config.traffic.deposits_per_second = 0.0;
+    let mut simulation = Simulation::new(config);
+    simulation.run_for(Duration::from_secs(70));
+    for node in 3..6 {
+        simulation.apply_action(Action::Pause { node, duration: Duration::from_secs(20) });
+    }
+    simulation.run_for(Duration::from_secs(19));
+    assert!(!simulation.query_status(0).unwrap().is_current());
+    simulation.run_for(Duration::from_secs(11));
+    for node in 0..3 {
+        let signer = simulation.query_status(node).unwrap().signer.unwrap();
+        assert!(signer.is_ready, "node {node}: {:?}", signer.reason);
     }
 }

@@ -44,12 +44,16 @@ fn false_claim_does_not_delay_the_detection_of_a_partition() {
 }
 
 #[test]
-fn only_a_peer_with_a_third_of_the_seats_grants_a_lease_by_its_own_attestation() {
-    // The scripted peer has a bootstrap address. Key 0 has 100 seats, and each other key 50.
-    for (key_index, is_current) in [(None, false), (Some(1), false), (Some(0), true)] {
+fn only_a_peer_with_two_thirds_of_the_seats_grants_a_lease_by_its_own_attestation() {
+    // The scripted peer has a bootstrap address. The keys have 300 seats.
+    for (key_index, seats, is_current) in
+        [(None, 199, false), (Some(0), 198, false), (Some(0), 199, true)]
+    {
         let mut network = Network::new(0);
-        network.stake_keys(5);
-        (network.genesis.stakes[0].amount.0, network.signer_count) = (2_000_000, 0);
+        network.stake_keys(2);
+        network.genesis.stakes[0].amount.0 *= seats;
+        network.genesis.stakes[1].amount.0 *= 300 - seats;
+        network.signer_count = 0;
         network.add_node(|config| config.outbound_peer_count = 0);
         let mut hello = network.create_hello();
         hello.address_record = key_index.map(|it| {
@@ -57,7 +61,7 @@ fn only_a_peer_with_a_third_of_the_seats_grants_a_lease_by_its_own_attestation()
         });
         network.attach_peer(0, hello);
         network.send_message(0, create_lease_message(network.now, 0));
-        assert_eq!(network.get_status(0).is_current(), is_current, "key_index {key_index:?}");
+        assert_eq!(network.get_status(0).is_current(), is_current, "{key_index:?}, {seats} seats");
     }
 }
 

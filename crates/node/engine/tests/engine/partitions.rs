@@ -70,12 +70,22 @@ fn signers_that_start_without_a_quorum_issue_no_lease() {
 }
 
 #[test]
-fn nodes_that_reach_a_third_of_the_seats_know_that_no_other_quorum_exists() {
+fn nodes_that_reach_half_of_the_seats_cannot_exclude_another_quorum() {
     let mut network = create_network(4, 10);
     network.partition_index = 2;
     for seconds in [15.0, 60.0] {
         network.run_for(seconds);
-        assert_states(&mut network, 0..10, (FinalityState::Paused, false));
+        assert_states(&mut network, 0..10, (FinalityState::Paused, true));
+    }
+}
+
+#[test]
+fn nodes_that_reach_200_seats_know_that_no_other_quorum_exists() {
+    let mut network = create_network(3, 10);
+    network.kill_nodes(1);
+    for seconds in [15.0, 60.0] {
+        network.run_for(seconds);
+        assert_states(&mut network, 1..10, (FinalityState::Paused, false));
     }
 }
 
@@ -147,5 +157,39 @@ fn leases_are_renewed_while_no_block_is_mined() {
     for _ in 0..100 {
         network.run_for(0.3);
         assert_states(&mut network, 0..40, (FinalityState::Waiting, false));
+    }
+}
+
+/// Returns three signers with 80, 20 and 200 seats, which have no block and are split at `partition_index`.
+fn create_partitioned_signers(partition_index: usize) -> Network {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(3);
+    (network.signer_count, network.genesis.parameters.term_length) = (3, 3600);
+    for (stake, factor) in network.genesis.stakes.iter_mut().zip([4, 1, 10]) {
+        stake.amount.0 *= factor;
+    }
+    (0..3).for_each(|_| network.add_node(|config| config.hash_rate = 0.0));
+    network.run_for(20.0);
+    assert!(network.get_status(0).is_current());
+    network.partition_index = partition_index;
+    network
+}
+
+/// Signer 1 votes with the majority. With `partition_index` 2 it is faulty, and also runs beside signer 0.
+#[test]
+fn faulty_seats_and_cut_off_honest_ones_keep_no_stale_node_current() {
+    let mut majority = create_partitioned_signers(1);
+    majority.engines[2].set_hash_rate(majority.now, 2.0 * DIFFICULTY as f64);
+    majority.run_for(30.0);
+    assert!(majority.get_status(2).checkpoint_height > 0);
+    for partition_index in [1, 2] {
+        let mut minority = create_partitioned_signers(partition_index);
+        minority.run_for(60.0);
+        let status = minority.get_status(0);
+        assert_eq!(status.checkpoint_height, 0);
+        assert!(
+            !status.is_current(),
+            "a stale node is current; partition_index is {partition_index}"
+        );
     }
 }
