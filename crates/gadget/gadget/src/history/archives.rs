@@ -3,7 +3,12 @@
 //! No other peer is asked or believed, so none can cause a deletion or prevent one. A claim counts only
 //! after a [`Challenge`], and only together with a second archive's, if the operator has listed two.
 
-use std::{collections::BTreeMap, net::SocketAddr, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use borsh::BorshSerialize;
 use pawl_peers::ConnectionId;
@@ -26,6 +31,7 @@ const REPORT_DELAY: Duration = Duration::from_secs(10);
 const REQUIRED_COPY_COUNT: usize = 2;
 
 const KNOWN_ARCHIVES_KEY: &[u8] = b"retention/v1/known_archives";
+const ALIASES_KEY: &[u8] = b"retention/v1/archive_aliases";
 
 /// All times are on the clock of leases, which also runs while the machine is suspended.
 pub(crate) struct Archives<M> {
@@ -37,6 +43,9 @@ pub(crate) struct Archives<M> {
     /// The first height of each peer that has passed a challenge. Neither a restart nor a later answer
     /// removes one, because an archive that has lost its disk answers like a node with a retention.
     known_archives: BTreeMap<SocketAddr, u64>,
+    /// For each bootstrap address whose process has a lesser one too, that one. It is stored, because a
+    /// restart changes the ids of a process.
+    aliases: BTreeMap<SocketAddr, SocketAddr>,
     bootstrap_addresses: Vec<SocketAddr>,
     /// Since when a deletion has waited for a confirmation.
     searching_since: Option<Duration>,
@@ -73,39 +82,84 @@ impl<M: BorshSerialize + Clone> Archives<M> {
             requests: BTreeMap::new(),
             claims: BTreeMap::new(),
             known_archives: store.load(Table::Metadata, KNOWN_ARCHIVES_KEY)?.unwrap_or_default(),
+            aliases: store.load(Table::Metadata, ALIASES_KEY)?.unwrap_or_default(),
             bootstrap_addresses: Vec::new(),
             searching_since: None,
         })
     }
 
-    /// Yields the bootstrap peers that have been archives since `height` or earlier.
-    fn iter_known_archives(&self, height: u64) -> impl Iterator<Item = SocketAddr> {
+    /// Returns the one address by which all addresses of a process are counted.
+    fn resolve_alias(&self, address: SocketAddr) -> SocketAddr {
+        self.aliases.get(&address).copied().unwrap_or(address)
+    }
+
+    /// Compares the processes of the bootstrap addresses that have links at the same time.
+    fn update_aliases(&mut self, context: &Context<M>) -> StoreResult<()> {
+        let peers = context.peers.iter().filter(|(_, peer)| peer.is_bootstrap);
+        let processes =
+            BTreeMap::from_iter(peers.map(|(_, it)| (it.address, (it.node_id, it.instance_id))));
+        let mut aliases = self.aliases.clone();
+        aliases.retain(|alias, address| {
+            processes
+                .get(alias)
+                .zip(processes.get(address))
+                .is_none_or(|(left, right)| left == right)
+        });
+        for (address, process) in &processes {
+            let mut lesser_addresses = processes.range(..address);
+            if let Some((least, _)) = lesser_addresses.find(|(_, other)| *other == process) {
+                let least = aliases.get(least).copied().unwrap_or(*least);
+                aliases.values_mut().filter(|it| *it == address).for_each(|it| *it = least);
+                aliases.insert(*address, least);
+            }
+        }
+        if aliases == self.aliases {
+            return Ok(());
+        }
+        self.aliases = aliases;
+        let mut batch = Batch::default();
+        batch.put(Table::Metadata, ALIASES_KEY, &self.aliases);
+        context.checkpoints.store.write(batch)
+    }
+
+    /// Returns the bootstrap peers that have been archives since `height` or earlier.
+    fn list_known_archives(&self, height: u64) -> BTreeSet<SocketAddr> {
         let archives = self.known_archives.iter().filter(move |(address, first_height)| {
             **first_height <= height && self.bootstrap_addresses.contains(address)
         });
-        archives.map(|(address, _)| *address)
+        archives.map(|(address, _)| self.resolve_alias(*address)).collect()
     }
 
     fn is_confirmed_by(&self, now: Duration, address: SocketAddr, height: u64) -> bool {
         self.answers.get(&address).and_then(|it| it.find_last_height(now, height)).is_some()
     }
 
+    /// Returns the last height that each process has confirmed, together with all from `start_height` on.
+    fn list_confirmations(&self, now: Duration, start_height: u64) -> BTreeMap<SocketAddr, u64> {
+        let mut confirmations = BTreeMap::new();
+        for (address, answer) in &self.answers {
+            if let Some(height) = answer.find_last_height(now, start_height) {
+                let last_height = confirmations.entry(self.resolve_alias(*address)).or_default();
+                *last_height = height.max(*last_height);
+            }
+        }
+        confirmations
+    }
+
     /// Returns the first height from `start_height` on that too few peers have confirmed with all before it.
     pub fn find_confirmed_end(&self, now: Duration, start_height: u64) -> u64 {
-        let answers = self.answers.values();
         let mut last_heights =
-            Vec::from_iter(answers.filter_map(|it| it.find_last_height(now, start_height)));
+            Vec::from_iter(self.list_confirmations(now, start_height).into_values());
         last_heights.sort_unstable();
-        let copy_count =
-            self.iter_known_archives(start_height).count().clamp(1, REQUIRED_COPY_COUNT);
+        let copy_count = self.list_known_archives(start_height).len().clamp(1, REQUIRED_COPY_COUNT);
         last_heights.iter().nth_back(copy_count - 1).map_or(start_height, |height| height + 1)
     }
 
     /// Returns a known archive that has not confirmed `height`, if another peer has.
     pub fn find_missing_archive(&self, now: Duration, height: u64) -> Option<SocketAddr> {
-        let is_confirmed = |address: &SocketAddr| self.is_confirmed_by(now, *address, height);
-        let missing_archive = self.iter_known_archives(height).find(|it| !is_confirmed(it));
-        missing_archive.filter(|_| self.answers.keys().any(is_confirmed))
+        let confirmations = self.list_confirmations(now, height);
+        let mut archives = self.list_known_archives(height).into_iter();
+        archives.find(|it| !confirmations.contains_key(it)).filter(|_| !confirmations.is_empty())
     }
 
     /// Returns whether the bootstrap peer at `address` should be dialed.
@@ -129,7 +183,7 @@ impl<M: BorshSerialize + Clone> Archives<M> {
         context: &mut Context<M>,
         blocked_height: Option<u64>,
         bootstrap_addresses: &[SocketAddr],
-    ) {
+    ) -> StoreResult<()> {
         let now = context.lease_time;
         bootstrap_addresses.clone_into(&mut self.bootstrap_addresses);
         self.answers.retain(|_, answer| now < answer.expires_at);
@@ -139,8 +193,9 @@ impl<M: BorshSerialize + Clone> Archives<M> {
         }
         let Some(blocked_height) = blocked_height else {
             self.searching_since = None;
-            return;
+            return Ok(());
         };
+        self.update_aliases(context)?;
         self.searching_since.get_or_insert(now);
         // A peer that lacks the blocked checkpoint is of no use, whatever else it has.
         for answer in self.answers.values_mut() {
@@ -163,6 +218,7 @@ impl<M: BorshSerialize + Clone> Archives<M> {
                 send_request(context, connection, HistoryRequest::ArchivedRange { height });
             }
         }
+        Ok(())
     }
 
     pub fn receive_answer(
@@ -228,6 +284,7 @@ impl<M: BorshSerialize + Clone> Archives<M> {
                 self.claims.remove(&connection).zip(context.peers.get(connection))
             && let Some(heights) = &answer.heights
         {
+            self.update_aliases(context)?;
             self.save_archive(context, peer.address, *heights.start())?;
             self.answers.insert(peer.address, answer);
         }

@@ -117,7 +117,7 @@ impl<M: BorshSerialize + Clone> History<M> {
         let (Some(pruner), Some(restorer)) = (&self.pruner, &self.restorer) else { return Ok(()) };
         self.blocked_height =
             pruner.blocked_height.or(restorer.find_unconfirmed_height(context, &self.archives)?);
-        self.archives.handle_tick(context, self.blocked_height, links.get_bootstrap_addresses());
+        self.archives.handle_tick(context, self.blocked_height, links.get_bootstrap_addresses())?;
         links.require_bootstrap_links(|it| self.archives.needs_link(context.lease_time, it));
         Ok(())
     }

@@ -236,6 +236,27 @@ fn one_of_two_archives_permits_no_deletion_until_the_other_returns_or_is_removed
 }
 
 #[test]
+fn archive_at_two_addresses_counts_as_one_copy() {
+    for archive_count in [1, 2] {
+        let mut network = create_network(1, |config| {
+            set_default_retention(config);
+            let mut alias = get_address(1);
+            alias.set_ip([127, 0, 0, 2].into());
+            config.bootstrap_addresses = vec![get_address(1), alias, get_address(2)];
+        });
+        (0..archive_count).for_each(|_| network.add_node(|_| {}));
+        run_terms(&mut network, 12);
+        expect_pruning(&mut network, 0);
+        if archive_count == 2 {
+            network.partition_index = 2;
+            run_terms(&mut network, 12);
+            let [status, second] = [0, 2].map(|index| network.get_status(index));
+            assert!(status.first_retained_height <= second.checkpoint_height + 1, "{status:?}");
+        }
+    }
+}
+
+#[test]
 fn old_confirmation_permits_no_deletion() {
     let mut network = Network::with_fake_signatures();
     network.genesis.parameters.stake.trusting_period_ms = 3_600_000;
