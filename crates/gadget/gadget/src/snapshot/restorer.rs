@@ -191,7 +191,11 @@ impl<M: BorshSerialize + Clone> Restorer<M> {
         if self.is_initial_sync && self.has_caught_up(context) {
             self.set_initial_sync(false)?;
         }
-        if self.is_replaceable(context, context.get_unix_time(), stall) {
+        // No checkpoint can confirm a step of the wall clock while the peers have pruned the next one.
+        let is_stalled = stall.is_some_and(|it| it.is_current(checkpoints));
+        let time = context.get_unix_time();
+        let time = if is_stalled { time.max(checkpoints.wall_time) } else { time };
+        if self.is_replaceable(context, time, stall) {
             if self.sync.is_none() {
                 self.sync =
                     Some(SnapshotSync::new(&self.config, checkpoints, self.next_request_id)?);

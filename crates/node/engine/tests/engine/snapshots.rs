@@ -462,6 +462,33 @@ fn initial_sync_ends_although_the_wall_clock_is_ahead() {
     expect_no_snapshot_after_restart(&mut network, 1);
 }
 
+/// The node starts with the wall clock of its shutdown, which was longer ago than its retention.
+#[test]
+fn node_continues_from_a_snapshot_after_a_correction_of_its_clock() {
+    const ORIGIN: Duration = Duration::from_secs(1000);
+    let mut network = start_network(Network::with_fake_signatures(), 1, |config| {
+        set_retention(config);
+        config.unix_time_origin = ORIGIN;
+    });
+    let open_node = |network: &mut Network, store, origin| {
+        let configure = |config: &mut EngineConfig| {
+            (config.retention, config.requires_archive) = (Some(Duration::from_secs(60)), false);
+            config.unix_time_origin = origin;
+        };
+        network.open_node(store, configure).unwrap();
+    };
+    open_node(&mut network, MemoryStore::default(), ORIGIN);
+    expect_node_to_follow(&mut network, 1);
+    let (store, outage) = (MemoryStore::clone(&network.stores[1]), Duration::from_secs(100));
+    network.unreachable_pair = Some([1, 2]);
+    network.run_for(outage.as_secs_f64());
+    open_node(&mut network, store, ORIGIN - outage);
+    network.engines[2].set_unix_time_origin(ORIGIN);
+    network.run_for(20.0);
+    let status = network.get_status(2);
+    assert!(status.is_current(), "{}", status.reason);
+}
+
 /// Opens a node whose only peer is the scripted one, which is also attached to node 0.
 pub fn open_isolated_node(
     network: &mut Network,
