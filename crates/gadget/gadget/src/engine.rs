@@ -744,7 +744,7 @@ impl<B: ChainBackend> Gadget<B> {
                     }
                     sync.remove_peer(connection);
                     self.tip_queue.remove_peer(connection);
-                    self.lease_proofs.remove_link(connection);
+                    self.lease_proofs.remove_link(context, connection);
                     self.history.remove_peer(connection);
                     backend.handle_input(context, ChainInput::LinkClosed(connection))?;
                 }

@@ -10,34 +10,55 @@ const MAX_DIAL_DELAY: Duration = Duration::from_secs(32);
 const RETENTION: Duration = Duration::from_secs(300);
 const MAX_ADDRESS_COUNT: usize = 256;
 
+#[derive(Clone, Copy)]
 struct Eviction {
     evicted_at: Duration,
     dial_delay: Duration,
 }
 
+impl Eviction {
+    fn new(now: Duration, previous: Option<Self>) -> Self {
+        let previous = previous.filter(|it| now < it.evicted_at + RETENTION);
+        let dial_delay =
+            previous.map_or(MIN_DIAL_DELAY, |it| MAX_DIAL_DELAY.min(2 * it.dial_delay));
+        Self { evicted_at: now, dial_delay }
+    }
+
+    fn is_dial_delayed(&self, now: Duration) -> bool {
+        now < self.evicted_at + self.dial_delay
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct FullAddresses(BTreeMap<SocketAddr, Eviction>);
+pub(crate) struct FullAddresses {
+    evictions: BTreeMap<SocketAddr, Eviction>,
+    /// From any address.
+    newest_eviction: Option<Eviction>,
+    /// Whether the node has a lease and a link to a member. All full addresses then share one delay,
+    /// because each dial would evict another node, which would dial the next.
+    pub is_served: bool,
+}
 
 impl FullAddresses {
     pub fn record_eviction(&mut self, now: Duration, address: SocketAddr) {
-        self.0.retain(|_, eviction| now < eviction.evicted_at + RETENTION);
-        let previous = self.0.remove(&address);
-        let dial_delay =
-            previous.map_or(MIN_DIAL_DELAY, |it| MAX_DIAL_DELAY.min(2 * it.dial_delay));
-        if self.0.len() < MAX_ADDRESS_COUNT {
-            self.0.insert(address, Eviction { evicted_at: now, dial_delay });
+        self.evictions.retain(|_, eviction| now < eviction.evicted_at + RETENTION);
+        self.newest_eviction = Some(Eviction::new(now, self.newest_eviction));
+        let previous = self.evictions.remove(&address);
+        if self.evictions.len() < MAX_ADDRESS_COUNT {
+            self.evictions.insert(address, Eviction::new(now, previous));
         }
     }
 
     pub fn is_full(&self, now: Duration, address: SocketAddr) -> bool {
-        self.0.get(&address).is_some_and(|eviction| now < eviction.evicted_at + RETENTION)
+        self.evictions.get(&address).is_some_and(|eviction| now < eviction.evicted_at + RETENTION)
     }
 
     pub fn has_recent_eviction(&self, now: Duration) -> bool {
-        self.0.keys().any(|address| self.is_full(now, *address))
+        self.evictions.keys().any(|address| self.is_full(now, *address))
     }
 
     pub fn is_dial_delayed(&self, now: Duration, address: SocketAddr) -> bool {
-        self.0.get(&address).is_some_and(|it| now < it.evicted_at + it.dial_delay)
+        let shared = self.newest_eviction.filter(|_| self.is_served && self.is_full(now, address));
+        self.evictions.get(&address).into_iter().chain(&shared).any(|it| it.is_dial_delayed(now))
     }
 }

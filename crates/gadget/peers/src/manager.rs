@@ -212,6 +212,9 @@ impl LinkManager {
         self.is_searching = !(has_advanced && chain.is_behind())
             && peers.leases.get_claimed_age(lease_time).is_none_or(|age| age > SEARCH_LEASE_AGE);
         peers.was_evicted = self.dialer.full_addresses.has_recent_eviction(now);
+        self.dialer.full_addresses.is_served = peers.was_evicted
+            && !self.is_searching
+            && peers.iter().any(|(_, peer)| peer.signer.is_some_and(|key| chain.is_member(&key)));
         let Self { discovery, dialer, directory, config, is_searching, required_addresses, .. } =
             self;
         let (own_key, is_searching) = (config.signer, *is_searching);

@@ -20,7 +20,7 @@ use pawl_signer::compute_lease_hash;
 use super::{
     LeaseProofMessage, LeaseVerdict, Outbox, PathStep, Route,
     batch::{Batch, RequestQueue},
-    schedule::{RENEWAL_PERIOD, Stage},
+    schedule::{FORWARDING_PERIOD, RENEWAL_PERIOD, Stage},
 };
 use crate::{
     Context, PAIRING_COST, Priority, Verification, gadget_verdict::GadgetVerdict, signing::Signing,
@@ -188,7 +188,9 @@ impl Collector {
             Ok(proof) => {
                 let Range { start, end } = &mut self.spacing;
                 if round.started_at == *start {
-                    *end = (*start + ROUND_SPACING_FACTOR * (now - *start)).min(*end);
+                    let spacing =
+                        (ROUND_SPACING_FACTOR * (now - *start)).max(FORWARDING_PERIOD / 2);
+                    *end = (*start + spacing).min(*end);
                 }
                 outbox.push_answers(round.batch.iter_answers(&[round.tag_step], &proof));
             }

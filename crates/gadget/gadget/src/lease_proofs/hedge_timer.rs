@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 /// A collector's answer is overdue after this long. It covers one batch interval and two round trips.
-pub(super) const MIN_COLLECTOR_TIMEOUT: Duration = Duration::from_millis(1100);
+const MIN_COLLECTOR_TIMEOUT: Duration = Duration::from_millis(1100);
+/// Below the timeout, so that the backoff lasts while the answers take about as long as that.
+const MAX_TIMELY_DURATION: Duration = Duration::from_millis(900);
 /// After this many doublings a batch expires before it is overdue.
 const MAX_BACKOFF_COUNT: u32 = 3;
 /// The timeout returns to its minimum this long after the last hedge.
@@ -34,9 +36,9 @@ impl HedgeTimer {
         self.backoff_count = (self.backoff_count + 1).min(MAX_BACKOFF_COUNT);
     }
 
-    /// Ends the backoff if a collector's answer has taken less than `MIN_COLLECTOR_TIMEOUT`.
+    /// Ends the backoff if a collector's answer has taken less than `MAX_TIMELY_DURATION`.
     pub fn record_answer(&mut self, duration: Duration) {
-        if duration < MIN_COLLECTOR_TIMEOUT {
+        if duration < MAX_TIMELY_DURATION {
             self.backoff_count = 0;
         }
     }

@@ -25,7 +25,7 @@ use pawl_peers::{
     lease::{get_seats, is_tagged_root},
 };
 use requester::Requester;
-use schedule::Stage;
+use schedule::{FORWARDING_PERIOD, Stage};
 
 use crate::{Context, Message, signing::Signing, status::find_attested_height};
 
@@ -107,8 +107,12 @@ impl LeaseProofs {
         self.requester.get_pending_height(context)
     }
 
-    pub fn remove_link(&mut self, connection: ConnectionId) {
-        self.requester.queue.remove_route(Route::Link(connection));
+    pub fn remove_link<M: BorshSerialize + Clone>(
+        &mut self,
+        context: &Context<M>,
+        connection: ConnectionId,
+    ) {
+        self.requester.remove_link(context, connection, &mut self.outbox);
         self.collector.queue.remove_route(Route::Link(connection));
     }
 
@@ -151,7 +155,9 @@ impl LeaseProofs {
             (LeaseProofMessage::Collect { hash }, _, Some(_)) => {
                 let queue = &mut self.collector.queue;
                 if queue.is_empty() {
-                    queue.align_batch(context.now, Stage::Collector.get_next_time(context));
+                    let time =
+                        Stage::Collector.find_time_from(context, context.now, FORWARDING_PERIOD);
+                    queue.align_batch(context.now, time);
                 }
                 queue.push_request(route, hash);
             }

@@ -17,7 +17,7 @@ use super::{
     LeaseAnswer, LeaseProofMessage, LeaseVerdict, Outbox, PathStep, Route,
     batch::{Batch, RequestQueue},
     collector_choice::CollectorChoice,
-    hedge_timer::{HedgeTimer, MIN_COLLECTOR_TIMEOUT},
+    hedge_timer::HedgeTimer,
     message::MAX_PATH_STEPS,
     schedule::{FORWARDING_PERIOD, RENEWAL_PERIOD, SLOW_LINK_PERIOD, STAGE_INTERVAL, Stage},
 };
@@ -44,7 +44,7 @@ const MAX_HOP_COUNT: u8 = 4;
 /// While this node waits for a certificate, so does every proof. A hedge is then postponed by this long,
 /// until its batch is `MAX_POSTPONED_AGE` old.
 const HEDGE_POSTPONEMENT: Duration = Duration::from_millis(300);
-const MAX_POSTPONED_AGE: Duration = MIN_COLLECTOR_TIMEOUT.saturating_mul(3);
+const MAX_POSTPONED_AGE: Duration = Duration::from_millis(3300);
 /// An overdue collector has failed if its answer trails another's by this long. Answers that have waited
 /// for the same certificate arrive in any order.
 const FAILURE_MARGIN: Duration = Duration::from_millis(500);
@@ -57,6 +57,8 @@ const RECENT_TERM_COUNT: usize = 3;
 
 enum AnswerState {
     Awaited,
+    /// Its link has closed.
+    Lost,
     /// This node has not reached its height or its term.
     Pending(Box<LeaseAnswer>),
     Unverified(Vec<PathStep>, Arc<SignedLease>),
@@ -217,15 +219,17 @@ impl Requester {
             Some((connection, peer.signer.filter(|key| get_seats(committee, key) > 0)?))
         });
         let member_links = Vec::from_iter(member_links.take(MAX_POLLED_LINKS + 1));
-        let own_key = signing.map(|it| it.voter.get_public_key());
+        let own_key =
+            signing.filter(|it| !it.voter.is_standby()).map(|it| it.voter.get_public_key());
+        let has_seats = own_key.is_some_and(|key| get_seats(committee, &key) > 0);
         let own_key = own_key.filter(|_| peers.get_leases().is_attesting());
         let keys = BTreeSet::from_iter(member_links.iter().map(|(_, key)| *key).chain(own_key));
         let seats = keys.iter().map(|key| get_seats(committee, key)).sum();
         let can_poll = member_links.len() <= MAX_POLLED_LINKS && is_lease_weight(committee, seats);
-        self.stage = match own_key {
-            Some(key) if get_seats(committee, &key) > 0 => Stage::Member,
-            _ if member_links.is_empty() => Stage::Indirect,
-            _ => Stage::Subscriber,
+        self.stage = match (has_seats, member_links.is_empty()) {
+            (true, _) => Stage::Member,
+            (false, true) => Stage::Indirect,
+            (false, false) => Stage::Subscriber,
         };
         let sources = peers.iter().filter(|(_, peer)| is_source(peer, peers.was_evicted()));
         let round_trip =
@@ -244,7 +248,8 @@ impl Requester {
         }
         if is_urgent {
             self.has_member_answer = false;
-            self.add_demand(context, Demand::OWN);
+            let due_at = self.find_forwarding_time(context);
+            self.add_demand(context, Demand { due_at, ..Demand::OWN });
         }
         // A tick that is late for the scheduled time must not skip that request.
         let due_time = self.scheduled_at.filter(|time| *time <= context.now);
@@ -257,11 +262,37 @@ impl Requester {
         self.stage.find_time_from(context, start, period)
     }
 
-    /// Returns the earliest time at which a peer's `Request` may cause a batch.
+    /// Returns the earliest time at which an urgent renewal or a peer's `Request` may cause a batch.
     pub fn find_forwarding_time<M>(&self, context: &Context<M>) -> Duration {
         match self.stage {
             Stage::Member => self.stage.find_time_from(context, context.now, FORWARDING_PERIOD),
             _ => context.now,
+        }
+    }
+
+    /// Sends each batch that awaited only `connection` to the other sources, so that it reaches the members'
+    /// next batch. A member hedges instead.
+    pub fn remove_link<M: BorshSerialize + Clone>(
+        &mut self,
+        Context { peers, .. }: &Context<M>,
+        connection: ConnectionId,
+        outbox: &mut Outbox,
+    ) {
+        self.queue.remove_route(Route::Link(connection));
+        for (&hash, sent) in self.batches.iter_mut().filter(|(_, sent)| sent.collector.is_none()) {
+            let Some(state @ AnswerState::Awaited) = sent.answers.get_mut(&Route::Link(connection))
+            else {
+                continue;
+            };
+            *state = AnswerState::Lost;
+            if sent.answers.values().any(|state| !matches!(state, AnswerState::Lost)) {
+                continue;
+            }
+            for (link, _) in peers.iter().filter(|(_, peer)| is_source(peer, peers.was_evicted())) {
+                sent.answers.insert(Route::Link(link), AnswerState::Awaited);
+                let request = LeaseProofMessage::Request { hash, hop_count: 0 };
+                outbox.push_message(Route::Link(link), request);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::Context;
 
 pub(super) const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
-/// A member passes on the requests of others once per this period, so they can at most double the rounds.
+/// A member's urgent requests, and those of its peers, leave once per this period. So they can at most double the rounds.
 pub(super) const FORWARDING_PERIOD: Duration = Duration::from_secs(1);
 /// Over a slow link a proof is old when it arrives, so each of the members' batches needs a recent nonce.
 pub(super) const SLOW_LINK_PERIOD: Duration = Duration::from_millis(500);

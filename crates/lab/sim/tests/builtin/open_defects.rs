@@ -27,7 +27,7 @@ fn open_defect_false_times_do_not_extend_the_delay_of_three_restarted_signers() 
     }
 }
 
-/// The observer's links to members hold under 100 seats, so it needs lease proofs.
+/// The observer's links to members hold under 199 seats, so it needs lease proofs. Every link is slow.
 #[test]
 #[ignore = "open defect"]
 #[should_panic(expected = "the observer is never current; round_trip_ms is 2400")]

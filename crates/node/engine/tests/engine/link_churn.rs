@@ -198,6 +198,22 @@ fn measure_overflow(signer_count: usize) -> (usize, usize) {
     (dial_count, statuses.filter(|status| status.staleness_ms.is_some()).count())
 }
 
+/// Each of the 10 members has 11 slots for 90 nodes, each of which dials two members.
+#[test]
+fn nodes_with_a_link_to_one_member_seldom_dial_the_full_ones() {
+    let mut network = Network::with_fake_signatures();
+    network.stake_keys(10);
+    (network.signer_count, network.genesis.parameters.term_length) = (10, 3600);
+    (0..10).for_each(|_| network.add_node(|it| (it.max_link_count, it.hash_rate) = (20, 0.0)));
+    (0..90).for_each(|_| network.add_node(|_| {}));
+    network.run_for(200.0);
+    network.dialed_addresses.clear();
+    network.run_for(50.0);
+    let members = Vec::from_iter((0..10).map(get_address));
+    let dial_count = network.dialed_addresses.iter().filter(|it| members.contains(it)).count();
+    assert!(dial_count <= 500, "{dial_count} dials of members in 50 s");
+}
+
 #[test]
 fn evicted_nodes_back_off_and_move_to_other_members() {
     // 11 nodes lack a slot, and each may dial once in 32 s.
