@@ -177,7 +177,17 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         let is_restarted =
             self.finalizer.finalized_at.is_none() && self.finalizer.get_reported().0.height > 0;
         self.finalizer.has_downloaded_checkpoint
-            || is_restarted && self.context.peers.get_leases().is_valid(self.lease_time)
+            || is_restarted && self.is_checkpoint_confirmed()
+    }
+
+    /// Returns whether others show that no newer checkpoint exists. A pause can end every lease, so the
+    /// trusted peers' word suffices here: without a lease the node is not current in any case.
+    fn is_checkpoint_confirmed(&self) -> bool {
+        let Context { checkpoints, peers, .. } = self.context;
+        let trusted_peers = peers.iter().filter(|(_, peer)| peer.is_trusted);
+        let claimed_height = trusted_peers.map(|(_, peer)| peer.status_height).max();
+        peers.get_leases().is_valid(self.lease_time)
+            || claimed_height == Some(checkpoints.get_executed().height)
     }
 
     /// Returns for how long the oldest unfinalized block has been eligible, if this node's timers may omit

@@ -26,8 +26,7 @@ pub use evidence::get_seats;
 use evidence::{Attestation, Evidence};
 pub use message::{Echo, LeaseMessage};
 use pawl_certificate::{Committee, PublicKey};
-use proof::includes_honest_member;
-pub use proof::{LeaseProof, SignedLease, is_lease_weight, is_tagged_root};
+pub use proof::{LeaseProof, SignedLease, includes_honest_member, is_lease_weight, is_tagged_root};
 use round_trip::RoundTrip;
 
 use crate::ConnectionId;

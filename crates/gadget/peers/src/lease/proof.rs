@@ -12,7 +12,7 @@ pub fn is_lease_weight(committee: &Committee, seats: Seats) -> bool {
 }
 
 /// Returns whether members with `seats` include an honest one: 100 of 300.
-pub(super) fn includes_honest_member(committee: &Committee, seats: Seats) -> bool {
+pub fn includes_honest_member(committee: &Committee, seats: Seats) -> bool {
     seats > count_tolerated_seats(committee)
 }
 

@@ -54,7 +54,7 @@ fn node_that_starts_without_a_pause_never_reports_one() {
 fn node_that_restarts_during_a_pause_reports_it_and_its_lag() {
     for disk in [Medium::Intact, Medium::Empty] {
         let mut simulation = start_simulation();
-        // The other three members keep node 0 current, and are no quorum with it.
+        // The other three members are no quorum with node 0.
         (4..7).for_each(|node| simulation.apply_action(Action::Kill { node }));
         simulation.run_for(Duration::from_secs(10));
         simulation.apply_action(Action::Start { node: 0, disk, guard: Medium::Intact });

@@ -219,16 +219,18 @@ fn member_signs_no_root_without_the_tag() {
 #[test]
 fn previous_committee_renews_no_lease() {
     let mut network = Network::with_fake_signatures();
-    network.stake_keys(5);
+    network.stake_keys(6);
     (network.signer_count, network.genesis.parameters.term_length) = (5, 8);
-    (0..5).for_each(|_| network.add_node(|_| {}));
-    network.add_node(|config| config.bootstrap_addresses.push(get_address(200)));
+    (0..6).for_each(|_| network.add_node(|_| {}));
     while network.get_status(5).term == 0 {
         network.run_for(0.1);
     }
     network.kill_nodes(5);
-    network.attach_peer(5, network.create_hello());
-    network.run_for(6.0);
+    let mut hello = network.create_hello();
+    hello.address_record =
+        Some(network.create_address_record(5, get_node_id(200), hello.advertised_address));
+    network.attach_peer(5, hello);
+    network.run_for(2.0);
     let status = network.get_status(5);
     for (term, height) in [(0, 0), (1, status.checkpoint_height)] {
         let hash = wait_for_request(&mut network);
