@@ -171,7 +171,6 @@ fn reorg_by_a_miner_stops_the_execution_of_checkpoints() {
         let certificates =
             simulation.get_gadget(POOL).unwrap().get_checkpoints().get_certificates();
         let is_certified_past_fork = certificates.get_newest().pivot_height > height;
-        println!("DBG {} {} {height} old {} {}", get_tip(&simulation, role) == fork_tip, certificates.get_newest().pivot_height, old_tip.height, status.reason);
         reorg_count +=
             usize::from(get_tip(&simulation, role) == fork_tip && is_certified_past_fork);
         set_block_rates(&mut simulation, 0.5);
