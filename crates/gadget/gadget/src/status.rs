@@ -176,8 +176,7 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         // At the genesis, the members' timers are as new as this node's.
         let is_restarted =
             self.finalizer.finalized_at.is_none() && self.finalizer.get_reported().0.height > 0;
-        self.finalizer.has_downloaded_checkpoint
-            || is_restarted && self.is_checkpoint_confirmed()
+        self.finalizer.has_downloaded_checkpoint || is_restarted && self.is_checkpoint_confirmed()
     }
 
     /// Returns whether others show that no newer checkpoint exists. A pause can end every lease, so the

@@ -12,7 +12,7 @@ use std::{
 };
 
 use network::{CONFIRMATION_DELAY, Network, TERM_LENGTH, wait_until};
-use pawl_api::{BlockSelector, FinalityState, StateSelector, TransactionStatus};
+use pawl_api::{BlockSelector, ErrorCode, FinalityState, StateSelector, TransactionStatus};
 use pawl_certificate::Amount;
 use pawl_chain::{AccountKey, Action};
 use pawl_node::{
@@ -113,10 +113,16 @@ async fn p3_finality_waits_for_the_delay_and_pauses_without_a_quorum() {
     })
     .await;
     assert_eq!(network.get_status(0).await.checkpoint_height, paused.checkpoint_height);
-    assert_eq!(
-        network.clients[0].get_transaction(second).await.unwrap().status,
-        TransactionStatus::Mined
-    );
+    // 150 seats give no lease, so only the answers about final data remain.
+    wait_until("the transfer is mined, and the lease has ended", async || {
+        let status = network.get_status(0).await;
+        status.is_partitioned && status.pending_transaction_count == 0
+    })
+    .await;
+    let error = network.clients[0].get_transaction(second).await.unwrap_err();
+    assert!(error.has_code(ErrorCode::Syncing), "{error}");
+    let status = network.clients[0].get_transaction(first).await.unwrap().status;
+    assert_eq!(status, TransactionStatus::Final);
 
     network.start_nodes([1, 2]).await;
     network.wait_for_transaction(0, second, TransactionStatus::Final).await;

@@ -149,7 +149,8 @@ fn reorg_by_a_miner_stops_the_execution_of_checkpoints() {
         let mut simulation = start_network(seconds(18));
         set_block_rates(&mut simulation, 0.0);
         let (machine, role, old_tip) = (POOL, ENFORCING, get_tip(&simulation, ENFORCING));
-        let height = get_status(&simulation, POOL).finalized_height + 6;
+        // pawl keeps at most 32 blocks of a branch that is not the heaviest.
+        let height = (get_status(&simulation, POOL).finalized_height + 6).max(old_tip.height - 30);
         let hash = simulation.get_node(POOL, role).get_active_hash(height).unwrap();
         // The signers do not hear of the fork, and go on to certify the old branch.
         let partition =
