@@ -73,6 +73,16 @@ fn lease_needs_199_seats_and_has_the_age_of_the_oldest_required_attestation() {
 }
 
 #[test]
+fn own_key_gives_a_lease_only_if_it_is_in_every_quorum() {
+    for (index, height, expected) in [(1, 0, None), (2, 1, None), (2, 0, Some(Duration::ZERO))] {
+        let Node { mut leases, committee, now } = Node::new(Duration::from_secs(60));
+        let (committee, attestation) = (&committee, Some((get_key(index), height)));
+        leases.advance(&LeaseContext { now, executed_height: 0, committee, attestation });
+        assert_eq!(leases.get_age(now), expected, "key {index} at height {height}");
+    }
+}
+
+#[test]
 fn attestation_counts_once_its_height_is_executed() {
     let mut node = Node::new(Duration::from_secs(60));
     for index in 0..2 {

@@ -16,7 +16,6 @@ pub(crate) use heartbeats::{Heartbeats, MemberState};
 pub(crate) use outage_monitor::{ChainPosition, OutageMonitor, find_contact_age};
 use pawl_agreement::VoterState;
 use pawl_certificate::Seats;
-use pawl_peers::lease::includes_honest_member;
 use pawl_signer::TakeoverPriority;
 pub(crate) use stop_safety::assess_stop_safety;
 pub(crate) use sync_monitor::{PROBE_INTERVAL, SYNC_TIMEOUT, SyncMonitor};
@@ -122,9 +121,7 @@ pub(crate) fn check_readiness<B: ChainBackend>(
     } else {
         Ok(())
     };
-    // Contact with over a third of the seats shows a pause, which explains the lack of a lease.
-    let is_paused = contact.is_err() && includes_honest_member(committee, seats);
-    if !is_paused && !context.peers.get_leases().is_valid(lease_time) {
+    if !context.peers.get_leases().is_valid(lease_time) {
         return Err(NotReadyReason::NoLease { has_contact: contact.is_ok() });
     }
     contact?;

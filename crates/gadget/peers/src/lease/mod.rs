@@ -26,7 +26,8 @@ pub use evidence::get_seats;
 use evidence::{Attestation, Evidence};
 pub use message::{Echo, LeaseMessage};
 use pawl_certificate::{Committee, PublicKey};
-pub use proof::{LeaseProof, SignedLease, includes_honest_member, is_lease_weight, is_tagged_root};
+use proof::exceeds_fault_bound;
+pub use proof::{LeaseProof, SignedLease, is_lease_weight, is_tagged_root};
 use round_trip::RoundTrip;
 
 use crate::ConnectionId;
@@ -129,7 +130,7 @@ impl Leases {
         contacts.retain(|(_, member)| members.insert(*member));
         let (time, _) = contacts.into_iter().find(|(_, member)| {
             seats += get_seats(committee, member);
-            includes_honest_member(committee, seats)
+            exceeds_fault_bound(committee, seats)
         })?;
         Some(now.saturating_sub(time))
     }
@@ -284,6 +285,10 @@ impl Leases {
             }
             if height <= executed_height {
                 self.evidence.add_attestation(Attestation { attested_at: now, height, member });
+                // A node trusts its own key, which is then in every quorum.
+                if exceeds_fault_bound(committee, get_seats(committee, &member)) {
+                    self.evidence.add_lease(now);
+                }
             }
         }
         self.evidence.issue_lease(committee);

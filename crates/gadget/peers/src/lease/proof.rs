@@ -11,8 +11,8 @@ pub fn is_lease_weight(committee: &Committee, seats: Seats) -> bool {
     seats > 2 * count_tolerated_seats(committee)
 }
 
-/// Returns whether members with `seats` include an honest one: 100 of 300.
-pub fn includes_honest_member(committee: &Committee, seats: Seats) -> bool {
+/// Returns whether members with `seats` include an honest one, and intersect every quorum: 100 of 300.
+pub(super) fn exceeds_fault_bound(committee: &Committee, seats: Seats) -> bool {
     seats > count_tolerated_seats(committee)
 }
 
@@ -76,7 +76,7 @@ impl SignedLease {
             let message = compute_lease_hash(&record.chain_id, root, proof.height);
             let has_weight = |seats| match is_tagged_root(root) {
                 true => is_lease_weight(committee, seats),
-                false => includes_honest_member(committee, seats),
+                false => exceeds_fault_bound(committee, seats),
             };
             // Another committee signs the checkpoint after `last_height`.
             proof.height < record.last_height
