@@ -52,7 +52,7 @@ groups:
 
       # Also covers a node that loses its lease repeatedly, which resets the timers above.
       - alert: PawlNodeNotCurrent
-        expr: avg_over_time(pawl_current[10m]) < 0.9
+        expr: avg_over_time(pawl_current[10m]) < 0.9 unless on (job, instance) pawl_finality_state{state="paused"} == 1
         for: 10m
         labels: { severity: warning }
         annotations:

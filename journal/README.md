@@ -101,6 +101,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Status and the RPC
 
+- [Leases that need 199 seats](quorum-leases.md)
 - [The congestion collapse of lease rounds](lease-collapse.md)
 - [One round of lease signatures every 2 s](lease-schedule.md) (partly replaced by [The congestion collapse of lease rounds](lease-collapse.md))
 - [Signed leases](signed-leases.md) (partly replaced by [The congestion collapse of lease rounds](lease-collapse.md))

@@ -12,7 +12,8 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K5 | The joined row equals a valid list. Nobody has tried to refute that argument. |
 | K8, K11, K12, K13, K14 | One form each, after a restore, an interruption or a snapshot. Of K14, only that a final-only node has no limit. [The reasons](crediting-open-defects.md) also cover K9, K23 and N131. |
 | K33, K34, K35, K36 | Payments that pawl has never read, and the space of the outbox's clients. |
-| K80, N171 | A sole archive, one at two addresses, and accepted gaps. |
+| K80 | A sole archive, and accepted gaps. |
+| K72 | Members that are a second of round trip apart. Evictions are rarer, and continue. |
 | N123 | Omitted stake resumes by default. Unlocking it would break the promise that it does. |
 | K87, K88, K64, N104, N105 | The parts that their entries name. |
 
@@ -23,8 +24,8 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Crediting | K6, K7, K9, K10, K21, K22, K23, N42, N45, N47, N48, N50, N51, N52, N131 |
 | Wallet | K18, K19, K20, N59, N137, N138, N139 |
 | Litecoin | K26, K27, K29, K37, K38, K39, K40, K42, K45, K46, K106, K108, K109, N74, N75, N76, N82, N84 |
-| Finality | N103, N133, [N192](bugs/outscore-misses-its-limit.md), K50, K51, K52, K53, K56, K57, K58, K59, K60, K61, K62, K65, K71, K72, K74, K77, K117 |
-| Operations | K76, K78, K89, K105, N97, N98, N99, N134, N135 |
+| Finality | N103, [N192](bugs/outscore-misses-its-limit.md), K50, K51, K52, K53, K56, K57, K58, K59, K60, K61, K62, K65, K74, K77, K117 |
+| Operations | K76, K78, K89, K105, N97, N98, N99, N134 |
 | Promises and tests, which have no line in the README | K91, K92, K93, K94, K95, K96, K97, K98, K100, K118 |
 
 ## Probably gone, without a test of their own
@@ -40,9 +41,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Id | Script in `defects/` |
 |---|---|
 | N131 | `reconcile_false_wallet_balance` |
-| N133 | None: with 19 of 30 signers hung, relays answered 1001 for up to 1.5 s. |
 | N134 | `pruned_subscription_error_has_no_height` |
-| N135 | `corrected_clock_blocks_snapshot` |
 | N137 | None: evidence that overtakes `stake unlock` blocks the owner's payments as N59 does, and no check at admission can prevent it. |
 | N138 | `snapshot_node_gives_wallet_no_proof` |
 | N139 | `wait_accepted_skips_other_nodes` |

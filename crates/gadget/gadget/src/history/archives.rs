@@ -11,7 +11,7 @@ use std::{
 };
 
 use borsh::BorshSerialize;
-use pawl_peers::ConnectionId;
+use pawl_peers::{ConnectionId, NodeId, Peer};
 use pawl_store::{Batch, Store, StoreResult, Table};
 
 use super::{
@@ -43,7 +43,7 @@ pub(crate) struct Archives<M> {
     /// The first height of each peer that has passed a challenge. Neither a restart nor a later answer
     /// removes one, because an archive that has lost its disk answers like a node with a retention.
     known_archives: BTreeMap<SocketAddr, u64>,
-    /// For each bootstrap address whose process has a lesser one too, that one. It is stored, because a
+    /// Maps the further bootstrap addresses of a process to its first. It is stored, because a
     /// restart changes the ids of a process.
     aliases: BTreeMap<SocketAddr, SocketAddr>,
     bootstrap_addresses: Vec<SocketAddr>,
@@ -58,7 +58,15 @@ struct Request {
     last_sent_at: Duration,
 }
 
+/// The node id, which the transport has authenticated, and the instance id.
+type ProcessId = (NodeId, u64);
+
+fn get_process_id(peer: &Peer) -> ProcessId {
+    (peer.node_id, peer.instance_id)
+}
+
 struct Answer {
+    process_id: ProcessId,
     /// The checkpoints of this node's history that the peer keeps.
     heights: Option<RangeInclusive<u64>>,
     is_complete: bool,
@@ -93,11 +101,10 @@ impl<M: BorshSerialize + Clone> Archives<M> {
         self.aliases.get(&address).copied().unwrap_or(address)
     }
 
-    /// Compares the processes of the bootstrap addresses that have links at the same time.
+    /// Joins the addresses at which one process has a link or an answer, and parts those with links to two.
     fn update_aliases(&mut self, context: &Context<M>) -> StoreResult<()> {
         let peers = context.peers.iter().filter(|(_, peer)| peer.is_bootstrap);
-        let processes =
-            BTreeMap::from_iter(peers.map(|(_, it)| (it.address, (it.node_id, it.instance_id))));
+        let processes = BTreeMap::from_iter(peers.map(|(_, it)| (it.address, get_process_id(it))));
         let mut aliases = self.aliases.clone();
         aliases.retain(|alias, address| {
             processes
@@ -105,12 +112,14 @@ impl<M: BorshSerialize + Clone> Archives<M> {
                 .zip(processes.get(address))
                 .is_none_or(|(left, right)| left == right)
         });
-        for (address, process) in &processes {
-            let mut lesser_addresses = processes.range(..address);
-            if let Some((least, _)) = lesser_addresses.find(|(_, other)| *other == process) {
-                let least = aliases.get(least).copied().unwrap_or(*least);
-                aliases.values_mut().filter(|it| *it == address).for_each(|it| *it = least);
-                aliases.insert(*address, least);
+        let answers = self.answers.iter().map(|(address, answer)| (*address, answer.process_id));
+        let mut first_addresses = BTreeMap::new();
+        for (address, process_id) in processes.iter().map(|it| (*it.0, *it.1)).chain(answers) {
+            let pair = [*first_addresses.entry(process_id).or_insert(address), address];
+            let [target, alias] = pair.map(|it| aliases.get(&it).copied().unwrap_or(it));
+            if alias != target {
+                aliases.values_mut().filter(|it| **it == alias).for_each(|it| *it = target);
+                aliases.insert(alias, target);
             }
         }
         if aliases == self.aliases {
@@ -227,10 +236,10 @@ impl<M: BorshSerialize + Clone> Archives<M> {
         connection: ConnectionId,
         range: Option<ArchivedRange>,
     ) -> StoreResult<()> {
-        let Some((request, address)) = self
+        let Some((request, (address, process_id))) = self
             .requests
             .remove(&connection)
-            .zip(context.peers.get(connection).map(|it| it.address))
+            .zip(context.peers.get(connection).map(|it| (it.address, get_process_id(it))))
         else {
             return Ok(());
         };
@@ -250,7 +259,8 @@ impl<M: BorshSerialize + Clone> Archives<M> {
         });
         let (requested_at, expires_at) =
             (request.first_sent_at, request.first_sent_at + ANSWER_LIFETIME);
-        let mut answer = Answer { heights: None, is_complete, requested_at, expires_at };
+        let mut answer =
+            Answer { process_id, heights: None, is_complete, requested_at, expires_at };
         // Without a challenge, a claim can only shorten what the peer has proven.
         if let Some(previous) = self.answers.get(&address)
             && let Some((proven, claimed)) = previous.heights.as_ref().zip(claimed_heights.as_ref())
@@ -264,7 +274,13 @@ impl<M: BorshSerialize + Clone> Archives<M> {
                 self.challenger.create_challenge(&context.checkpoints, &heights)?
         {
             challenge.send_due_requests(context, connection);
-            let answer = Answer { heights: Some(heights), is_complete, requested_at, expires_at };
+            let answer = Answer {
+                process_id,
+                heights: Some(heights),
+                is_complete,
+                requested_at,
+                expires_at,
+            };
             self.claims.insert(connection, (answer, challenge));
         }
         Ok(())
