@@ -47,7 +47,7 @@ About any other journal with further commands, [the operator decides](bugs/resto
 
 ## Remaining limits
 
-A backup does not list an instance that first ran after it, so nothing waits for that instance's journal on another host. A snapshot of the whole machine restores the journal unnoticed. A database that first starts at a new location takes all that its former location has confirmed until then, because a restore to a new location looks the same. A `resolve` of release 0.4.0 after a rollback loses to the journal's decision for the same transfer.
+A backup does not list an instance that first ran after it, so nothing waits for that instance's journal on another host. A snapshot of the whole machine restores the journal unnoticed. A database that first starts at a new location takes all that its former location has confirmed until then, because a restore to a new location looks the same. A backup that is started at its own location with the same journal directory is a restore, even if it was meant as a test. A `resolve` of release 0.4.0 after a rollback loses to the journal's decision for the same transfer.
 
 ## What went wrong on the way
 

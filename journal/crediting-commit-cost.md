@@ -30,4 +30,11 @@ The driver costs nothing: the earlier one was a wrapper around it. The sync does
 | **Write every id, sync when it enters another range of 2^24 µs, and round up only after a reboot** | Chosen. The boot id shows whether the page cache has survived. A system without one syncs each write. |
 
 The first two were not built. Two older round trips were removed instead of the new ones: the schema is selected in the message that begins the transaction, and a scan asks once for staged rows.
+A container that gets a boot id of its own moves the ids up to 17 s ahead at each restart.
+
+## Result
+
+A commit has 1.1 syncs on SQLite and none on PostgreSQL, as in fac1b692, and 17.6 round trips against 16.9. The rest is the journal's poll and the start.
+At a load of 30 on 8 cores, the times decide nothing. With the new build second, it was slower in 8 of 10 pairs, by up to 23%, at the same CPU time. With it first, the large SQLite case gave 29,800, 33,100 and 27,700 credits a second, against 28,200, 31,600 and 29,500.
+
 Under a credit limit, a checkpoint [still has one sync](bugs/limit-forgot-lost-credits.md), on a chain with minutes between blocks.

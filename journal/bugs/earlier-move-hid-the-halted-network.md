@@ -8,7 +8,7 @@
 
 | Rejected | Why |
 |---|---|
-| Authenticate the file by the new network's anchor | The file has no signatures, so anyone can write checkpoints that end at that block. The anchor only refuses a file that is too long. |
+| Authenticate the file by the new network's anchor | The file has no signatures, so anyone can write checkpoints that end at that block. The anchor only refuses a file of the wrong length. The first fix accepted a short one, which a reviewer (a model) found (N235). |
 | Start at checkpoint 1 | A database with `--start-height` would credit deposits that the exchange had booked otherwise. |
 
 **Cost.** Each such database needs the file or one `skip`. One that release 0.4.0 has moved once more gets no placeholder, because its state equals that of a single move, but it accepts the file. After a conflict, a new database still has to follow, which gets the registry from the journal.

@@ -10,4 +10,6 @@
 
 **Cost.** Under a limit, one synced write for each checkpoint that changes the list. Each instance keeps only what it has seen, so the lost credits of another host count once that instance handles a checkpoint.
 
-**Test.** `limit_counts_credits_that_a_restore_has_lost`.
+**N237.** A reviewer (a model) found that the list followed only an imported journal. A start now merges those of all related journals, as it does their greatest ids.
+
+**Tests.** `limit_counts_credits_that_a_restore_has_lost` and `limit_counts_the_lost_credits_of_another_location`.

@@ -44,5 +44,13 @@ An independent tester (a model) found these faults. N195 to N197 were new, and c
 | N194 | A backup from before the upgrade kept crediting under another name. | It waits too. So does the upgrade of a second database in the same directory, which looks the same. | `backup_from_before_the_upgrade_is_not_ready_at_another_location` |
 | N195 | While crediting waited, the API, the webhook and `compare` gave out a credit that the journal makes invalid. | They, `resolve`, `export` and `reconcile` pass `require_decisions`. | The same |
 | N196 | A forgotten journal stopped crediting after a move of the directory. | It is remembered by its random name, not its inode. | `forgotten_journal_stays_so_after_a_move_of_the_directory` |
-| N197 | One start with another URL gave the usual one a new id, so the next restore asked about the database's own journal. | A database that returns continues its former journal, if that has no further command. | `one_start_at_another_location_makes_no_later_restore_wait` |
+| N197 | One start with another URL gave the usual one a new id, so the next restore asked about the database's own journal. | A database that returns continues its former journal, if that has its incarnation and no further command. | `one_start_at_another_location_makes_no_later_restore_wait` |
 | N199 | A restore of the original over a running copy got the copy's commands. | The replay itself, and not only a start, requires that the state has the journal's id. | `running_instance_of_a_copy_replays_nothing_after_a_restore_of_the_original` |
+
+A reviewer (a model) then found three more by reading.
+
+| Id | Fault | Fix | Test |
+|---|---|---|---|
+| N233 | N193 remained if the journal of the first location had no command. | At a new location, every database that was there before counts as a predecessor. | `new_database_asks_about_the_later_journal_of_a_predecessor_and_then_waits_for_no_copy` |
+| N234 | A copy inherits the accepted ids, and so stopped its original. | Those ids count only for a journal without the database's own. | The same |
+| N236 | The first fix of N197 let a copy continue the journal of a former location, which a backup then replayed. | The incarnation tells a second URL from a copy. | `copy_at_the_former_location_changes_no_backup_from_that_time` |

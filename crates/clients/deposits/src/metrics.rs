@@ -274,7 +274,7 @@ impl Metrics {
             ),
             (
                 "stock_node_problem",
-                "1 while the stock node is unreachable or lacks a certified block",
+                "1 while the stock node is unreachable, is stuck or lacks a certified block",
                 Some(limit.is_some_and(|it| it.has_stock_node_problem).into()),
             ),
         ] {

@@ -96,12 +96,22 @@ pub(crate) fn add_unrecorded_network(
         anchor.hash,
         anchor.height
     );
+    // The anchor of any other successor is unknown.
+    let (block_count, is_last) =
+        (anchor.height - block.height, state.halted_chains.iter().all(|it| it.is_placeholder));
+    ensure!(
+        block_count == 0 || !is_last || config.accepted_skipped_block_count == Some(block_count),
+        "it ends at block {}, and the current network starts after block {}; give the complete file of the last halted \
+         network, or book the deposits of the blocks in between and add --accept-skipped-blocks {block_count}",
+        block.height,
+        anchor.height
+    );
     let has_start =
         matches!(config.rescan, Some(RescanRequest::From(it)) if it.chain_id == Some(chain_id));
     ensure!(
         config.pin_hash == Some(checkpoint_hash) && has_start,
         "the database has no last checkpoint of the network {chain_id}; if a release before 0.4.0 moved it from there, \
-         confirm with the chain's operators that checkpoint {checkpoint_height} had the hash {checkpoint_hash}, and start \
+         confirm with the chain's operators that its last checkpoint was {checkpoint_height}, with the hash {checkpoint_hash}, and start \
          once with --pin {checkpoint_hash} --rescan-from {chain_id}:HEIGHT, where HEIGHT is 1 or your former --start-height"
     );
     state.halted_chains.retain(|it| !it.is_placeholder);

@@ -85,11 +85,21 @@ pub(crate) fn write_limit_entries(store: &mut Store, bytes: &[u8]) -> Result<()>
     access_maximum(store.journal.as_mut(), |file| write_text(file, bytes))
 }
 
-/// Gives `target` the entries of `source`, unless it has its own.
+/// Adds the entries of `source` to those of `target`.
 pub(crate) fn copy_limit_entries(source: &Journal, target: &mut Journal) -> Result<()> {
-    access_maximum(Some(target), |file| match File::open(source.get_last_id_path()) {
-        Ok(source) if read_text(file)?.is_empty() => write_text(file, &read_text(&source)?),
-        _ => Ok(()),
+    let Ok(source) = File::open(source.get_last_id_path()) else { return Ok(()) };
+    let read_entries = |file: &File| {
+        io::Result::Ok(
+            serde_json::from_slice::<Vec<serde_json::Value>>(&read_text(file)?).unwrap_or_default(),
+        )
+    };
+    access_maximum(Some(target), |file| {
+        let (own_entries, mut entries) = (read_entries(file)?, read_entries(&source)?);
+        entries.retain(|it| !own_entries.contains(it));
+        if entries.is_empty() {
+            return Ok(());
+        }
+        write_text(file, &serde_json::to_vec(&[own_entries, entries].concat())?)
     })
 }
 

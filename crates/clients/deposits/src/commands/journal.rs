@@ -40,8 +40,10 @@ pub(crate) struct Header {
     pub(super) owner: Owner,
     /// Those of the other databases whose journals the operator has accepted for the owner.
     pub(super) previous_database_ids: BTreeSet<u64>,
-    /// As of the last start.
+    /// Both are as of the last start.
     pub(super) chain_id: Hash,
+    #[serde(default)]
+    pub(super) incarnation: String,
     /// A log that has reached this position has every command of the journal.
     pub covering_position: Option<LogPosition>,
     /// The journal has every command of that log up to this id.
@@ -103,6 +105,7 @@ fn create_file(directory: &Path, owner: &Owner, chain_id: Hash) -> Result<PathBu
         owner: owner.clone(),
         previous_database_ids: BTreeSet::new(),
         chain_id,
+        incarnation: String::new(),
         covering_position: None,
         copied_id: 0,
         succession: None,
@@ -158,7 +161,12 @@ impl Journal {
     }
 
     /// Returns the journal of `owner` in the absolute `directory`.
-    pub(super) fn open_or_create(directory: &Path, owner: &Owner, chain_id: Hash) -> Result<Self> {
+    pub(super) fn open_or_create(
+        directory: &Path,
+        owner: &Owner,
+        chain_id: Hash,
+        incarnation: String,
+    ) -> Result<Self> {
         let advice = || {
             format!(
                 "cannot write to {}; give another directory as --journal-directory",
@@ -182,7 +190,9 @@ impl Journal {
             .append(true)
             .open(journal.get_last_id_path())
             .with_context(advice)?;
-        journal.change_header(|header| header.chain_id = chain_id)?;
+        journal.change_header(|header| {
+            (header.chain_id, header.incarnation) = (chain_id, incarnation)
+        })?;
         Ok(journal)
     }
 

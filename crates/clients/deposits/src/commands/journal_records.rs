@@ -203,7 +203,10 @@ pub(super) fn record_own_journal(
     log.journals.retain(|it| it.file_id != own_record.file_id && !is_expired(it));
     for record in log.journals.iter_mut().filter(|it| !it.is_compared(&incarnation)) {
         if !imported_ids.contains(&record.file_id) {
-            let Some(source) = record.open_journal() else { continue };
+            // An acceptance ends only with the search for further journals that follows an import.
+            let Some(source) = record.open_journal().filter(|_| !record.is_accepted()) else {
+                continue;
+            };
             if lacks_commands(store, &source)? {
                 if !record.is_replayable(header.owner.location_id) {
                     record.request_decision(Decision::Pending);

@@ -7,12 +7,16 @@ use anyhow::Result;
 use super::{
     Journal,
     earlier_release::import_unlogged_roles,
-    journal::{Owner, get_journal_name, list_journals},
+    journal::{Header, Owner, get_journal_name, list_journals},
     journal_records::{Decision, JournalRecord, lacks_commands, record_own_journal},
     log::has_commands,
     restore_commands,
 };
-use crate::{state::State, store::Store, transfer_ids::copy_maximum};
+use crate::{
+    state::State,
+    store::Store,
+    transfer_ids::{copy_limit_entries, copy_maximum},
+};
 
 /// What has preceded a search for journals.
 #[derive(Clone, Copy, PartialEq)]
@@ -23,16 +27,21 @@ pub(super) enum Occasion {
     Upgrade,
 }
 
-/// Returns the id of a journal from an earlier stay at `location`, unless it has a command that the log lacks. The
-/// backups of that time have this id.
+/// Returns the id of a journal that this very database, and no copy of it, wrote at `location` before it ran under
+/// another name, unless that has a command that the log lacks. The backups of that time have this id.
 fn find_former_id(
     store: &mut Store,
     directory: &Path,
     database_id: u64,
     location: &str,
+    incarnation: &str,
 ) -> Result<Option<u64>> {
     let mut journals = if directory.is_dir() { list_journals(directory)? } else { Vec::new() };
-    journals.retain(|(_, it)| it.owner.database_id == database_id && it.owner.location == location);
+    journals.retain(|(_, it)| {
+        it.owner.database_id == database_id
+            && it.owner.location == location
+            && it.incarnation == incarnation
+    });
     journals.sort_by_key(|(_, it)| Reverse(it.copied_id));
     for (journal, header) in journals {
         if has_commands(store, &journal.list_ids()?)? {
@@ -57,14 +66,15 @@ pub(crate) fn open_instance_journal(
         log.database_id = rand::random_range(1..1 << 53);
     }
     let location = store.call_database(|it| it.query_location())?;
+    let incarnation = store.call_database(|it| it.query_incarnation())?;
     let known_id = log.journals.iter().find_map(|it| it.get_location_id(&location));
     let location_id = match known_id {
         Some(id) => id,
-        None => find_former_id(store, directory, log.database_id, &location)?
+        None => find_former_id(store, directory, log.database_id, &location, &incarnation)?
             .unwrap_or_else(|| rand::random_range(1..1 << 53)),
     };
     let owner = Owner { database_id: log.database_id, location_id, location };
-    store.set_journal(Some(Journal::open_or_create(directory, &owner, chain_id)?));
+    store.set_journal(Some(Journal::open_or_create(directory, &owner, chain_id, incarnation)?));
     let journal = store.journal.as_mut().expect("it has just been set");
     if has_no_id && is_unused {
         journal.import_predecessor(chain_id, network_name)?;
@@ -85,8 +95,11 @@ pub(crate) fn open_instance_journal(
                 record.writer = None;
                 imported_ids.push(record.file_id.clone());
             }
-        } else if record.is_replayable(location_id) && record.file_id != journal.file_id {
-            record.export_commands(journal);
+        } else if record.is_replayable(location_id)
+            && record.file_id != journal.file_id
+            && record.export_commands(journal)
+        {
+            imported_ids.push(record.file_id.clone());
         }
     }
     for (source, header) in list_journals(directory)? {
@@ -126,22 +139,35 @@ pub(super) fn request_decisions(
     for source in log.journals.iter().filter_map(JournalRecord::open_journal) {
         sources.push(source.read_header().map(|header| (source, header))?);
     }
+    let has_location = |it: &Header| {
+        it.chain_id == state.cursor.chain_id && it.owner.location == own_header.owner.location
+    };
+    // The database may continue one that was here before, and has confirmed its commands elsewhere.
+    let mut predecessor_ids = own_header.previous_database_ids.clone();
+    for (_, header) in
+        sources.iter().filter(|(_, it)| occasion != Occasion::SameLocation && has_location(it))
+    {
+        predecessor_ids.extend(header.list_database_ids());
+    }
     for (source, header) in sources {
         let (has_chain, ids) =
             (header.chain_id == state.cursor.chain_id, header.list_database_ids());
         let has_id = ids.contains(&own_header.owner.database_id);
         // A copy for tests must not stop a database that has stayed in place.
         let may_be_predecessor = (has_id && occasion != Occasion::SameLocation)
-            || !ids.is_disjoint(&own_header.previous_database_ids)
-            || (has_chain
-                && (occasion == Occasion::Upgrade
-                    || header.owner.location == own_header.owner.location));
+            || (!has_id && !ids.is_disjoint(&predecessor_ids))
+            || (has_chain && occasion == Occasion::Upgrade)
+            || has_location(&header);
         let index = log.journals.iter().position(|it| it.file_id == source.file_id);
         if header.owner == own_header.owner || !(may_be_predecessor || has_id || index.is_some()) {
             continue;
         }
-        // A greater id is harmless if `source` belongs to a copy.
-        copy_maximum(&source, store.journal.as_mut().expect("it has a header"))?;
+        // Neither is a command, so both are harmless if `source` belongs to a copy.
+        let journal = store.journal.as_mut().expect("it has a header");
+        copy_maximum(&source, journal)?;
+        if has_chain {
+            copy_limit_entries(&source, journal)?;
+        }
         if log.foreign_journal_names.contains(&get_journal_name(&source.path))
             || !lacks_commands(store, &source)?
         {

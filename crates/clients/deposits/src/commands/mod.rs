@@ -9,7 +9,7 @@
 //!    been compared with the log.
 //! 5. A journal has one owner for good: a database at one location, by a random id that only its state holds. A
 //!    new database, or one at a location that its state does not list, therefore starts another journal, or
-//!    continues one of its own that has no further command.
+//!    continues the one that it has itself written there, if that has no further command.
 //! 6. Only a journal with that id is replayed unasked. When a database arrives from another location, it takes
 //!    the commands of the listed journals once, and gives up their id.
 //! 7. If any other journal may belong to this database and has a command that the log lacks, no instance is ready

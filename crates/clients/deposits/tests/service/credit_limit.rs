@@ -323,16 +323,19 @@ fn raised_count_admits_no_credit_until_the_earlier_ones_have_it() {
     assert_eq!(service.join().unwrap().unwrap(), receipts[2..]);
 }
 
-/// Starts the service, and returns once its `/ready` has `expected`.
-fn start_until_report(config: ServiceConfig, expected: &str) -> http_api::Service {
+/// Starts the service, and returns once its `/ready` and `/metrics` have `expected`.
+fn start_until_report(config: ServiceConfig, expected: [&str; 2]) -> http_api::Service {
     let address = http_api::select_address();
     let service = http_api::Service::start(ServiceConfig {
         metrics_address: Some(address.clone()),
         ..config
     });
     pending::wait_until(|| {
+        let read_page =
+            |path| http_api::send_text(&address, &format!("GET /{path} HTTP/1.0\r\n\r\n")).1;
         std::net::TcpStream::connect(&address).is_ok()
-            && http_api::send_text(&address, "GET /ready HTTP/1.0\r\n\r\n").1.contains(expected)
+            && read_page("ready").contains(expected[0])
+            && read_page("metrics").contains(expected[1])
     });
     service
 }
@@ -353,7 +356,32 @@ fn limit_counts_credits_that_a_restore_has_lost() {
         restore_backup(&database, 0);
     }
     setup.watch_recipients(&[1, 2]);
-    let service = start_until_report(create_config(2), "crediting has reached a limit");
+    let service = start_until_report(
+        create_config(2),
+        ["crediting has reached a limit", "limit_reached 1.0"],
+    );
+    assert_eq!(database.read_credits(), []);
+    node.confirm_all_blocks();
+    assert_eq!(service.wait_for_exit().unwrap(), receipts);
+}
+
+/// The journal of the second location has no command, so nothing imports it.
+#[test]
+fn limit_counts_the_lost_credits_of_another_location() {
+    let ((setup, receipts), database) =
+        (roles::create_transfers([(9, 2), (9, 1)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    let create_config = |height| add_limit(setup.create_config(&database, height), &node, 1500);
+    setup.watch_recipients(&[1]);
+    run_with(create_config(0), |_| {}).unwrap();
+    let moved = restore::copy_database(&database);
+    let config = ServiceConfig { database: create_database_config(&moved), ..create_config(2) };
+    assert_eq!(run_with(config, |_| {}).unwrap(), receipts[1..]);
+    setup.watch_recipients(&[1, 2]);
+    let service = start_until_report(
+        create_config(2),
+        ["crediting has reached a limit", "limit_reached 1.0"],
+    );
     assert_eq!(database.read_credits(), []);
     node.confirm_all_blocks();
     assert_eq!(service.wait_for_exit().unwrap(), receipts);
@@ -368,7 +396,10 @@ fn stock_node_that_gets_no_more_blocks_is_reported() {
     *node.chain.lock().unwrap() = PublicChain { shared_height: 2, tip_height: 3, is_down: false };
     let config = add_limit(setup.create_config(&database, 1), &node, 0);
     let config = ServiceConfig { stall_timeout: Duration::from_secs(1), ..config };
-    let service = start_until_report(config, "the stock node has stayed at height 3");
+    let service = start_until_report(
+        config,
+        ["the stock node has stayed at height 3", "stock_node_problem 1.0"],
+    );
     node.confirm_all_blocks();
     assert_eq!(service.wait_for_exit().unwrap(), receipts);
 }

@@ -171,7 +171,7 @@ fn backfill_credits_nothing_of_another_history_in_the_term_of_the_cursor() {
 fn address_added_after_a_move_by_an_earlier_release_gets_its_deposits() {
     let previous = Setup::new(TestChain::create_sample(6));
     let (next, committee) = (create_successor(&previous, 5, &[&[]]), &previous.chain.committees[0]);
-    let files = [5, 6].map(|height| {
+    let files = [4, 5, 6].map(|height| {
         let (file, urls) = (NamedTempFile::new().unwrap(), [SecretUrl::new(&previous.node.url)]);
         pawl_deposits::export_history(&urls, committee, height, &file).unwrap();
         file
@@ -196,7 +196,7 @@ fn address_added_after_a_move_by_an_earlier_release_gets_its_deposits() {
         let run_with_file = |height: u64, has_pin: bool, first_height: Option<u64>| {
             let chain_id = Some(committee.get_record().chain_id);
             let config = ServiceConfig {
-                previous_history_files: vec![files[height as usize - 5].path().into()],
+                previous_history_files: vec![files[height as usize - 4].path().into()],
                 pin_hash: has_pin.then(|| previous.chain.get_certificate(height).checkpoint_hash),
                 rescan: first_height
                     .map(|height| RescanRequest::From(CheckpointName { chain_id, height })),
@@ -206,6 +206,7 @@ fn address_added_after_a_move_by_an_earlier_release_gets_its_deposits() {
         };
         assert_error(run_with_file(5, false, Some(1)), "--pin");
         assert_error(run_with_file(5, true, None), "--rescan-from");
+        assert_error(run_with_file(4, true, Some(1)), "--accept-skipped-blocks 2");
         assert_error(run_with_file(6, true, Some(1)), "starts after block");
         assert_eq!(database.read_credits().len(), 2);
         run_with_file(5, true, Some(1)).unwrap();

@@ -449,7 +449,7 @@ fn running_instance_does_not_open_the_file_of_its_greatest_id_again() {
 }
 
 /// Returns a database at another location with the tables of `database`.
-fn copy_database(database: &TestDatabase) -> TestDatabase {
+pub(crate) fn copy_database(database: &TestDatabase) -> TestDatabase {
     if !database.is_postgres() {
         let copy = TestDatabase::create_sqlite();
         database.execute_sql(&format!("VACUUM INTO '{}'", copy.location));
@@ -679,14 +679,15 @@ fn accepted_journal_reveals_the_later_ones_of_its_database(database: TestDatabas
     let (setup, _) = create_transfers([(9, 1)]);
     setup.run_until(&database, 0).unwrap();
     set_role(&database, 0, Role::Own);
+    let first_path = read_state(&database)["command_log"]["journals"][0]["path"].take();
     let moved = copy_database(&database);
     run_copy(&setup, &database, &moved).unwrap();
     set_role(&moved, 1, Role::Own);
     replace_database(&database, None);
-    for _ in 0..2 {
-        let path = get_unassigned_path(setup.run_until(&database, 1));
-        open_operator(&database).accept_journal(&path).unwrap();
-    }
+    assert_error(setup.run_until(&database, 1), "crediting waits");
+    open_operator(&database).accept_journal(Path::new(first_path.as_str().unwrap())).unwrap();
+    let path = get_unassigned_path(setup.run_until(&database, 1));
+    open_operator(&database).accept_journal(&path).unwrap();
     // No instance has run since the acceptance.
     assert_eq!(open_operator(&database).forget_journals().unwrap(), [""; 0].map(PathBuf::from));
     assert_eq!(setup.run_until(&database, 1).unwrap(), []);
@@ -713,15 +714,52 @@ fn one_start_at_another_location_makes_no_later_restore_wait() {
     let (setup, database) =
         (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
     setup.run_until(&database, 0).unwrap();
-    let [backup, moved] = [(); 2].map(|()| copy_database(&database));
+    let (backup, moved) = (copy_database(&database), TestDatabase::create_sqlite());
+    // As with another URL, the database stays the same.
+    fs::rename(&database.location, &moved.location).unwrap();
     run_copy(&setup, &database, &moved).unwrap();
     set_role(&moved, 0, Role::Own);
-    replace_database(&database, Some(&moved));
+    fs::rename(&moved.location, &database.location).unwrap();
     setup.run_until(&database, 1).unwrap();
     set_role(&database, 1, Role::Own);
     replace_database(&database, Some(&backup));
     setup.run_until(&database, 1).unwrap();
     assert_eq!(read_roles(&database)[..2], ["00 own", "01 own"]);
+}
+
+#[test]
+fn copy_at_the_former_location_changes_no_backup_from_that_time() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    let [backup, moved] = [(); 2].map(|()| copy_database(&database));
+    run_copy(&setup, &database, &moved).unwrap();
+    replace_database(&database, Some(&moved));
+    setup.run_until(&database, 1).unwrap();
+    set_role(&database, 0, Role::Foreign);
+    let result = run_copy(&setup, &database, &backup);
+    assert_eq!(read_roles(&backup)[0], "00 deposit");
+    get_unassigned_path(result);
+}
+
+#[test]
+fn new_database_asks_about_the_later_journal_of_a_predecessor_and_then_waits_for_no_copy() {
+    let ((setup, receipts), database) =
+        (create_transfers([(9, 1), (9, 0)]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    let moved = copy_database(&database);
+    run_copy(&setup, &database, &moved).unwrap();
+    set_role(&moved, 1, Role::Own);
+    replace_database(&database, None);
+    let path = get_unassigned_path(setup.run_until(&database, 1));
+    open_operator(&database).accept_journal(&path).unwrap();
+    assert_eq!(setup.run_until(&database, 1).unwrap(), []);
+
+    let copy = copy_database(&database);
+    run_copy(&setup, &database, &copy).unwrap();
+    set_role(&copy, 0, Role::Foreign);
+    get_unassigned_path(setup.run_until(&database, 2));
+    assert_eq!(database.read_credits(), receipts[1..]);
 }
 
 #[test]
