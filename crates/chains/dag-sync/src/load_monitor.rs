@@ -140,7 +140,8 @@ impl LoadMonitor {
 
     /// Returns the backlog from which clients are refused.
     pub fn compute_backlog_limit(&self) -> usize {
-        let BlockRates { blocks_per_second, concurrent_block_count } = self.last_sample.block_rates;
+        let BlockRates { blocks_per_second, concurrent_block_count, .. } =
+            self.last_sample.block_rates;
         let spread_time_s =
             (concurrent_block_count / blocks_per_second).min(MAX_SPREAD_TIME.as_secs_f64());
         let limit = self.compute_limit(BACKLOG_TIME.as_secs_f64() + 2.0 * spread_time_s);
@@ -182,7 +183,7 @@ mod tests {
                 time: Duration::from_millis(100 * step),
                 delay,
                 insertion_count: step * transaction_rate / 10,
-                block_rates: BlockRates { blocks_per_second: 20.0, concurrent_block_count: 0.0 },
+                block_rates: BlockRates { blocks_per_second: 20.0, ..BlockRates::default() },
                 execution_count: 0,
                 ready_count: 0,
             });

@@ -14,12 +14,15 @@ pub struct BlockRates {
     pub blocks_per_second: f64,
     /// The mean number of blocks that are found while one block spreads.
     pub concurrent_block_count: f64,
+    /// The fraction of the blocks that have no transactions, if the next one has some.
+    pub empty_share: f64,
 }
 
 pub(super) struct Arrival {
     pub index: Index,
     pub time: Duration,
     pub miner_tag: u32,
+    pub is_empty: bool,
     /// That of the pivot tip after the arrival.
     pub tip_height: u64,
 }
@@ -54,9 +57,11 @@ impl Arrivals {
         let (first, last) = (&self.0[last_index - block_count], &self.0[last_index]);
         // Of the blocks that do not know each other, one adds a height.
         let height_count = last.tip_height.saturating_sub(first.tip_height).max(1);
+        let empty_count = self.0.iter().rev().take(block_count).filter(|it| it.is_empty).count();
         (block_count >= RATE_BLOCK_COUNT / 4 && now > first.time).then(|| BlockRates {
             blocks_per_second: block_count as f64 / (now - first.time).as_secs_f64(),
             concurrent_block_count: (block_count as f64 / height_count as f64 - 1.0).max(0.0),
+            empty_share: empty_count as f64 / (block_count + 1) as f64,
         })
     }
 }

@@ -239,7 +239,8 @@ impl Dag {
             self.live_arrival_count += 1;
             let reorg_depth = self.add_live_block(index)?;
             let (miner_tag, tip_height) = (header.miner_tag, self.state.tip.height);
-            self.arrivals.record_arrival(Arrival { index, time: self.now, miner_tag, tip_height });
+            let (time, is_empty) = (self.now, block.transactions.is_empty());
+            self.arrivals.record_arrival(Arrival { index, time, miner_tag, is_empty, tip_height });
             Insertion { status: BlockStatus::Live, reorg_depth }
         } else {
             self.set_unmerged(index, true);
@@ -375,7 +376,7 @@ impl Dag {
     pub fn estimate_block_rates(&self) -> BlockRates {
         self.arrivals.estimate_rates(self.now).unwrap_or_else(|| BlockRates {
             blocks_per_second: self.parameters.get_block_interval().as_secs_f64().recip(),
-            concurrent_block_count: 0.0,
+            ..BlockRates::default()
         })
     }
 

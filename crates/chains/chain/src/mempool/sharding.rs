@@ -105,10 +105,12 @@ fn compute_frequency_weight(rates: BlockRates) -> f64 {
 
 /// Returns the ratio of the ring to a shard. The ready transactions fill `backlog_blocks` blocks, at least 1.
 fn compute_shard_count(rates: BlockRates, ready_count: usize, backlog_blocks: f64) -> f64 {
-    let BlockRates { blocks_per_second, concurrent_block_count } = rates;
+    let BlockRates { blocks_per_second, concurrent_block_count, empty_share } = rates;
+    // An empty block repeats nothing, and takes no shard. A censor's blocks must not narrow those of the others.
+    let unsharded_body_rate = blocks_per_second * (1.0 - empty_share) * ready_count as f64;
     (concurrent_block_count * backlog_blocks / TARGET_REPEAT_COUNT)
         .min(blocks_per_second * MAX_MEAN_WAIT.as_secs_f64() * compute_frequency_weight(rates))
-        .min(blocks_per_second * ready_count as f64 / MIN_BODY_RATE)
+        .min(unsharded_body_rate / MIN_BODY_RATE)
         .max(1.0)
 }
 

@@ -86,6 +86,26 @@ fn concurrent_miners_repeat_few_transfers_and_defer_none_for_long() {
     assert!(max_deferral <= Duration::from_millis(4100), "{max_deferral:?}");
 }
 
+/// A censor mines 50 empty blocks a second, four for each height.
+#[test]
+fn empty_blocks_do_not_narrow_the_shard_of_an_honest_block() {
+    let mut node = Node::new(Limits::default());
+    for step in 0..40 {
+        node.dag.advance_clock(8 * STEP * step).unwrap();
+        let parent = node.dag.get_tip().hash;
+        (0..4).for_each(|_| _ = node.insert_block(parent, &[], &[]));
+    }
+    node.update();
+    let example = node.sign_transfer(0, 0, 1, 0).get_body().clone();
+    let transfers = Vec::from_iter((0..100_u32).map(|index| {
+        let sender = Address(hash_value("sender", &index).0);
+        Transaction::new(TransactionBody { sender, ..example.clone() }, [0; 64])
+    }));
+    node.observe_body(&transfers);
+    let template = node.dag.create_template().unwrap();
+    assert_eq!(node.select_transactions(&template).len(), transfers.len());
+}
+
 /// Returns the mean number of blocks that have a transfer, when ten miners find 10 blocks a second that
 /// spread in 0.8 s. Each miner has every transfer at once, and its own blocks.
 fn count_copies(has_constant_tags: bool) -> f64 {

@@ -61,8 +61,13 @@ impl Simulation {
             if source != node || cursor >= height || !self.nodes[node].is_responsive() {
                 continue;
             }
-            let Some(pages) = self.call_process(node, |process, _| {
+            let has_key = self.config.nodes[node].has_key;
+            let Some(pages) = self.call_process(node, |process, reading| {
                 let engine = process.get_engine();
+                // Without a key or a client's query, a node reports its next checkpoints seconds late.
+                if !has_key {
+                    engine.prepare_query(reading)?;
+                }
                 let is_retained =
                     cursor + 1 >= engine.get_certificates().get_first_retained_height();
                 let scan_receipts =
