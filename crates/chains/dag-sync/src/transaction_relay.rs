@@ -26,6 +26,9 @@ const MAX_REBROADCAST_TRANSACTIONS: usize = 1 << 16;
 const MAX_FIRST_HOP_TRANSACTIONS: usize = 8;
 /// That excludes a peer that has missed its `Status`.
 const MAX_SILENCE: Duration = Duration::from_millis(2500);
+/// A link with a longer round trip gets only batches of up to `MAX_FIRST_HOP_TRANSACTIONS` whole. No window limits
+/// pushes, so the copies from all links would queue up for as long as a shortage lasts.
+const MAX_PUSH_ROUND_TRIP: Duration = Duration::from_secs(1);
 
 /// Short ids that wait for the batch timer or for another message to share a frame with.
 #[derive(Default)]
@@ -36,6 +39,8 @@ struct LinkQueue {
     known_ids: HashSet<u64>,
     /// Whether the batch timer may send the queue. Otherwise it only repairs what the members omit.
     is_pushed: bool,
+    /// Whether the link's round trip exceeds `MAX_PUSH_ROUND_TRIP`.
+    is_slow: bool,
 }
 
 impl LinkQueue {
@@ -59,7 +64,7 @@ impl LinkQueue {
         pushed_until: &mut Duration,
     ) -> Vec<DagMessage> {
         self.remove_known_ids();
-        let Self { client_ids: mut short_ids, relayed_ids, .. } = self;
+        let Self { client_ids: mut short_ids, relayed_ids, is_slow, .. } = self;
         let client_count =
             if short_ids.len() <= MAX_FIRST_HOP_TRANSACTIONS { short_ids.len() } else { 0 };
         short_ids.extend(relayed_ids);
@@ -67,8 +72,9 @@ impl LinkQueue {
             let end = now.max(*pushed_until) + mirror.transaction_rate.compute_push_time(count);
             (end <= now + PUSH_BURST_DURATION).then(|| *pushed_until = end).map(|()| count)
         };
-        let pushed_count =
-            (!mirror.transaction_rate.is_high()).then(|| reserve_push(short_ids.len())).flatten();
+        let is_announced = mirror.transaction_rate.is_high()
+            || is_slow && short_ids.len() > MAX_FIRST_HOP_TRANSACTIONS;
+        let pushed_count = (!is_announced).then(|| reserve_push(short_ids.len())).flatten();
         create_messages(
             mirror,
             &short_ids,
@@ -163,6 +169,8 @@ impl TransactionRelay {
             }
             let queue = self.queues.entry(connection).or_default();
             queue.is_pushed |= is_pushed;
+            queue.is_slow =
+                context.peers.get_leases().get_round_trip(connection) > Some(MAX_PUSH_ROUND_TRIP);
             match source.is_none() && context.now < received_at + MAX_SILENCE {
                 true => queue.client_ids.extend_from_slice(short_ids),
                 false => queue.relayed_ids.extend_from_slice(short_ids),

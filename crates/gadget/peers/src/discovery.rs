@@ -168,8 +168,15 @@ impl Discovery {
         self.members.iter()
     }
 
-    /// Replaces and draws targets. While `is_searching`, the node also probes for a source of leases.
-    pub fn update_targets(&mut self, now: Duration, view: &impl TargetView, is_searching: bool) {
+    /// Replaces and draws targets. While it `needs_probes`, a node that `is_searching` for a source of leases
+    /// also draws those.
+    pub fn update_targets(
+        &mut self,
+        now: Duration,
+        view: &impl TargetView,
+        is_searching: bool,
+        needs_probes: bool,
+    ) {
         if self.target_count == 0 {
             return;
         }
@@ -182,6 +189,9 @@ impl Discovery {
             self.addresses.adopt_probe(get_address_state);
             (self.search_at, self.search_interval) =
                 (now + MIN_SEARCH_INTERVAL, MIN_SEARCH_INTERVAL);
+        } else if !needs_probes {
+            self.members.set_probe(None);
+            self.addresses.set_probe(None);
         } else if now >= self.search_at {
             self.draw_probes(now, view);
         }

@@ -25,6 +25,7 @@ mod retention;
 mod seed_grinding;
 mod seed_groups;
 mod seeds;
+mod shortage;
 mod signer_faults;
 mod standby_faults;
 mod start_in_pause;
