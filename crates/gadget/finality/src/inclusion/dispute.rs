@@ -21,6 +21,9 @@ use super::{
 const MIN_DISPUTE_MARGINS: u32 = 5;
 /// Upper bound on the time that one report adds to a dispute, in margins.
 const MAX_REPORT_GAP_MARGINS: u32 = 5;
+/// Honest forks last longer when blocks spread slowly. So each second by which a fetch exceeds a quarter of the
+/// margin excuses this many seconds of a dispute's age, up to the grace.
+const FETCH_TIME_FACTOR: u32 = 10;
 /// Exceeds the number of contested blocks that one search can find.
 const MAX_REPORTED_BLOCKS: usize = 32;
 /// A side block adds this much to the depth of the search, and a pivot block subtracts one. A contesting
@@ -34,12 +37,21 @@ pub(super) struct Dispute {
     pub duration: Duration,
     /// The time since the last such report.
     report_age: Option<Duration>,
+    /// The age of `block` at that report.
+    reported_block_age: Duration,
+    /// The greatest part of the age that slow fetches have explained.
+    excused_time: Duration,
 }
 
 impl Dispute {
     /// Returns its fraction of the threshold for evidence.
     pub fn compute_level(&self, thresholds: &Thresholds) -> f64 {
-        let age = Interval { duration: self.block.age, block_count: self.block.block_count as u64 };
+        // A fork stays contested for a while after the last member has left it, but costs no more time.
+        let age = self.block.age.min(self.reported_block_age + thresholds.margin);
+        let age = Interval {
+            duration: age.saturating_sub(self.excused_time),
+            block_count: self.block.block_count as u64,
+        };
         let duration_level =
             self.duration.div_duration_f64(thresholds.margin * MIN_DISPUTE_MARGINS);
         age.compute_level(thresholds.grace_lateness).min(duration_level)
@@ -80,6 +92,7 @@ impl DisputeTable {
         for dispute in self.disputes.values_mut() {
             if hashes.iter().any(|hash| dispute.block.side_roots.contains(hash)) {
                 dispute.duration += dispute.report_age.replace(Duration::ZERO).unwrap_or_default();
+                dispute.reported_block_age = dispute.block.age;
             }
         }
     }
@@ -91,7 +104,7 @@ impl DisputeTable {
         base: (Hash, u64),
         thresholds: &Thresholds,
         (now, elapsed): (Duration, Interval),
-        new_block_count: u64,
+        (new_block_count, fetch_time): (u64, Duration),
     ) -> StoreResult<usize> {
         let tip_height = chain.get_pivot_chain().get_height_range().1;
         let depth = self.search_range.map_or(u64::MAX, |(previous_height, depth)| {
@@ -110,14 +123,25 @@ impl DisputeTable {
 
         let max_age = thresholds.margin * MAX_REPORT_GAP_MARGINS;
         let mut previous = mem::take(&mut self.disputes);
+        let excess_time = fetch_time.saturating_sub(thresholds.margin / 4);
+        let excused_time = thresholds.grace.min(FETCH_TIME_FACTOR * excess_time);
         for block in search.blocks {
-            let (duration, report_age) = match previous.remove(&block.id.height) {
-                Some(it) => {
-                    (it.duration, it.report_age.map(|age| max_age.min(age + elapsed.duration)))
-                }
-                None => (Duration::ZERO, None),
+            let dispute = match previous.remove(&block.id.height) {
+                Some(it) => Dispute {
+                    block,
+                    report_age: it.report_age.map(|age| max_age.min(age + elapsed.duration)),
+                    excused_time: excused_time.max(it.excused_time),
+                    ..it
+                },
+                None => Dispute {
+                    block,
+                    duration: Duration::ZERO,
+                    report_age: None,
+                    reported_block_age: Duration::ZERO,
+                    excused_time,
+                },
             };
-            self.disputes.insert(block.id.height, Dispute { block, duration, report_age });
+            self.disputes.insert(dispute.block.id.height, dispute);
         }
         if !self.disputes.is_empty() && now >= self.next_report_time {
             self.next_report_time = now + thresholds.margin;

@@ -10,6 +10,9 @@ use super::{
 
 /// The fraction of the evidence for a proposal at which a signer accepts it.
 const SIGNER_LEVEL: f64 = 0.75;
+/// Honest miners have this many margins to reference the blocks that a reorg has displaced. Until then its
+/// transactions count as late, but not as excluded.
+const REFERENCE_MARGINS: u32 = 2;
 /// The late time decreases by one part in this many of the time without a late transaction.
 const DECAY_DIVISOR: u32 = 120;
 
@@ -55,7 +58,10 @@ impl Evidence {
                 measure(entry.get_repeated_lateness(), grace_lateness)
                     .max(measure(entry.lateness, single_lateness))
             } else if entry.is_excluded() {
+                let waiting_time = entry.get_repeated_lateness().duration;
                 measure(entry.lateness, exclusion_lateness)
+                    .min(waiting_time.div_duration_f64(thresholds.margin * REFERENCE_MARGINS))
+                    .max(measure(entry.lateness, grace_lateness))
             } else {
                 measure(entry.lateness, grace_lateness)
             };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use pawl_engine::Message;
-use pawl_sim::{Action, Config, NodeConfig, Simulation};
+use pawl_sim::{Action, Config, NodeConfig, Partition, Simulation};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -34,6 +34,25 @@ fn honest_miner_that_lags_by_5_seconds_starts_no_defense() {
     assert!(seeds.is_empty(), "defense started without an attacker for the seeds {seeds:?}");
 }
 
+/// An honest miner with 70% is cut off for 25 s, which is within the grace.
+#[test]
+fn short_partition_starts_no_defense() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let mut config =
+            Config { seed, ..Config::with_equal_signers(SIGNER_COUNT, Duration::from_secs(180)) };
+        config.nodes.iter_mut().for_each(|node| node.block_rate *= 0.3);
+        config.nodes.push(NodeConfig { block_rate: 1.4, ..NodeConfig::create_observer() });
+        let mut simulation = Simulation::new(config);
+        let partition = Partition::isolate_group(SIGNER_COUNT + 1, &[SIGNER_COUNT]);
+        for (time_s, partition) in [(200, Some(partition)), (225, None)] {
+            simulation
+                .schedule_action(Duration::from_secs(time_s), Action::SetPartition(partition));
+        }
+        simulation.run_for(Duration::from_secs(500));
+        assert_eq!(simulation.finish().defense_start, None, "seed {seed}");
+    });
+}
+
 /// Returns whether defense starts while each of 24 signers, which all mine, receives the chain's messages
 /// later by a fixed and a random part of 2.5 s.
 fn starts_defense_under_gossip_lag(seed: u64) -> bool {
@@ -55,9 +74,7 @@ fn starts_defense_under_gossip_lag(seed: u64) -> bool {
 }
 
 #[test]
-#[ignore = "honest forks then split the signers for the grace, which counts as a dispute"]
-#[should_panic(expected = "under gossip lag")]
-fn open_defect_gossip_lag_of_5_seconds_starts_no_defense() {
+fn gossip_lag_of_5_seconds_starts_no_defense() {
     let seed = (0..24).into_par_iter().find_any(|&seed| starts_defense_under_gossip_lag(seed));
     assert_eq!(seed, None, "defense started under gossip lag");
 }

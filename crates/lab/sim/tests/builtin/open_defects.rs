@@ -5,7 +5,7 @@ use std::time::Duration;
 use pawl_adversary::Behavior;
 use pawl_api::StopSafety;
 use pawl_engine::{DagMessage, Message};
-use pawl_sim::{Action, Config, Medium, NodeConfig, Partition, SignerFaults, Simulation};
+use pawl_sim::{Action, Config, Medium, NodeConfig, SignerFaults, Simulation};
 
 use crate::{
     flow_control::{MINER, create_config, get_count, start_traffic},
@@ -59,25 +59,6 @@ fn open_defect_stop_safety_is_known_with_a_round_trip_of_4400_ms() {
     simulation.run_for(Duration::from_secs(30));
     let is_unknown = |it: &mut Simulation| get_stop_safety(it, 1) == StopSafety::Unknown;
     assert!(!simulation.wait_until(Duration::from_secs(60), is_unknown), "stop_safety is unknown");
-}
-
-/// An honest miner with 70% is cut off.
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "defense has started without an attacker")]
-fn open_defect_partition_of_45_s_starts_no_defense() {
-    let mut config = Config::with_equal_signers(4, Duration::from_secs(180));
-    let total_block_rate: f64 = config.nodes.iter().map(|node| node.block_rate).sum();
-    config.nodes.iter_mut().for_each(|node| node.block_rate *= 0.3);
-    config
-        .nodes
-        .push(NodeConfig { block_rate: 0.7 * total_block_rate, ..NodeConfig::create_observer() });
-    let mut simulation = Simulation::new(config);
-    for (time_s, partition) in [(200, Some(Partition::isolate_group(5, &[4]))), (245, None)] {
-        simulation.schedule_action(Duration::from_secs(time_s), Action::SetPartition(partition));
-    }
-    simulation.run_for(Duration::from_secs(500));
-    assert_eq!(simulation.finish().defense_start, None, "defense has started without an attacker");
 }
 
 /// Signers 0 and 1 hold 99 seats, and are the only members that the only miner reaches. An observer relays its
