@@ -53,7 +53,7 @@ const MAX_ADMISSION_LAG_HEIGHTS: u64 = 16;
 pub struct DagBackend {
     pub mirror: Mirror,
     inbox: Inbox,
-    pub(crate) links: Links,
+    links: Links,
     transactions: TransactionPipeline,
     miner: Miner,
     initial_sync: InitialSync,

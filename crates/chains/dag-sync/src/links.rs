@@ -27,7 +27,6 @@ pub(crate) struct Links {
     fetch_queue: FetchQueue,
     /// The requests whose responses wait in the inbox, and the transactions of those for gossip.
     answered_requests: BTreeMap<(ConnectionId, RequestId), (AnsweredRequest, usize)>,
-    fetch_time: Duration,
 }
 
 struct Host<'a> {
@@ -91,14 +90,7 @@ impl FetchHost for Host<'_> {
 impl Links {
     pub fn new(config: &DagConfig) -> Self {
         let fetch_queue = FetchQueue::new(config.transaction_batch_delay / 2);
-        let (block_sync, answered_requests, fetch_time) = Default::default();
-        Self { block_sync, fetch_queue, answered_requests, fetch_time }
-    }
-
-    /// Returns the shortest last response time of the members that this node has chosen as relay peers, as of
-    /// the last tick. It is zero while one of them has not been asked, so no member raises it by itself.
-    pub fn get_fetch_time(&self) -> Duration {
-        self.fetch_time
+        Self { block_sync: BlockSync::default(), fetch_queue, answered_requests: BTreeMap::new() }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -113,12 +105,6 @@ impl Links {
 
     pub fn handle_tick(&mut self, context: &mut Context, mirror: &mut Mirror) {
         mirror.received.remove_expired(context.now, self.block_sync.bodies.has_open_plans());
-        let is_drawn =
-            |it: &Peer| it.is_trusted && it.signer.is_some() && it.own_subscription.relay;
-        let response_times = context.peers.iter().filter(|it| is_drawn(it.1)).map(|(id, _)| {
-            self.fetch_queue.get_response_time(id).max(self.block_sync.get_response_time(id))
-        });
-        self.fetch_time = response_times.min().unwrap_or_default();
         self.fetch_queue.handle_tick();
         self.block_sync.schedule_pass();
         self.block_sync.bodies.handle_tick(&mut SyncContext {

@@ -92,10 +92,6 @@ impl InclusionSource for DagBackend {
         DagBackend::is_saturated(self)
     }
 
-    fn get_fetch_time(&self) -> Duration {
-        self.links.get_fetch_time()
-    }
-
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
         // Executing blocks that are about to be final would double the cost of catching up.
         if self.mirror.is_catching_up {

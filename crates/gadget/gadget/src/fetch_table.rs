@@ -147,7 +147,8 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
         retransmit_delay: Duration,
         create_request: impl FnOnce(RequestId) -> Message<M>,
     ) {
-        let response_time = self.get_response_time(connection).unwrap_or(self.last_response_time);
+        let response_time = self.histories.get(&connection).and_then(|it| it.response_time);
+        let response_time = response_time.unwrap_or(self.last_response_time);
         let delay = retransmit_delay.max(MAX_RETRANSMIT_DELAY.min(2 * response_time));
         let (request, retransmit_at) = (create_request(self.next_id), context.now + delay);
         context.peers.send(connection, request.clone());
@@ -217,11 +218,6 @@ impl<T, M: BorshSerialize + Clone> FetchTable<T, M> {
             self.histories.entry(connection).or_default().response_time =
                 Some(self.last_response_time);
         }
-    }
-
-    /// Returns how long the last response with data on `connection` took.
-    pub fn get_response_time(&self, connection: ConnectionId) -> Option<Duration> {
-        self.histories.get(&connection)?.response_time
     }
 
     /// Records that other links have delivered `response_count` full responses of verified data for

@@ -14,8 +14,8 @@ use crate::node::{BALANCE, Limits, Node, create_lock};
 
 const STEP: Duration = Duration::from_millis(500);
 
-/// A node, whether it is saturated, and its fetch time.
-struct Source<'a>(&'a mut Node, bool, Duration);
+/// A node, and whether it is saturated.
+struct Source<'a>(&'a mut Node, bool);
 
 impl InclusionSource for Source<'_> {
     fn count_stored_blocks(&self) -> u64 {
@@ -24,10 +24,6 @@ impl InclusionSource for Source<'_> {
 
     fn is_saturated(&self) -> bool {
         self.1
-    }
-
-    fn get_fetch_time(&self) -> Duration {
-        self.2
     }
 
     fn open_inclusion_chain(&mut self) -> StoreResult<Option<Box<dyn InclusionChain + '_>>> {
@@ -42,7 +38,6 @@ struct Signer {
     now: Duration,
     condition: SignerCondition,
     is_saturated: bool,
-    fetch_time: Duration,
 }
 
 impl Signer {
@@ -59,7 +54,6 @@ impl Signer {
             now,
             condition: SignerCondition::Ready,
             is_saturated: false,
-            fetch_time: Duration::ZERO,
         };
         signer.mine_empty_blocks(1);
         signer
@@ -83,7 +77,7 @@ impl Signer {
     fn advance_clock(&mut self) {
         self.now += STEP;
         self.node.dag.advance_clock(self.now).unwrap();
-        let source = &mut Source(&mut self.node, self.is_saturated, self.fetch_time);
+        let source = &mut Source(&mut self.node, self.is_saturated);
         // The second reading shows the monitor that its update has ended.
         for now in [self.now, self.now + Duration::from_nanos(1)] {
             self.monitor.advance_time(source, self.context, now, || self.condition).unwrap();
@@ -116,7 +110,7 @@ impl Signer {
 
     fn check_block(&mut self, hash: Hash, round_change_count: u32) -> Result<(), Objection> {
         let context = (self.context, self.now);
-        let source = &mut Source(&mut self.node, self.is_saturated, self.fetch_time);
+        let source = &mut Source(&mut self.node, self.is_saturated);
         self.monitor.check_block(source, context, hash, round_change_count).unwrap()
     }
 
@@ -296,7 +290,7 @@ fn view_recovers_displaced_transactions_in_slices() {
     }
     signer.mine_empty_blocks(1);
     (0..8).fold(signer.node.chain_id, |parent, _| signer.node.insert_block(parent, &[], &[]));
-    let source = &mut Source(&mut signer.node, false, Duration::ZERO);
+    let source = &mut Source(&mut signer.node, false);
     let attempt_count = (1..).find(|_| source.open_inclusion_chain().unwrap().is_some());
     assert_eq!(attempt_count, Some(4));
 }
@@ -699,15 +693,7 @@ fn round_changes_do_not_let_a_withheld_fork_of_similar_weight_displace_an_old_bl
 /// pivot block, and `side_count` of every four steps add one to the fork. A member follows the fork during
 /// the seconds of `reported_range`.
 fn run_fork(seconds: u32, side_count: u32, reported_range: Range<u32>) -> (Signer, Hash) {
-    grow_fork(Signer::new(false), seconds, side_count, reported_range)
-}
-
-fn grow_fork(
-    mut signer: Signer,
-    seconds: u32,
-    side_count: u32,
-    reported_range: Range<u32>,
-) -> (Signer, Hash) {
+    let mut signer = Signer::new(false);
     let side_root = signer.node.extend(signer.node.chain_id, 1, &[]);
     let mut side_tip = side_root;
     for step in 0..2 * seconds {
@@ -747,19 +733,6 @@ fn fork_is_evidence_only_if_it_is_old_and_heavy_and_a_member_keeps_following_it(
 fn fork_that_the_members_have_left_within_the_grace_is_no_evidence() {
     let (mut signer, _) = run_fork(40, 4, 0..20);
     assert!(!signer.has_evidence());
-}
-
-#[test]
-fn slow_fetches_postpone_the_evidence_of_a_dispute_by_at_most_the_grace() {
-    for (fetch_time_ms, seconds, expected) in
-        [(500, 32, true), (2500, 36, false), (2500, 52, true), (60_000, 62, true)]
-    {
-        let fetch_time = Duration::from_millis(fetch_time_ms);
-        let signer = Signer { fetch_time, ..Signer::new(false) };
-        let (mut signer, _) = grow_fork(signer, seconds, 4, 0..seconds);
-        assert_eq!(signer.has_evidence(), expected, "{fetch_time:?}, {seconds} s");
-        assert_eq!(signer.monitor.get_selected_block().is_some(), expected);
-    }
 }
 
 /// The fork grows as in [`run_fork`] for `growth_steps`, and is then abandoned.

@@ -100,11 +100,6 @@ impl BlockSync {
         self.is_every_link_due = true;
     }
 
-    /// Returns the time that the last headers from `connection` took, or zero before the first.
-    pub fn get_response_time(&self, connection: ConnectionId) -> Duration {
-        self.downloads.get_response_time(connection).unwrap_or_default()
-    }
-
     pub fn get_refused_forks(&self) -> &[RefusedFork] {
         self.offers.get_refused_forks()
     }

@@ -71,11 +71,6 @@ pub trait InclusionSource {
         false
     }
 
-    /// Returns how long a request for blocks takes on the fastest link to a member that this node has chosen.
-    fn get_fetch_time(&self) -> Duration {
-        Duration::ZERO
-    }
-
     /// Asks a chain that validates a side block only on demand to validate the block `hash`, if stored.
     fn request_validation(&mut self, _hash: Hash) {}
 

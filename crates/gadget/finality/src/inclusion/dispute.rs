@@ -21,9 +21,6 @@ use super::{
 const MIN_DISPUTE_MARGINS: u32 = 5;
 /// Upper bound on the time that one report adds to a dispute, in margins.
 const MAX_REPORT_GAP_MARGINS: u32 = 5;
-/// Honest forks last longer when blocks spread slowly. So each second by which a fetch exceeds a quarter of the
-/// margin excuses this many seconds of a dispute's age, up to the grace.
-const FETCH_TIME_FACTOR: u32 = 10;
 /// Exceeds the number of contested blocks that one search can find.
 const MAX_REPORTED_BLOCKS: usize = 32;
 /// A side block adds this much to the depth of the search, and a pivot block subtracts one. A contesting
@@ -39,19 +36,14 @@ pub(super) struct Dispute {
     report_age: Option<Duration>,
     /// The age of `block` at that report.
     reported_block_age: Duration,
-    /// The greatest part of the age that slow fetches have explained.
-    excused_time: Duration,
 }
 
 impl Dispute {
     /// Returns its fraction of the threshold for evidence.
     pub fn compute_level(&self, thresholds: &Thresholds) -> f64 {
         // A fork stays contested for a while after the last member has left it, but costs no more time.
-        let age = self.block.age.min(self.reported_block_age + thresholds.margin);
-        let age = Interval {
-            duration: age.saturating_sub(self.excused_time),
-            block_count: self.block.block_count as u64,
-        };
+        let duration = self.block.age.min(self.reported_block_age + thresholds.margin);
+        let age = Interval { duration, block_count: self.block.block_count as u64 };
         let duration_level =
             self.duration.div_duration_f64(thresholds.margin * MIN_DISPUTE_MARGINS);
         age.compute_level(thresholds.grace_lateness).min(duration_level)
@@ -104,7 +96,7 @@ impl DisputeTable {
         base: (Hash, u64),
         thresholds: &Thresholds,
         (now, elapsed): (Duration, Interval),
-        (new_block_count, fetch_time): (u64, Duration),
+        new_block_count: u64,
     ) -> StoreResult<usize> {
         let tip_height = chain.get_pivot_chain().get_height_range().1;
         let depth = self.search_range.map_or(u64::MAX, |(previous_height, depth)| {
@@ -123,24 +115,13 @@ impl DisputeTable {
 
         let max_age = thresholds.margin * MAX_REPORT_GAP_MARGINS;
         let mut previous = mem::take(&mut self.disputes);
-        let excess_time = fetch_time.saturating_sub(thresholds.margin / 4);
-        let excused_time = thresholds.grace.min(FETCH_TIME_FACTOR * excess_time);
         for block in search.blocks {
-            let dispute = match previous.remove(&block.id.height) {
-                Some(it) => Dispute {
-                    block,
-                    report_age: it.report_age.map(|age| max_age.min(age + elapsed.duration)),
-                    excused_time: excused_time.max(it.excused_time),
-                    ..it
-                },
-                None => Dispute {
-                    block,
-                    duration: Duration::ZERO,
-                    report_age: None,
-                    reported_block_age: Duration::ZERO,
-                    excused_time,
-                },
-            };
+            let (duration, report_age, reported_block_age) = previous
+                .remove(&block.id.height)
+                .map(|it| (it.duration, it.report_age, it.reported_block_age))
+                .unwrap_or_default();
+            let report_age = report_age.map(|age| max_age.min(age + elapsed.duration));
+            let dispute = Dispute { block, duration, report_age, reported_block_age };
             self.disputes.insert(dispute.block.id.height, dispute);
         }
         if !self.disputes.is_empty() && now >= self.next_report_time {

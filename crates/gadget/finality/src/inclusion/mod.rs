@@ -209,7 +209,6 @@ impl InclusionMonitor {
     ) -> StoreResult<()> {
         let Snapshot { time: now, context, .. } = snapshot;
         let (thresholds, is_saturated) = (Thresholds::new(&context), chain.is_saturated());
-        let fetch_time = chain.get_fetch_time();
         (self.selected_block, self.last_check) = (None, None);
         self.attempted_block_count = Some(snapshot.stored_block_count);
         let Some((mut chain, base)) = open_chain(chain, &context)? else {
@@ -239,8 +238,8 @@ impl InclusionMonitor {
         } else {
             if !context.tolerates_first_reorg {
                 let (disputes, time) = (&mut self.evidence.disputes, (now, elapsed));
-                let arrivals = (new_block_count, fetch_time);
-                work_count += disputes.advance_time(&*chain, base, &thresholds, time, arrivals)?;
+                work_count +=
+                    disputes.advance_time(&*chain, base, &thresholds, time, new_block_count)?;
             }
             self.evidence.update_level(&self.tracker, &thresholds, elapsed.duration);
         }
