@@ -139,6 +139,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 
 ## Load and the ledger
 
+- [Where the time goes after a loss of quorum](backlog-after-a-loss-of-quorum.md)
 - [Slow or silent: when a node asks a further link](slow-or-silent-peers.md)
 - [Miners follow what the members store](flow-control.md) (partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md))
 - [One local signal bounds the backlog and the blocks](admission-signal.md) (partly replaced by [Miners follow what the members store](flow-control.md))

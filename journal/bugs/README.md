@@ -102,16 +102,18 @@ The [journal](../README.md) has the design decisions.
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)
 - [A false claim of pruning credited a sweep (N30), and a lagging archive blocked the backfill (N40)](false-pruning-claim-credited-a-sweep.md)
 - [N67: a synced final-only node filled the outbox with other people's payments](final-only-mempool-filled-the-outbox.md)
+- [Restarts and faulty signers together add the downtime (K65, open)](false-times-beside-restarts.md)
 - [Finality stayed halted after a shortage of CPU time (N100, K48, N103)](finality-halted-after-cpu-shortage.md)
 - [A flood starved the signers' event loops](flood-starved-the-signers.md)
 - [Seven of the gateway's methods failed under the guide's whitelist (N77)](gateway-methods-missing-from-whitelist.md)
 - [The gateway was ready while it gave no template (N69)](gateway-ready-without-templates.md)
-- [Gossip lag starts defense (K61, open)](gossip-lag-starts-defense.md)
+- [Gossip lag or a short partition starts defense (K61, open in part)](gossip-lag-starts-defense.md)
 - [A miner with a round trip above 6 s mined no transaction](gossip-timeout-below-the-round-trip.md)
 - [Finds in the new limits, descriptors and wallet checks](finds-in-new-limits-and-descriptors.md)
 - [A halted network's deposits bypassed the credit limit (K14)](halted-network-bypassed-the-credit-limit.md)
 - [A handoff froze all nodes (N101, N105, K64)](handoff-froze-all-nodes.md)
 - [Heights of a minute under lag and equivocation (N102)](heights-of-a-minute-under-lag.md)
+- [A censor wins if honest blocks return after the delay (K51, open)](honest-blocks-that-return-dead.md)
 - [Hung sessions stopped the webhook and the API (N36)](hung-session-stopped-the-webhook-and-the-api.md)
 - [An interrupted `register` stayed staged for good (K11)](interrupted-register-stayed-staged.md)
 - [N65, K34: an invalidation evicted a deposit that pawl had no copy of](invalidation-evicted-an-uncached-deposit.md)
@@ -136,12 +138,13 @@ The [journal](../README.md) has the design decisions.
 - [One of several nodes decided a payment (N54, N55, N56, N57, N58, K17)](one-node-decided-a-payment.md)
 - [Others set a signer's work (N104)](others-set-a-signers-work.md)
 - [N85, K36: side blocks had no bound in the outbox, and clients could take the space of the wallet](outbox-origins-shared-or-lacked-a-bound.md)
-- [`outscore-small` occasionally misses its limit (N192)](outscore-misses-its-limit.md)
+- [A censor's empty blocks narrowed the honest shards (N192)](outscore-misses-its-limit.md)
 - [An oversized response or a full work queue ended the session (N80)](oversized-response-ended-session.md)
 - [The exchange's own coins stayed a valid credit (N27, K1)](own-coins-stayed-a-valid-credit.md)
 - [N63: a withdrawal whose peg-in its recipient funded was paid and `failed`](paid-peg-in-withdrawal-was-failed.md)
 - [Before the activation, the outage of one stack stopped the pool's other stack (N180)](peer-outage-stopped-other-stack.md)
 - [A peer's request for transactions made the node and the voter's thread do unpriced work (N85, lead 2)](peer-request-caused-node-calls.md)
+- [Pushes and probes piled up in a shortage of bandwidth (open in part)](pushes-and-probes-in-a-shortage.md)
 - [Raising the count of confirmations exceeded the credit limit](raised-count-exceeded-the-credit-limit.md)
 - [A reader of ids missed credits (K8)](reader-of-ids-missed-credits.md)
 - [Four readers ignored or misread a part of their file (N26, N32, N33, N34)](readers-ignored-input.md)

@@ -43,8 +43,7 @@ In a model of one downlink with 100 vote links, 600 items caused 31,308 copies b
 
 - N103 was not run again: it needs 2,000 nodes.
 - Recovery still takes over a minute in the script, whose nodes have a third of their time to spare. A fifth of it goes to the inclusion rules, since the forks of the shortage start defense (K61).
-- After a shortage, a bootstrap node has relay links to nearly all nodes. In the simulator, with 3% of a core, it then never catches up, although the others do.
-- `--shortage` seed 3 still fails: for 30 s, no deposit is credited. Its nodes have 3% of a core, and the gossip of 15,000 transfers has piled up, whose verification alone takes about that long. Only a few seeds were run, at 2 to 5 minutes each.
+- [A later entry](pushes-and-probes-in-a-shortage.md) has the bootstrap nodes' links and `--shortage` seed 3.
 
 ## Tests
 

@@ -19,11 +19,11 @@ The invariant is that only repeats which can occur justify a wait. An empty bloc
 | Before | 4.4 s | 6.9 s |
 | After | 2.2 s | 3.0 s |
 
-The scenario and its limit are unchanged. A censor that puts a transaction into each block can still add those 4 s on a chain with more than 2 blocks a second, as L16 says.
+Both rows have the corrected consumer of the next section. The scenario and its limit are unchanged. A censor that puts a transaction into each block can still add those 4 s on a chain with more than 2 blocks a second, as L16 says.
 
 ## A wrong lead
 
 The first model waited up to 10.7 s, and its consumer's node seemed to stall for 5 s at a time. A node without a key reports checkpoints only every 6 s unless a client queries it, and the simulator's consumer did not.
-It now does. So earlier simulated waits with such a consumer, which include those of `SignerFaults`, were up to 6 s too long.
+It now does. So earlier simulated waits with such a consumer, which include those of `SignerFaults`, were up to 6 s too long. The limits of those tests are unchanged, and have that much more slack.
 
 **Test.** `empty_blocks_do_not_narrow_the_shard_of_an_honest_block`.
