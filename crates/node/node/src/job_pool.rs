@@ -48,50 +48,53 @@ pub(crate) struct JobPool {
     inline_completions: VecDeque<Completion>,
     /// Its only thread runs the jobs of [`JobClass::State`], whose data thus stays in one cache and one arena.
     state_runtime: Option<Runtime>,
-    /// Runs the jobs of [`JobClass::AdmissionVerification`]. A thread cannot raise its priority again.
+    /// These two queue the jobs of [`JobClass::ChainVerification`] and [`JobClass::AdmissionVerification`]
+    /// themselves, so their threads keep working during a long turn of the event loop.
+    chain_runtime: Option<Runtime>,
+    /// A thread cannot raise its priority again.
     admission_runtime: Option<Runtime>,
 }
 
 impl Drop for JobPool {
     fn drop(&mut self) {
         // An asynchronous context may not wait for a runtime.
-        let runtimes = [self.state_runtime.take(), self.admission_runtime.take()];
+        let runtimes =
+            [self.state_runtime.take(), self.chain_runtime.take(), self.admission_runtime.take()];
         runtimes.into_iter().flatten().for_each(Runtime::shutdown_background);
     }
 }
 
-fn create_state_runtime() -> Runtime {
-    let runtime =
-        Builder::new_current_thread().max_blocking_threads(1).thread_name("state").build();
-    runtime.expect("a runtime without drivers opens nothing")
+fn count_verification_threads() -> usize {
+    available_parallelism().map_or(1, NonZero::get).min(MAX_VERIFICATION_THREADS)
 }
 
-fn create_admission_runtime() -> Runtime {
+fn create_runtime(thread_name: &str, thread_count: usize, nice_increment: i32) -> Runtime {
     // Only Linux has a nice value per thread. A failed call leaves the priority of the process.
-    let lower_priority = || {
+    let lower_priority = move || {
         if cfg!(target_os = "linux") {
-            _ = rustix::process::nice(ADMISSION_NICE_INCREMENT);
+            _ = rustix::process::nice(nice_increment);
         }
     };
     let runtime = Builder::new_current_thread()
+        .max_blocking_threads(thread_count)
         .on_thread_start(lower_priority)
-        .thread_name("admission")
+        .thread_name(thread_name)
         .build();
     runtime.expect("a runtime without drivers opens nothing")
 }
 
 impl JobPool {
     pub fn new(runner: JobRunner) -> Self {
-        let thread_count =
-            available_parallelism().map_or(1, NonZero::get).min(MAX_VERIFICATION_THREADS);
+        let slot_counts = [1, 1, count_verification_threads(), usize::MAX, usize::MAX, 1, 1];
         let create_queue =
             |free_thread_count| JobQueue { waiting_jobs: VecDeque::new(), free_thread_count };
         Self {
             runner: Arc::new(runner),
-            queues: [1, 1, thread_count, thread_count, thread_count, 1, 1].map(create_queue),
+            queues: slot_counts.map(create_queue),
             running_jobs: JoinSet::new(),
             inline_completions: VecDeque::new(),
             state_runtime: None,
+            chain_runtime: None,
             admission_runtime: None,
         }
     }
@@ -139,10 +142,18 @@ impl JobPool {
             let run_job = move || (class, runner.run_job(job));
             let runtime = match class {
                 JobClass::State => {
-                    self.state_runtime.get_or_insert_with(create_state_runtime).handle()
+                    self.state_runtime.get_or_insert_with(|| create_runtime("state", 1, 0)).handle()
+                }
+                JobClass::ChainVerification => {
+                    let create = || create_runtime("chain", count_verification_threads(), 0);
+                    self.chain_runtime.get_or_insert_with(create).handle()
                 }
                 JobClass::AdmissionVerification => {
-                    self.admission_runtime.get_or_insert_with(create_admission_runtime).handle()
+                    let create = || {
+                        let thread_count = count_verification_threads();
+                        create_runtime("admission", thread_count, ADMISSION_NICE_INCREMENT)
+                    };
+                    self.admission_runtime.get_or_insert_with(create).handle()
                 }
                 _ => &Handle::current(),
             };
@@ -192,6 +203,23 @@ mod tests {
             }
             assert_eq!(read_nice_value(), own_value);
         });
+    }
+
+    #[test]
+    fn verifications_of_transactions_start_without_the_event_loop() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let _context = runtime.enter();
+        for priority in [Priority::Chain, Priority::Admission] {
+            let mut pool = JobPool::new(JobRunner::new(Arc::new(MemoryStore::default()), None));
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let job_count = 2 * MAX_VERIFICATION_THREADS;
+            for sender in vec![sender; job_count] {
+                let job = Verification::new(priority, 2 * MAX_INLINE_COST, move || sender.send(()));
+                pool.submit_job(Job::Verify(job));
+            }
+            let receive_signal = || receiver.recv_timeout(Duration::from_secs(30)).ok();
+            assert_eq!(std::iter::from_fn(receive_signal).count(), job_count, "{priority:?}");
+        }
     }
 
     #[test]
