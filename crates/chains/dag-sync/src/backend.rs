@@ -217,6 +217,7 @@ impl DagBackend {
         message: DagMessage,
     ) {
         let (now, cost) = (context.now, message.estimate_cost());
+        let admits_gossip = context.checkpoints.count_unexecuted() <= MAX_ADMISSION_LAG_HEIGHTS;
         let mut charge_quota =
             |quota, cost| context.peers.charge_quota(now, connection, quota, cost);
         let is_accepted = match &message {
@@ -226,9 +227,15 @@ impl DagBackend {
             {
                 return PeerError::TransactionCount(list.len()).close_link(context, connection);
             }
-            DagMessage::Transactions(_) | DagMessage::TransactionIds(_) => {
-                charge_quota(Quota::Transactions, cost)
-                    && context.checkpoints.count_unexecuted() <= MAX_ADMISSION_LAG_HEIGHTS
+            DagMessage::Transactions(_) => charge_quota(Quota::Transactions, cost) && admits_gossip,
+            DagMessage::TransactionIds(short_ids) => {
+                // They only join a queue. In the inbox, they would delay the peer's requests and blocks.
+                if charge_quota(Quota::Transactions, cost) && admits_gossip {
+                    self.links.add_announced_ids(context, connection, short_ids);
+                    let short_ids = short_ids.iter().copied();
+                    self.transactions.relay.unqueue_transactions(connection, short_ids);
+                }
+                false
             }
             DagMessage::Acknowledge(hashes) => {
                 // A wait in the inbox would count as the member's.
@@ -294,11 +301,9 @@ impl DagBackend {
                 self.transactions.handle_transactions(now, connection, transactions);
                 self.check_batches(context)?;
             }
-            DagMessage::TransactionIds(short_ids) => {
-                self.links.add_announced_ids(context, connection, &short_ids);
-                self.transactions.relay.unqueue_transactions(connection, short_ids.into_iter());
+            DagMessage::TransactionIds(_) | DagMessage::Acknowledge(_) => {
+                unreachable!("it is handled on arrival")
             }
-            DagMessage::Acknowledge(_) => unreachable!("it is handled on arrival"),
         }
         Ok(cost)
     }

@@ -1,4 +1,4 @@
-//! A burst of transactions from many links must not displace a requested body from the inbox (rule S7).
+//! Gossip must neither displace a requested body from the inbox (rule S7), nor delay a request (rule S3).
 
 use pawl_certificate::{Amount, BlockId, Hash, MAX_MEMO_BYTES};
 use pawl_chain::{AccountKey, Action};
@@ -74,4 +74,26 @@ fn signer_fetches_a_large_body_beside_bursts_from_42_links() {
 #[test]
 fn signer_fetches_a_large_body_beside_bursts_from_120_links() {
     expect_finality_beside_bursts(120);
+}
+
+/// Only this node can deliver its clients' transactions, also while it lacks the time for its peers' gossip.
+#[test]
+fn request_does_not_wait_for_the_announced_ids_of_its_link() {
+    let mut network = Network::new(1);
+    network.attach_peer(0, network.create_hello());
+    let announce_ids =
+        |index: u64| DagMessage::TransactionIds(Vec::from_iter(index << 10..(index + 1) << 10));
+    let request = Request::Transactions { short_ids: vec![u64::MAX] };
+    let messages = (0..100).map(announce_ids).chain([DagMessage::Request { id: 7, request }]);
+    let messages = messages.map(Message::Chain).collect();
+    network.queue_input(0, Input::Received { connection: SCRIPTED, messages });
+    network.run_for(0.0);
+    // Each slice ends with requests for the ids so far.
+    let is_response = |message: &Message| match message {
+        Message::Chain(DagMessage::Response { id: 7, .. }) => Some(true),
+        Message::Chain(DagMessage::Request { .. }) => Some(false),
+        _ => None,
+    };
+    let kinds = Vec::from_iter(network.scripted_inbox.iter().filter_map(is_response));
+    assert_eq!(kinds[..2], [true, false]);
 }
