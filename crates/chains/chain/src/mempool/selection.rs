@@ -213,22 +213,25 @@ pub(super) fn select_transactions<'a>(
     let is_random = is_limited || filter.is_sharded();
     let priority =
         AgePriority::new(pending, body.quota.min(body_capacity), filter.overdue_sequence);
+    let get_merged_nonce =
+        |sender: &HashedAddress| state.merged.accounts.get(sender).map(|it| it.nonce);
     let create_head = |sender: &'a HashedAddress, queue: &'a SenderQueue, nonce| {
         let entry = queue.get_entry(nonce)?;
         let class = filter.classify_transaction(sender, entry.sequence)?;
-        let rank = u128::from(priority.compute_rank(queue, entry));
+        // Concurrent blocks would otherwise fill up with the same nonces of the busiest senders.
+        let is_next = nonce == queue.account.nonce || Some(nonce) == get_merged_nonce(sender);
+        let factor = if is_next { 1 } else { filter.get_rank_factor(sender) };
+        let rank = u128::from(priority.compute_rank(queue, entry)) * u128::from(factor);
         let position = if is_random { filter.draw_order(sender) } else { 0 };
         let order = if is_limited {
             // A lottery, since a few senders of a better rank could fill every limited block.
             let weight = if nonce == queue.first_nonce { NEW_QUEUE_WEIGHT } else { 1 };
-            (class, rank * u128::from(position / weight), 0, entry.sequence)
+            (class, rank.saturating_mul(u128::from(position / weight)), 0, entry.sequence)
         } else {
             (class, rank, position, entry.sequence)
         };
         Some(Head { order, sender, queue, entry })
     };
-    let get_merged_nonce =
-        |sender: &HashedAddress| state.merged.accounts.get(sender).map(|it| it.nonce);
     // Most heads are never taken, so the referenced blocks are consulted only for those that are.
     let create_first_head = |(sender, queue): (&'a HashedAddress, &'a SenderQueue)| {
         let is_next = queue.next_nonce > queue.account.nonce;

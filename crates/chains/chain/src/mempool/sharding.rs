@@ -200,6 +200,11 @@ impl ShardFilter {
         get_position(sender).wrapping_sub(self.start) <= self.width
     }
 
+    /// Returns the factor of the rank of the transactions that follow the next one of `sender`.
+    pub fn get_rank_factor(&self, sender: &Address) -> u64 {
+        if self.contains_sender(sender) { 1 } else { SHARD_WEIGHT }
+    }
+
     /// Returns a random key by which a block orders the senders. It favors those of the shard, so that
     /// full blocks differ also in their overdue transactions.
     pub fn draw_order(&self, sender: &Address) -> u64 {

@@ -150,3 +150,42 @@ fn miners_with_constant_tags_repeat_less_than_anonymous_ones() {
     println!("{constant_count:.2} copies with constant tags, and {anonymous_count:.2} without");
     assert!(constant_count < 0.8 * anonymous_count);
 }
+
+/// 100 senders have ten blocks of overdue transfers, and two miners each select a block on the same tip.
+#[test]
+fn concurrent_full_blocks_repeat_few_overdue_transfers() {
+    const BLOCK_LENGTH: usize = 2000;
+    let mut genesis = create_genesis();
+    genesis.parameters.limits.max_block_transaction_bytes = 151 * BLOCK_LENGTH as u32;
+    let mut node = Node::from_genesis(genesis, Limits::default());
+    let example = node.sign_transfer(0, 0, 1, 0).get_body().clone();
+    for step in 0..150_u32 {
+        node.dag.advance_clock(10 * STEP * step).unwrap();
+        if step == 60 {
+            for index in 0..100_u32 {
+                let sender = Address(hash_value("sender", &index).0);
+                let create_body = |nonce| TransactionBody { sender, nonce, ..example.clone() };
+                let transfers = (0..200).map(|nonce| Transaction::new(create_body(nonce), [0; 64]));
+                node.observe_body(&Vec::from_iter(transfers));
+            }
+        }
+        // Each height has five concurrent blocks.
+        if step % 5 == 0 {
+            let template = node.dag.create_template().unwrap();
+            for _ in 0..5 {
+                node.insert_block(template.parent.hash, &template.references, &[]);
+            }
+        }
+        node.update();
+    }
+    let template = node.dag.create_template().unwrap();
+    let mut hashes = HashSet::new();
+    for miner_tag in [0, u32::MAX / 2] {
+        let miner = mempool::MinerIdentity { miner_tag, seed: miner_tag.into() };
+        let plan = mempool::BlockPlan::new(&node.dag, &template, miner, usize::MAX).unwrap();
+        let body = node.mempool.select_transactions(&node.dag, &mut node.ledger, &plan).unwrap();
+        assert_eq!(body.len(), BLOCK_LENGTH);
+        hashes.extend(body.iter().map(Transaction::get_hash));
+    }
+    assert!(hashes.len() > 3 * BLOCK_LENGTH / 2, "{} transfers are distinct", hashes.len());
+}
