@@ -23,11 +23,15 @@ pub struct LimitedNode {
 
 impl LimitedNode {
     pub fn new(backlog_limit: usize) -> Self {
+        Self::with_limits(backlog_limit, Limits::default())
+    }
+
+    fn with_limits(backlog_limit: usize, limits: Limits) -> Self {
         let mut genesis = create_genesis();
         let create_account =
             |it| GenesisAccount { address: get_address(it), balance: Amount(BALANCE) };
         genesis.accounts.extend(FLOODERS.map(create_account));
-        let node = Node::from_genesis(genesis, Limits::default());
+        let node = Node::from_genesis(genesis, limits);
         let mut node = Self { node, load: ClientLoad { now: Duration::ZERO, backlog_limit } };
         node.advance_time(Duration::from_secs(1));
         node
@@ -131,6 +135,34 @@ fn windows_open_once_the_backlog_is_mined_or_has_stayed_blocked() {
         (0..12).for_each(|_| node.advance_time(Duration::from_secs(1)));
         assert_eq!(node.submit_transfer(1, 1_000_000), None, "first_nonce {first_nonce}");
     }
+}
+
+/// The flooders' low nonces arrive late, through a slow entry node.
+#[test]
+fn windows_stay_closed_while_senders_close_the_gaps_below_their_blocked_transfers() {
+    let mut node = LimitedNode::new(BACKLOG_LIMIT);
+    FLOODERS.for_each(|sender| node.add_peer_transfers(sender, 20..4 * WINDOW));
+    for nonce in 0..12 {
+        FLOODERS.for_each(|sender| node.add_peer_transfers(sender, nonce..nonce + 1));
+        node.advance_time(Duration::from_secs(1));
+        assert!(node.submit_transfer(FLOODERS.start, 4 * WINDOW).is_some(), "nonce {nonce}");
+    }
+    assert_eq!(node.submit_transfer(FLOODERS.start, 12), None);
+}
+
+#[test]
+fn clients_leave_room_in_the_mempool_for_the_transfers_of_peers() {
+    const ENTRY_COUNT: u64 = 1000;
+    let limits = Limits { mempool_bytes: 500 * ENTRY_COUNT as usize, ..Limits::default() };
+    let mut node = LimitedNode::with_limits(usize::MAX, limits);
+    for nonce in (0..ENTRY_COUNT / 10).step_by(10) {
+        for sender in FLOODERS {
+            node.submit_batch(&node.sign_transfers(sender, nonce..nonce + 10));
+        }
+        node.advance_time(Duration::from_millis(200));
+    }
+    let pending_count = node.node.mempool.count_pending_transactions();
+    assert!((700..800).contains(&pending_count), "{pending_count} transfers are pending");
 }
 
 /// Returns a node with a limit of 2 and `backlog` transfers, of which the first two outrank account 1.
