@@ -72,7 +72,7 @@ struct Node {
     /// Accepted transactions that may not have left the node, with their acceptance times.
     unrelayed: VecDeque<(Duration, Attempt)>,
     has_probe_scheduled: bool,
-    /// The end of its last retry hint. Until then, no refused transaction is redirected to it.
+    /// The end of the retry hint in its last response. Until then, no refused transaction is redirected to it.
     overload_end_time: Duration,
 }
 
@@ -342,6 +342,7 @@ impl Submitter {
         match result {
             Ok(errors) if errors.len() == attempts.len() => {
                 node.failure = None;
+                node.overload_end_time = Duration::ZERO;
                 let is_relayed = |(time, _): &mut (Duration, _)| *time + RELAY_TIME <= request_time;
                 while node.unrelayed.pop_front_if(is_relayed).is_some() {
                     self.open_count -= 1;
@@ -387,13 +388,13 @@ impl Submitter {
             attempt.overload_count = attempt.overload_count.saturating_add(1);
             let delay = error.get_retry_delay().unwrap_or(RETRY_INTERVAL).min(self.timeout);
             self.nodes[attempt.node_index as usize].overload_end_time = now + delay;
-            if attempt.overload_count <= MAX_REDIRECT_COUNT {
-                let (first_index, node_count) = (attempt.node_index as usize, self.nodes.len());
-                let mut indexes = (1..node_count).map(|step| (first_index + step) % node_count);
-                if let Some(index) = indexes.find(|&it| self.nodes[it].overload_end_time <= now) {
-                    attempt.node_index = index as u32;
-                    return self.route_attempt(now, attempt);
-                }
+            let (first_index, node_count) = (attempt.node_index as usize, self.nodes.len());
+            let mut indexes = (1..node_count).map(|step| (first_index + step) % node_count);
+            let free_index = indexes.find(|&it| self.nodes[it].overload_end_time <= now);
+            // A retry at the same node would make the sender's later nonces wait for the slowest node.
+            attempt.node_index = free_index.unwrap_or((first_index + 1) % node_count) as u32;
+            if free_index.is_some() && attempt.overload_count <= MAX_REDIRECT_COUNT {
+                return self.route_attempt(now, attempt);
             }
             return self.backoff.defer_item(self.get_sender_id(&attempt), attempt, now + delay);
         }
