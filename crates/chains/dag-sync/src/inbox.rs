@@ -38,6 +38,16 @@ pub(crate) struct Inbox {
     turns: VecDeque<ConnectionId>,
 }
 
+/// A request waits for nothing that this node receives, since no other node may have what it names. An
+/// announcement must follow the transactions that it names.
+fn get_order(message: &DagMessage) -> u8 {
+    match message {
+        DagMessage::Request { .. } => 0,
+        DagMessage::Announce(_) | DagMessage::Transactions(_) => 2,
+        _ => 1,
+    }
+}
+
 impl Inbox {
     /// Queues `message`. If the inbox is full, drops the last messages of the longest queue.
     pub fn push_message(&mut self, now: Duration, connection: ConnectionId, message: DagMessage) {
@@ -47,11 +57,8 @@ impl Inbox {
             self.turns.push_back(connection);
             PeerQueue { waiting_since: now, ..PeerQueue::default() }
         });
-        // An announcement must follow the transactions that it names. Nothing else waits for them.
-        let is_gossip =
-            |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Transactions(_));
         let index =
-            queue.messages.partition_point(|it| is_gossip(&message) || !is_gossip(&it.message));
+            queue.messages.partition_point(|it| get_order(&it.message) <= get_order(&message));
         queue.messages.insert(index, Entry { message, byte_count });
         queue.byte_count += byte_count;
         self.byte_count += byte_count;
@@ -159,10 +166,11 @@ mod tests {
     }
 
     #[test]
-    fn requests_precede_transactions_and_keep_their_order() {
+    fn requests_precede_responses_and_transactions_and_keep_their_order() {
         let (mut inbox, transactions) = (Inbox::default(), DagMessage::Transactions(Vec::new()));
-        let expected = [create_request(0, 0), create_request(1, 0), transactions];
-        for index in [2, 0, 1] {
+        let response = DagMessage::Response { id: 0, response: crate::Response::Unavailable };
+        let expected = [create_request(0, 0), create_request(1, 0), response, transactions];
+        for index in [3, 2, 0, 1] {
             inbox.push_message(Duration::ZERO, ConnectionId(1), expected[index].clone());
         }
         let messages =
