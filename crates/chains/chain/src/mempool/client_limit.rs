@@ -12,6 +12,7 @@ use super::{
     admission::Sender,
     pending_set::PendingSet,
     sender_queue::{compute_rank, is_next_transfer},
+    sharding::AgeBounds,
 };
 use crate::{
     Transaction,
@@ -103,18 +104,19 @@ impl Default for ClientLimit {
     }
 }
 
-/// Returns the ranks of the ready transactions, and of the blocked ones that have arrived, or whose sender has
-/// closed a gap, from `recent_sequence` on. Any other has had its cost, and may stay for good.
-fn list_backlog_ranks(pending: &PendingSet, recent_sequence: u64) -> Vec<u64> {
+/// Returns the ranks of the ready transactions, and of the blocked ones that are not overdue, or not stale while
+/// their sender closes gaps. Any other has had its cost, and may stay for good.
+fn list_backlog_ranks(pending: &PendingSet, bounds: AgeBounds) -> Vec<u64> {
     let mut ranks = Vec::with_capacity(pending.count_transactions());
     for (_, queue) in pending.iter_queues() {
-        let counted_count = match queue.progress_sequence >= Some(recent_sequence) {
-            true => queue.count_entries(),
-            false => queue.count_ready_entries(),
+        let ready_count = queue.count_ready_entries();
+        let min_sequence = match queue.progress_sequence >= Some(bounds.overdue_sequence) {
+            true => bounds.stale_sequence,
+            false => bounds.overdue_sequence,
         };
         let entries = queue.iter_entries().enumerate();
         let entries =
-            entries.filter(|(index, it)| *index < counted_count || it.sequence >= recent_sequence);
+            entries.filter(|(index, it)| *index < ready_count || it.sequence >= min_sequence);
         ranks.extend(entries.map(|(_, entry)| compute_rank(queue.account, entry.nonce)));
     }
     ranks
@@ -125,7 +127,7 @@ impl ClientLimit {
     pub fn start_submission(
         &mut self,
         pending: &PendingSet,
-        (load, recent_sequence): (ClientLoad, u64),
+        (load, bounds): (ClientLoad, AgeBounds),
         transaction_count: usize,
     ) {
         let leaked_count = LIGHT_LOAD_RATE * (load.now - self.load.now).as_secs_f64();
@@ -135,16 +137,15 @@ impl ClientLimit {
         let max_limit = pending.get_max_entry_count() as usize / MEMPOOL_DIVISOR;
         self.load.backlog_limit = load.backlog_limit.min(max_limit).max(1);
         if load.now >= self.sample.time + UPDATE_INTERVAL {
-            self.update_rank_limit(pending, recent_sequence);
+            self.update_rank_limit(pending, bounds);
         }
     }
 
-    fn update_rank_limit(&mut self, pending: &PendingSet, recent_sequence: u64) {
+    fn update_rank_limit(&mut self, pending: &PendingSet, bounds: AgeBounds) {
         let ClientLoad { now, backlog_limit } = self.load;
         let pending_count = pending.count_transactions();
         let is_short = pending_count < backlog_limit / 2 && self.rank_limit == u64::MAX;
-        let mut ranks =
-            if is_short { Vec::new() } else { list_backlog_ranks(pending, recent_sequence) };
+        let mut ranks = if is_short { Vec::new() } else { list_backlog_ranks(pending, bounds) };
         let total_count = if is_short { pending_count } else { ranks.len() };
         ranks.retain(|rank| *rank <= self.rank_limit);
         if ranks.len() > backlog_limit {

@@ -220,7 +220,7 @@ pub(super) fn select_transactions<'a>(
         let class = filter.classify_transaction(sender, entry.sequence)?;
         // Concurrent blocks would otherwise fill up with the same nonces of the busiest senders.
         let is_next = nonce == queue.account.nonce || Some(nonce) == get_merged_nonce(sender);
-        let factor = if is_next { 1 } else { filter.get_rank_factor(sender) };
+        let factor = if is_next { 1 } else { filter.get_rank_factor(sender, entry.sequence) };
         let rank = u128::from(priority.compute_rank(queue, entry)) * u128::from(factor);
         let position = if is_random { filter.draw_order(sender) } else { 0 };
         let order = if is_limited {

@@ -29,6 +29,8 @@ const FREQUENT_BLOCK_RATES: (f64, f64) = (2.0, 6.0);
 /// Every block takes a transaction that has waited this long beyond the minimum age. That bounds the
 /// wait also if a miner ignores its range, or forks on purpose.
 const MAX_WAIT: Duration = Duration::from_secs(4);
+/// A transaction that has waited this long is *stale*: an overload at the backlog limit does not explain its wait.
+const STALE_AGE: Duration = Duration::from_secs(30);
 /// Free space is filled with no transaction that has waited less than this beyond the minimum age.
 const MIN_FILLER_WAIT: Duration = Duration::from_secs(1);
 /// A full block is this many times as likely to take a sender of its shard as an overdue other one.
@@ -89,6 +91,14 @@ pub(super) struct ShardFilter {
     filler_sequence: u64,
     /// Transactions below it are in every shard.
     pub overdue_sequence: u64,
+    stale_sequence: u64,
+}
+
+/// The sequence numbers below which transactions are overdue, and stale.
+#[derive(Clone, Copy)]
+pub(super) struct AgeBounds {
+    pub overdue_sequence: u64,
+    pub stale_sequence: u64,
 }
 
 impl Default for Sharding {
@@ -124,8 +134,7 @@ impl Sharding {
         if self.marks.back().is_none_or(|(time, _)| *time + MARK_INTERVAL <= now) {
             self.marks.push_back((now, next_sequence));
         }
-        let max_age = MAX_MIN_AGE + MAX_WAIT;
-        while self.marks.get(1).is_some_and(|(time, _)| *time + max_age <= now) {
+        while self.marks.get(1).is_some_and(|(time, _)| *time + STALE_AGE <= now) {
             self.marks.pop_front();
         }
     }
@@ -141,6 +150,13 @@ impl Sharding {
     /// Returns the sequence number below which transactions are in every shard at `now`.
     pub fn find_overdue_sequence(&self, now: Duration) -> u64 {
         self.find_sequence(now, self.limits.min_age + MAX_WAIT)
+    }
+
+    pub fn find_age_bounds(&self, now: Duration) -> AgeBounds {
+        AgeBounds {
+            overdue_sequence: self.find_overdue_sequence(now),
+            stale_sequence: self.find_sequence(now, STALE_AGE),
+        }
     }
 
     /// Returns the filter for one block, which chooses among `ready_count` transactions.
@@ -164,6 +180,7 @@ impl Sharding {
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
         let SelectionLimits { max_count, min_age } = self.limits;
         let copy_count = MAX_COPY_COUNT.min(1.0 + rates.concurrent_block_count / shard_count);
+        let AgeBounds { overdue_sequence, stale_sequence } = self.find_age_bounds(now);
         ShardFilter {
             max_count: plan.max_count.min((max_count as f64 * copy_count) as usize),
             start: center.wrapping_sub(width / 2),
@@ -171,7 +188,8 @@ impl Sharding {
             multiplier: plan.seed | 1,
             end_sequence: self.find_sequence(now, min_age),
             filler_sequence: self.find_sequence(now, min_age + filler_wait),
-            overdue_sequence: self.find_overdue_sequence(now),
+            overdue_sequence,
+            stale_sequence,
         }
     }
 }
@@ -200,9 +218,14 @@ impl ShardFilter {
         get_position(sender).wrapping_sub(self.start) <= self.width
     }
 
-    /// Returns the factor of the rank of the transactions that follow the next one of `sender`.
-    pub fn get_rank_factor(&self, sender: &Address) -> u64 {
-        if self.contains_sender(sender) { 1 } else { SHARD_WEIGHT }
+    /// Returns the factor of the rank of the transaction with `sequence`, which follows the next one of `sender`.
+    /// A stale one has none, which bounds what the range of a miner that censors loses.
+    pub fn get_rank_factor(&self, sender: &Address, sequence: u64) -> u64 {
+        if sequence < self.stale_sequence || self.contains_sender(sender) {
+            1
+        } else {
+            SHARD_WEIGHT
+        }
     }
 
     /// Returns a random key by which a block orders the senders. It favors those of the shard, so that

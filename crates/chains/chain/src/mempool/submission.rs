@@ -11,6 +11,7 @@ use super::{
     client_limit::{ClientLimit, ClientLoad},
     index::SharedSet,
     pool::Pool,
+    sharding::AgeBounds,
 };
 use crate::{
     Transaction, TransactionError,
@@ -102,14 +103,13 @@ pub(super) struct SubmissionTracker {
 }
 
 impl SubmissionTracker {
-    /// `load` comes with the sequence number from which a pending transaction is recent.
     pub fn prepare_submission(
         &mut self,
         pool: &mut Pool,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        load: Option<(ClientLoad, u64)>,
+        load: Option<(ClientLoad, AgeBounds)>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
         let mut checker = BatchChecker::default();

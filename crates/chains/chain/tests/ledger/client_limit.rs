@@ -139,15 +139,19 @@ fn windows_open_once_the_backlog_is_mined_or_has_stayed_blocked() {
 
 /// The flooders' low nonces arrive late, through a slow entry node.
 #[test]
-fn windows_stay_closed_while_senders_close_the_gaps_below_their_blocked_transfers() {
+fn windows_stay_closed_for_30_s_while_senders_close_the_gaps_below_their_blocked_transfers() {
     let mut node = LimitedNode::new(BACKLOG_LIMIT);
-    FLOODERS.for_each(|sender| node.add_peer_transfers(sender, 20..4 * WINDOW));
-    for nonce in 0..12 {
+    FLOODERS.for_each(|sender| node.add_peer_transfers(sender, WINDOW..4 * WINDOW));
+    for nonce in 0..36 {
         FLOODERS.for_each(|sender| node.add_peer_transfers(sender, nonce..nonce + 1));
         node.advance_time(Duration::from_secs(1));
-        assert!(node.submit_transfer(FLOODERS.start, 4 * WINDOW).is_some(), "nonce {nonce}");
+        if nonce < 30 {
+            assert!(node.submit_transfer(FLOODERS.start, 4 * WINDOW).is_some(), "nonce {nonce}");
+            assert_eq!(node.submit_transfer(1, nonce), None);
+        }
+        node.node.mine();
     }
-    assert_eq!(node.submit_transfer(FLOODERS.start, 12), None);
+    assert_eq!(node.submit_transfer(1, 4 * WINDOW), None);
 }
 
 #[test]

@@ -151,15 +151,16 @@ fn miners_with_constant_tags_repeat_less_than_anonymous_ones() {
     assert!(constant_count < 0.8 * anonymous_count);
 }
 
-/// 100 senders have ten blocks of overdue transfers, and two miners each select a block on the same tip.
-#[test]
-fn concurrent_full_blocks_repeat_few_overdue_transfers() {
-    const BLOCK_LENGTH: usize = 2000;
+const BLOCK_LENGTH: usize = 2000;
+
+/// 100 senders have ten blocks of transfers that are `age_s` old, and two miners each select a block on the same
+/// tip. Returns the number of distinct transfers in those.
+fn count_distinct_transfers(age_s: u32) -> usize {
     let mut genesis = create_genesis();
     genesis.parameters.limits.max_block_transaction_bytes = 151 * BLOCK_LENGTH as u32;
     let mut node = Node::from_genesis(genesis, Limits::default());
     let example = node.sign_transfer(0, 0, 1, 0).get_body().clone();
-    for step in 0..150_u32 {
+    for step in 0..60 + 10 * age_s {
         node.dag.advance_clock(10 * STEP * step).unwrap();
         if step == 60 {
             for index in 0..100_u32 {
@@ -187,5 +188,16 @@ fn concurrent_full_blocks_repeat_few_overdue_transfers() {
         assert_eq!(body.len(), BLOCK_LENGTH);
         hashes.extend(body.iter().map(Transaction::get_hash));
     }
-    assert!(hashes.len() > 3 * BLOCK_LENGTH / 2, "{} transfers are distinct", hashes.len());
+    hashes.len()
+}
+
+#[test]
+fn concurrent_full_blocks_repeat_few_overdue_transfers() {
+    let distinct_count = count_distinct_transfers(9);
+    assert!(distinct_count > 3 * BLOCK_LENGTH / 2, "{distinct_count} transfers are distinct");
+}
+
+#[test]
+fn stale_transfers_have_their_rank_in_every_shard() {
+    assert_eq!(count_distinct_transfers(32), BLOCK_LENGTH);
 }
