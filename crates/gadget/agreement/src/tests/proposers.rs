@@ -60,3 +60,26 @@ fn proposer_that_less_than_a_quorum_skips_costs_no_timeout_on_slow_links() {
     network.expect_checkpoints(4, to_seconds(80));
     assert_eq!(network.certificates[height as usize - 1].checkpoint.round, 0);
 }
+
+/// The links become fast between two heights, and the next proposal is lost.
+#[test]
+#[ignore = "only a quorum gives a new sample of the latency (rule A11)"]
+#[should_panic(expected = "a failed round still takes")]
+fn open_defect_round_timer_shortens_once_the_links_are_fast() {
+    let mut network = Network::with_equal_seats(10, 1);
+    network.delay = to_seconds(4);
+    network.expect_checkpoints(5, to_seconds(200));
+    let height = network.get_height() + 1;
+    network.delay = to_millis(20);
+    network.rewrite = Some(Box::new(move |_, _, _, message| {
+        let is_lost = matches!(
+            &message,
+            VoterMessage::Proposal(it) if (it.checkpoint.height, it.round) == (height, 0)
+        );
+        (!is_lost).then_some(message)
+    }));
+    let is_certified = |network: &Network| network.get_height() >= height;
+    let is_fast = network.run_until(to_seconds(10), is_certified);
+    assert!(network.run_until(to_seconds(60), is_certified));
+    assert!(is_fast, "a failed round still takes over 10 s");
+}
