@@ -23,3 +23,4 @@ The test of K40 checks that the node is `syncing`, and calls no gateway.
 
 - K22: with 110,000 transfers in the mock node's mempool, the pending view did not reach 100,000 rows in 60 s. The cause was not found.
 - K58: in none of 16 seeds was a miner limited by 99 seats while it could reach all four members. The test cuts its links to the other two.
+  That miner cannot tell two members that withhold from a committee that lags, and has no other to draw. By reading, a fix needs acknowledgements that other nodes can relay, which is a new message.

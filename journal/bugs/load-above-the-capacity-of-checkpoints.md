@@ -42,4 +42,5 @@ Engine tests, 150 s of load, checkpoints of 4,096, frames that take 1 s:
 | 600 | 2 s | All | 24 s | All |
 | 400, with a partition of 60 s | 2 s | All | 83 s | The first attempt refused thousands |
 
-A miner that ignores the rule can still fill the checkpoints.
+A miner that ignores the rule can still fill the checkpoints (K57). In `open_defect_miner_that_ignores_the_capacity_of_checkpoints_delays_no_deposit`, the longest wait after 100 s is 37 s, and 9 s with a limit that it does not reach.
+A checkpoint covers a prefix of the ledger order (P5), so a later deposit waits for all of those transfers. A fix must make such blocks invalid or skip their excess, which changes what is executed and certified. It was not built.

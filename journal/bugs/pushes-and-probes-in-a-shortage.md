@@ -30,3 +30,4 @@ Those rounds ended 13 and 29 s after the shortage, because the timer still follo
 - Letting only the first round name a requirement while quorums are slow changed nothing: those proposers had no other block to propose. It was dropped.
 
 **Tests.** `slow_links_carry_few_copies_of_a_transfer` and `members_without_a_lease_open_no_relay_link_to_a_bootstrap_node` fail without the fix.
+`open_defect_round_timer_shortens_once_the_links_are_fast` shows the third cause.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use pawl_adversary::Behavior;
+use pawl_adversary::{Behavior, Strategy};
 use pawl_api::StopSafety;
 use pawl_engine::{DagMessage, Message};
-use pawl_sim::{Action, Config, Medium, NodeConfig, SignerFaults, Simulation};
+use pawl_sim::{Action, Attack, Config, Medium, NodeConfig, SignerFaults, Simulation};
 
 use crate::{
     flow_control::{MINER, create_config, get_count, start_traffic},
@@ -90,6 +90,32 @@ fn open_defect_members_that_withhold_acknowledgements_limit_no_miner() {
         assert!(
             mined_count > 28_000,
             "the miner is limited; is_withheld is {is_withheld}, and {mined_count} of 32,000 transfers are mined"
+        );
+    }
+}
+
+/// A miner with 70% puts 29 transfers into each block, and links take 250 ms.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "max_checkpoint_transactions is 32")]
+fn open_defect_miner_that_ignores_the_capacity_of_checkpoints_delays_no_deposit() {
+    let (account, withholding_time) = (Attack::MINER_ACCOUNT, Duration::ZERO);
+    let attack = Attack {
+        strategy: Strategy::FullBlocks { account, withholding_time },
+        hash_share: 0.7,
+        has_malicious_seats: false,
+        delay: Duration::from_secs(30),
+        duration: Duration::from_secs(150),
+        seed: 0,
+    };
+    for max_count in [4096, 32] {
+        let mut config = attack.create_config();
+        config.site_delays = vec![vec![Duration::from_millis(250)]];
+        config.parameters.limits.max_checkpoint_transactions = max_count;
+        let wait_s = attack.run_config(config).report.compute_excess_wait(100_000_000..).max;
+        assert!(
+            wait_s < 20.0,
+            "a deposit waited {wait_s} s; max_checkpoint_transactions is {max_count}"
         );
     }
 }
