@@ -75,7 +75,7 @@ impl EngineConfig {
             max_link_count: usize::MAX,
             transaction_batch_delay: Duration::from_millis(200),
             transaction_push_count: 2,
-            max_transaction_push_rate: 512,
+            max_transaction_push_rate: 256,
             always_uses_state_jobs: false,
             voter: VoterConfig::default(),
             remote_signer: None,

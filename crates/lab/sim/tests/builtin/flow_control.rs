@@ -119,6 +119,20 @@ fn miners_with_full_links_stay_on_one_chain() {
     expect_progress_with_full_links(0);
 }
 
+/// No window limits pushes, so the copies of this rate from eight links would fill a downlink.
+#[test]
+fn pushed_copies_do_not_fill_a_slow_downlink() {
+    let mut simulation = Simulation::new(Config::with_relay_network(12, 8, 0.0));
+    simulation.run_for(seconds(6));
+    simulation.set_frame_filter(Some(limit_downlinks(600_000.0)));
+    simulation.apply_action(Action::SetDepositRate { deposits_per_second: 500.0 });
+    simulation.run_for(seconds(12));
+    let outcome = simulation.finish();
+    assert_eq!(outcome.list_failures(), Vec::<String>::new());
+    let wait_s = outcome.report.compute_excess_wait(..).p99;
+    assert!(wait_s < 5.0, "the p99 wait is {wait_s} s");
+}
+
 #[test]
 #[ignore = "a campaign: runs 8 seeds from PAWL_FIRST_SEED"]
 fn run_campaign_with_full_links() {
