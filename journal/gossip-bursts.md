@@ -9,23 +9,40 @@ A fifth of the traffic arrives in bursts, each with 2 s' worth in 0.25 s. One se
 
 So each burst added frames when the nodes had the most signatures to verify. A frame costs a node 100 to 200 µs with cold caches, and a duplicate transaction about 2 µs (estimated from the profile).
 
-**Invariant.** A node announces only when the mean rate is high. A burst within that mean adds no frame.
+**Invariant.** A node announces only when the mean rate is high. A burst within that mean adds few frames.
 
 ## Design
 
-The rate is a leaky bucket, which drains at 512 a second and holds 1,024. A link's limit has the same two values. A flood is still announced from its first tick.
+The rate is a leaky bucket, which drains at 256 a second and holds 512. A link's limit has the same two values. A flood is still announced from its first tick.
 
 | Option | Outcome |
 |---|---|
-| The bucket, at the old 256 a second | Not built. By calculation, it would overflow for about a fifth of the time at 230 a second. |
-| 1,024 a second or more, where the CPU times would break even by estimate | Not built. No window limits pushes, and five copies of 512 transfers already take 380 kB/s of the 600 in [the model of slow links](fetch-queue.md). |
+| 512 a second, in bursts of 1,024 (718c7b63) | It gains more at 230 a second, and **fills slow links**, as a review (by a model) predicted. Reverted. |
 | A bucket that starts empty | Two tests of `gossip.rs` had 1.16 copies for their limit of 1.15. It now starts full, which is the old behavior for a node that starts. |
+| A window for pushes, so that fast links could push up to about 1,000 a second, where the CPU times break even by estimate | Not built. Pushes have no acknowledgement, so it needs a new wire version. |
 
-## Results
+**Wrong guess:** I calculated that five copies of 512 transfers a second fit a downlink of 600 kB/s. Nodes with more links than the mean get more copies.
 
-On processes. The two builds ran **at the same time** as separate networks on one machine with 32 cores, with the sites and traffic of `signer-faults`, no fault, a 10 s delay and 58 s of peak. Each row is one pair.
+## The cost on slow links
+
+In the simulator: 12 nodes with downlinks of 600 kB/s, 18 s of traffic, one seed. Each cell has the copies per transfer, the longest queue and the p99 wait.
+
+| Outbound links; transfers/s | Before | 256, in bursts of 512 (kept) | 512, in bursts of 1,024 |
+|---|---|---|---|
+| 4; 500 | 1.2; 0.09 s; 2.5 s | 1.6; 0.14 s; 2.4 s | 4.9; 5.3 s; 3.1 s |
+| 8; 300 | 1.5; 0.08 s; 2.3 s | 5.4; 0.14 s; 2.2 s | 7.8; 0.14 s; 2.4 s |
+| 8; 500 | 1.4; 0.36 s; 2.3 s | 2.4; 0.76 s; 2.5 s | 8.8; 4.5 s; **15.2 s** |
+| 8; 100, and 1,000 more in 0.25 s every 6 s | 3.0; 0.42 s; 1.9 s | 4.6; 0.98 s; **3.4 s** | 9.4; 1.9 s; **7.2 s** |
+
+So the kept design still costs 1.5 s in the last row.
+
+## Results on processes
+
+The two builds ran **at the same time** as separate networks on one machine with 32 cores, with the sites and traffic of `signer-faults`, no fault, a 10 s delay and 58 s of peak. Each row is one pair.
 Both builds had counters and no link-time optimization, and that machine was about 40% slower than the one of [the table](time-per-node.md), so only the figures of one row compare. The bucket started empty.
 Each cell has the figure before and after. CPU time is that of the median node, and the counts are means per node and second.
+
+The first three rows have the limits of 718c7b63.
 
 | Transfers/s; nodes; signers | Relay: ms/s | Frames in | kB sent | Signer: ms/s | Frames in | Block copies at a relay | Wait, p50 (s) | Wait, p99 (s) |
 |---|---|---|---|---|---|---|---|---|
@@ -35,8 +52,7 @@ Each cell has the figure before and after. CPU time is that of the median node, 
 
 The new build happened to mine 6 to 14% more blocks in all three pairs, which costs CPU time and shortens the wait. The p99 of so short a run is its longest gap between blocks.
 
-The cost is bandwidth: between 256 and 512 transfers a second, a node receives about four copies in place of one.
-
 ## Tests
 
-`bursts_at_a_low_mean_rate_add_few_frames`, in the simulator: 600 transfers in 250 ms raised a node's frames from 44.7 to 62.9 a second before, and leave them at 44.7 now. `transaction_rate.rs` has the bucket's cases.
+`bursts_at_a_low_mean_rate_add_few_frames`, in the simulator: 600 transfers in 250 ms raised a node's frames from 44.7 to 62.9 a second before, and may now add a tenth at most.
+`pushed_copies_do_not_fill_a_slow_downlink` has a p99 wait of 9.7 s with the limits of 718c7b63, against its limit of 5 s. `transaction_rate.rs` has the bucket's cases.

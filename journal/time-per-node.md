@@ -49,9 +49,36 @@ The counts, per node and second, over whole windows:
 
 Two of these should be near zero: the requests for transactions ([gossip-bursts.md](gossip-bursts.md)), and the excess requests to sign a lease.
 
+## After the change to gossip
+
+The same method, with the limits of 718c7b63 and without the later changes to leases. **This machine was slower:** off peak the unchanged build took 6.3 ms/s for a relay, against 4.2 above, and the hypervisor took about a core.
+So the table shows a machine past saturation, with fewer checkpoints, and does not compare with the first.
+
+| Cause | Relay: calm | Restart | Malice | Signer: calm | Restart | Restarted itself | Malice |
+|---|---|---|---|---|---|---|---|
+| BLS | 1.3; 0 | 1.2; 0 | 2.5; 0 | 5.8; 0.1 | 7.1; 0.1 | 5.6; 0.1 | 8.7; 0.1 |
+| Ed25519 | 3.7; 0.4 | 2.3; 0 | 3.5; 0.1 | 3.8; 0.4 | 2.4; 0.1 | 5.8; 0.9 | 3.7; 0.1 |
+| Mempool, blocks and execution | 2.1; 0 | 2.0; 0 | 2.6; 0 | 2.6; 0.1 | 2.4; 0 | 3.4; 0 | 3.2; 0 |
+| Voter, leases and links | 0.7; 0 | 0.7; 0 | 0.6; 0 | 3.7; 0.1 | 4.7; 0 | 5.1; 0 | 4.2; 0 |
+| Sending, receiving and handshakes | 1.1; 1.0 | 1.3; 1.1 | 1.1; 0.7 | 2.2; 2.9 | 4.8; 3.8 | 8.9; 5.4 | 2.4; 2.7 |
+| All else | 3.4; 2.9 | 3.8; 2.3 | 4.2; 2.4 | 5.2; 4.2 | 5.8; 2.9 | 6.6; 5.6 | 6.7; 2.8 |
+| **Total** | **12.3; 4.3** | **11.3; 3.4** | **14.5; 3.2** | **23.3; 7.8** | **27.2; 6.9** | **35.4; 12.0** | **28.9; 5.7** |
+
+The unchanged build ran next on that machine. Each figure is of one run:
+
+| | c41bc631 | With the change |
+|---|---|---|
+| Requests and responses for transactions at calm peak, per second: relay; signer | 9.0; 14.1 | 0.9; 1.1 |
+| Median relay; median signer, ms/s | 13.0; 29.8 | 12.2; 29.5 |
+| Wait, p50; p99 | 5.4; 14.2 s | 4.9; 12.8 s |
+| Wait in the calm window, p99 | 7.0 s | 15.4 s, with one height of four round changes |
+| Cores that the hypervisor took | 0.8 | 1.3 |
+
+The frames are gone, and the wait differs by less than the noise. The same benchmark took 7.5 s on one machine and 14.2 s on another, so only runs on one machine compare.
+
 ## The regression against b94fd333
 
-In three alternating runs, b94fd333 had a p99 of 9.9, 6.1 and 8.0 s and c41bc631 of 6.5, 9.4 and 7.5 s. **So the wait shows no regression any more.** The CPU time does: 25.6 against 27.9 ms/s for a signer, and 10.7 against 12.2 for a relay.
+In three alternating runs, b94fd333 had a p99 of 9.9, 6.1 and 8.0 s and c41bc631 of 6.5, 9.4 and 7.5 s. **So these runs detect no regression of the wait,** but their ranges overlap, and one run of each build missed the limit of 10 s during the malice. The CPU time differs: 25.6 against 27.9 ms/s for a signer, and 10.7 against 12.2 for a relay.
 Signed lease proofs are new since b94fd333. By the counts they cost a calm signer about 3.5 ms/s and a relay about 1, which covers most or all of both differences. That is an attribution, and no bisection was run.
 
 ## What a vote waits for
@@ -59,7 +86,7 @@ Signed lease proofs are new since b94fd333. By the counts they cost a calm signe
 With 3 idle cores, any burst fills the machine. 222 transfers cost 1,000 nodes about 10 core-seconds, and a certificate about 3.
 A thread then gets its equal share of a core, so **a step takes the collector's CPU time divided by that share**. A collector handles 201 votes at 80 µs and sends about 300 frames at 30 µs, which takes about 1 s at 25 ms/s. The slowest heights have such steps, and no round change.
 
-A second run, on a machine that was a third slower and so past saturation, timed the hand-offs between threads. These are means in ms at calm peak, for the two halves of the signers:
+Another run, on a slower machine that was past saturation (p99 27 s), had the change to gossip and timed the hand-offs between threads. These are means in ms at calm peak, for the two halves of the signers:
 
 | Wait | Default time slice | 0.7 ms |
 |---|---|---|
@@ -78,7 +105,7 @@ So the disk is not the cause, and the event loop's share of a core is.
 | A short time slice for signers, as in [restart-load.md](restart-load.md), now side by side at full size | No gain in the votes, and 2% more CPU time. It only reorders threads that are within their share. |
 | `SCHED_BATCH` for all nodes | Void: the hypervisor took 4 to 7 of the cores. The p99 was 39 s. |
 
-Both runs past saturation show that control traffic grows there. In the void one, a signer got 16 fork reports, 13 votes and 40 heartbeats a second at calm peak, against 0, 2 and 30.
+Control traffic grows past saturation. In the void run, a signer got 16 fork reports, 13 votes and 40 heartbeats a second at calm peak, against 0, 2 and 30.
 
 ## What stands in the way
 
@@ -87,6 +114,8 @@ Both runs past saturation show that control traffic grows there. In the void one
 | 6 ms/s for a relay, and 10 at 230 transfers a second | Cryptography alone takes 5.3 ms/s at 111 a second, and so about 8.7 at 230. Half of Ed25519 is the decompression of two points. The rest is spread over about 50 wakeups, each with cold caches: a lone `Status` takes about 120 µs. |
 | 15 ms/s for a signer | Cryptography takes 11.2, and the kernel 5.9 more. |
 | A p99 of 4.5 s | The machine needs idle cores during bursts. With them, 350 nodes have a p99 of 3.2 to 4.1 s without a fault. |
+
+2,000 nodes were not run: at 230 transfers a second they need more than 32 cores.
 
 These remain, with their estimated gain in ms/s. None is built.
 
