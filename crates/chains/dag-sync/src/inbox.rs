@@ -38,13 +38,20 @@ pub(crate) struct Inbox {
     turns: VecDeque<ConnectionId>,
 }
 
-/// A request waits for nothing that this node receives, since no other node may have what it names. An
-/// announcement must follow the transactions that it names.
-fn get_order(message: &DagMessage) -> u8 {
-    match message {
-        DagMessage::Request { .. } => 0,
-        DagMessage::Announce(_) | DagMessage::Transactions(_) => 2,
-        _ => 1,
+impl PeerQueue {
+    /// Returns the position of a new `message`.
+    fn find_index(&self, message: &DagMessage) -> usize {
+        // An announcement must follow the transactions that it names. Nothing else waits for them.
+        let is_gossip =
+            |it: &DagMessage| matches!(it, DagMessage::Announce(_) | DagMessage::Transactions(_));
+        let end = self.messages.partition_point(|it| is_gossip(message) || !is_gossip(&it.message));
+        let is_request = |it: &DagMessage| matches!(it, DagMessage::Request { .. });
+        if !is_request(message) {
+            return end;
+        }
+        // No other node may have what a request names, so requests alternate with the waiting responses.
+        let last_index = self.messages.range(..end).rposition(|it| is_request(&it.message));
+        end.min(last_index.map_or(1, |index| index + 2))
     }
 }
 
@@ -57,8 +64,7 @@ impl Inbox {
             self.turns.push_back(connection);
             PeerQueue { waiting_since: now, ..PeerQueue::default() }
         });
-        let index =
-            queue.messages.partition_point(|it| get_order(&it.message) <= get_order(&message));
+        let index = queue.find_index(&message);
         queue.messages.insert(index, Entry { message, byte_count });
         queue.byte_count += byte_count;
         self.byte_count += byte_count;
@@ -166,11 +172,15 @@ mod tests {
     }
 
     #[test]
-    fn requests_precede_responses_and_transactions_and_keep_their_order() {
+    fn requests_alternate_with_responses_precede_transactions_and_keep_their_order() {
         let (mut inbox, transactions) = (Inbox::default(), DagMessage::Transactions(Vec::new()));
-        let response = DagMessage::Response { id: 0, response: crate::Response::Unavailable };
-        let expected = [create_request(0, 0), create_request(1, 0), response, transactions];
-        for index in [3, 2, 0, 1] {
+        let [first, second, third] =
+            [0, 1, 2].map(|id| DagMessage::Response { id, response: crate::Response::Unavailable });
+        let [request_0, request_1, request_2, request_3] =
+            [0, 1, 2, 3].map(|id| create_request(id, 0));
+        let expected =
+            [first, request_0, second, request_1, third, request_2, request_3, transactions];
+        for index in [7, 0, 2, 4, 1, 3, 5, 6] {
             inbox.push_message(Duration::ZERO, ConnectionId(1), expected[index].clone());
         }
         let messages =

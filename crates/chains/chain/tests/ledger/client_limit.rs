@@ -147,6 +147,7 @@ fn windows_stay_closed_for_30_s_while_senders_close_the_gaps_below_their_blocked
         node.advance_time(Duration::from_secs(1));
         if nonce < 30 {
             assert!(node.submit_transfer(FLOODERS.start, 4 * WINDOW).is_some(), "nonce {nonce}");
+            assert_eq!(node.submit_transfer(FLOODERS.start, nonce + 1), None);
             assert_eq!(node.submit_transfer(1, nonce), None);
         }
         node.node.mine();
