@@ -34,4 +34,4 @@ So the third cause trades one promise for another. A window that ends with its d
 ## Tests
 
 `fork_that_the_members_have_left_within_the_grace_is_no_evidence`, `reorg_within_the_grace_is_evidence_only_once_its_transactions_stay_excluded` and `short_partition_starts_no_defense` fail without the fix.
-`open_defect_gossip_lag_of_5_seconds_starts_no_defense` shows the third cause. It now searches 96 seeds instead of 24.
+`open_defect_gossip_lag_of_5_seconds_starts_no_defense` shows the third cause. It now searches 96 seeds instead of 24: at a rate of 2 in 24, one change in eight would leave none among 24.

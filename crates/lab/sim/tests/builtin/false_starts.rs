@@ -70,11 +70,11 @@ fn starts_defense_under_gossip_lag(seed: u64) -> bool {
         Some(*release_time - now)
     })));
     simulation.run_for(Duration::from_secs(420));
-    simulation.get_outcome().defense_start.is_some()
+    simulation.finish().defense_start.is_some()
 }
 
 #[test]
-#[ignore = "in about one run of twelve, honest forks then split the signers for the grace"]
+#[ignore = "honest forks then sometimes split the signers for the grace"]
 #[should_panic(expected = "under gossip lag")]
 fn open_defect_gossip_lag_of_5_seconds_starts_no_defense() {
     let seed = (0..96).into_par_iter().find_any(|&seed| starts_defense_under_gossip_lag(seed));
