@@ -150,6 +150,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Taking transfers off the voter's thread](voter-thread.md) (partly replaced by [A saturated node gives each sender a window of nonces](nonce-windows.md))
 - [The ledger and the mempool in a job](state-job.md)
 - [Where the time goes at the capacity](time-at-capacity.md)
+- [The capacity on sixteen machines, and past it](capacity-under-overload.md)
 - [The ledger pays for a transfer once](transfer-cost.md)
 - [Memory and CPU of the ledger per transfer](ledger-cost.md)
 - [The latest state and the final state in bounded memory](latest-state.md)

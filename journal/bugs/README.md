@@ -324,6 +324,7 @@ The [journal](../README.md) has the design decisions.
 - [`rpcserialversion` passed the check on an empty node](serialization-check-on-an-empty-node.md)
 - [A change released stake that trusted records relied on](shorter-lock-releases-trusted-stake.md)
 - [With slow blocks, a silent signer was suspended before its alert](silent-signer-alert-with-slow-blocks.md)
+- [A slow entry node blocked the busy senders on every node (K52, K53)](slow-entry-node-blocked-every-sender.md)
 - [One slower signer blocked the rolling restart](slow-member-blocks-rolling-restart.md)
 - [A peer that delivers slowly](slowly-delivering-peer.md) (replaced by [One queue of missing data, with a window per link](../fetch-queue.md))
 - [A snapshot replaced another history silently](snapshot-over-another-history.md) (partly replaced by [Pruning deletes nothing that is still needed](../archives-and-leaves.md))

@@ -45,6 +45,17 @@ impl LimitedNode {
         node
     }
 
+    /// Returns an idle node whose mempool holds 1,000 transfers.
+    fn with_small_mempool() -> Self {
+        Self::with_limits(usize::MAX, Limits { mempool_bytes: 500_000, ..Limits::default() })
+    }
+
+    fn submit_from_flooders(&mut self, nonces: Range<u64>) {
+        for sender in FLOODERS {
+            self.submit_batch(&self.sign_transfers(sender, nonces.clone()));
+        }
+    }
+
     fn add_peer_transfers(&mut self, sender: u64, nonces: Range<u64>) {
         self.node.submit_batch(&self.sign_transfers(sender, nonces), Origin::Peer);
     }
@@ -157,13 +168,9 @@ fn windows_stay_closed_for_30_s_while_senders_close_the_gaps_below_their_blocked
 
 #[test]
 fn clients_leave_room_in_the_mempool_for_the_transfers_of_peers() {
-    const ENTRY_COUNT: u64 = 1000;
-    let limits = Limits { mempool_bytes: 500 * ENTRY_COUNT as usize, ..Limits::default() };
-    let mut node = LimitedNode::with_limits(usize::MAX, limits);
-    for nonce in (0..ENTRY_COUNT / 10).step_by(10) {
-        for sender in FLOODERS {
-            node.submit_batch(&node.sign_transfers(sender, nonce..nonce + 10));
-        }
+    let mut node = LimitedNode::with_small_mempool();
+    for nonce in (0..100).step_by(10) {
+        node.submit_from_flooders(nonce..nonce + 10);
         node.advance_time(Duration::from_millis(200));
     }
     let pending_count = node.node.mempool.count_pending_transactions();
@@ -245,4 +252,17 @@ fn cache_repeats_only_the_refusal_of_a_distant_nonce_and_for_one_second() {
     // One transaction passes after 500 ms, to renew the entry.
     let answers = [0, 499, 500, 501, 999, 1000].map(|time_ms| is_refused(time_ms, &transfers[2]));
     assert_eq!(answers, [true, true, false, true, true, false]);
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "blocked transfers are pending")]
+fn open_defect_senders_with_stalled_gaps_do_not_fill_the_mempool() {
+    let mut node = LimitedNode::with_small_mempool();
+    for nonce in (1..200).step_by(10) {
+        node.submit_from_flooders(nonce..nonce + 10);
+        node.advance_time(Duration::from_secs(1));
+    }
+    let pending_count = node.node.mempool.count_pending_transactions();
+    assert!(pending_count < 800, "{pending_count} blocked transfers are pending");
 }

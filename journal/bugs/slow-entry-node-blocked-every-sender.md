@@ -1,0 +1,32 @@
+# A slow entry node blocked the busy senders on every node (K52, K53)
+
+Our own runs found it: sixteen machines fell behind at 50,000 transfers a second, and five nodes fell to a fifth of their capacity past it. [The measurements](../capacity-under-overload.md) have each step.
+
+## Cause
+
+1. **A node that trailed acknowledged transfers that it did not deliver.** Announced ids filled its inbox. Its peers' requests waited behind those, or were dropped: 36 to 177 messages a second on one machine.
+   A busy sender's nonces enter at every node, so each such transfer blocked the sender's later ones everywhere.
+2. **Nothing bounded the blocked transfers.** They left the backlog after 4 s, and the backlog limit exceeded the mempool. So the other nodes admitted until it was full.
+3. **A full mempool refuses what peers send,** which makes further gaps. 680,000 transfers were still blocked 15 s after the traffic, on idle nodes.
+
+The delay and the number of accounts are no part of it: it showed within 30 s with a delay of 8 s and a million accounts.
+
+## Fix
+
+| Invariant | Change | Test |
+|---|---|---|
+| A peer's request waits for no backlog of gossip. | Ids join the fetch queue on arrival, and requests alternate with responses. | `request_does_not_wait_for_the_announced_ids_of_its_link`, `requests_alternate_with_responses_precede_transactions_and_keep_their_order` |
+| Senders that advance do not fill the mempool. | The backlog limit is at most 70% of it. Blocked transfers count for 30 s while their sender closes gaps. | `clients_leave_room_in_the_mempool_for_the_transfers_of_peers`, `windows_stay_closed_for_30_s_while_senders_close_the_gaps_below_their_blocked_transfers` |
+
+The separate backlog limit of a congested node is deleted, since congestion already bounds the backlog by the rate.
+
+## Cost
+
+- A node that is not saturated refuses the busiest senders from 70% of its mempool.
+- By calculation, about 3,700 transfers a second from 1,000 accounts that keep gaps can narrow every sender's window to about 100 nonces. That took 27,000 before.
+  My first version had no bound of 30 s, and needed 670 a second. An independent reviewer (a model) found that.
+
+## What remains
+
+A node that is just too slow still announces ids that are seconds old. They fill its peers' queues for that link, ahead of its clients' ids. A dropped id then waits for a rebroadcast, for 3 to 8 s in the runs.
+A sender that closes no gap for 4 s leaves the backlog, so such senders still fill the mempool: `open_defect_senders_with_stalled_gaps_do_not_fill_the_mempool`.
