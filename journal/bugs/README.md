@@ -99,6 +99,9 @@ The [journal](../README.md) has the design decisions.
 - [N62: a withdrawal was `failed`, and then paid](failed-mweb-withdrawal-was-paid.md)
 - [A node without its enforcing node took and kept the signer](failover-to-node-without-enforcing-node.md)
 - [A false height kept dials paced through a pause](false-height-paced-dials.md)
+- [Faulty seats and cut-off honest ones kept a stale node current (K71, N133)](cut-off-seats-kept-a-stale-node-current.md)
+- [A node on a slow link was not current, and full members evicted without end (K72)](slow-links-ended-leases.md)
+- [A corrected clock blocked the search for a snapshot (N135)](corrected-clock-blocked-the-snapshot.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)
 - [A false claim of pruning credited a sweep (N30), and a lagging archive blocked the backfill (N40)](false-pruning-claim-credited-a-sweep.md)
 - [N67: a synced final-only node filled the outbox with other people's payments](final-only-mempool-filled-the-outbox.md)
