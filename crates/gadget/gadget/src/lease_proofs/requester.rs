@@ -35,8 +35,9 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(900);
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1250);
 /// A node skips a scheduled request if attestations have given it a lease below this age.
 const MAX_ATTESTED_AGE: Duration = Duration::from_millis(1300);
-/// From this round trip to its nearest source on, a node requests a proof every `SLOW_LINK_PERIOD`.
-const SLOW_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// From this round trip to its nearest source on, a node misses the members' scheduled batch, and requests a
+/// proof every `SLOW_LINK_PERIOD`.
+const SLOW_ROUND_TRIP: Duration = STAGE_INTERVAL.saturating_mul(2);
 /// A node polls its members in place of requesting a proof, if it has at most this many links to them.
 const MAX_POLLED_LINKS: usize = 16;
 /// A request that has been passed on this often waits for another, so that a cycle of peers becomes idle.
