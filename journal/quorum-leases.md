@@ -85,3 +85,8 @@ On processes, a signer got 9 requests to sign a second after a restart of 99 sig
 **Failed:** a hedge timeout of 1.4 s. The failure of a collector was then confirmed only after the next scheduled batch, so each cost two hedges.
 
 A slow signer still gives seven times the schedule's signatures, probably because up to five collectors answer each hedge.
+
+## On processes
+
+A reviewer (a model) ran an early build. With 99 faulty and 99 cut-off seats, the old build was current five checkpoints behind, and the new one never was.
+Every sample was current in a rolling upgrade of six signers with an old and a new observer. A pool's gateway that restarts in a pause with 150 seats gave its first template after 30.2 s, in place of 0.1 s.
