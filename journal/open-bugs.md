@@ -12,7 +12,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K5 | The joined row equals a valid list. Nobody has tried to refute that argument. |
 | K8, K11, K12, K13, K14 | One form each, after a restore, an interruption or a snapshot. Of K14, only that a final-only node has no limit. [The reasons](crediting-open-defects.md) also cover K9, K23 and N131. |
 | K33, K34, K35, K36 | Payments that pawl has never read, and the space of the outbox's clients. |
-| K80 | A sole archive, and accepted gaps. |
+| K80, N225 | A sole archive, one that restarts between two addresses, and accepted gaps. |
 | K72 | Members that are 0.8 s of round trip apart, which is worse than in fac1b692. Evictions are rarer, and continue. |
 | K50, K51, K61, K65 | [The CPU time of catching up](backlog-after-a-loss-of-quorum.md), a reason to hold finality back, honest splits that last the grace, and a conflict with P3. Only K61 has a fix. |
 | K57 | It has a test now. [A fix](bugs/load-above-the-capacity-of-checkpoints.md) needs another protocol version. |
