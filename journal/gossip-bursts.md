@@ -42,7 +42,7 @@ The two builds ran **at the same time** as separate networks on one machine with
 Both builds had counters and no link-time optimization, and that machine was about 40% slower than the one of [the table](time-per-node.md), so only the figures of one row compare. The bucket started empty.
 Each cell has the figure before and after. CPU time is that of the median node, and the counts are means per node and second.
 
-The first three rows have the limits of 718c7b63.
+These rows have the limits of 718c7b63.
 
 | Transfers/s; nodes; signers | Relay: ms/s | Frames in | kB sent | Signer: ms/s | Frames in | Block copies at a relay | Wait, p50 (s) | Wait, p99 (s) |
 |---|---|---|---|---|---|---|---|---|
@@ -51,6 +51,18 @@ The first three rows have the limits of 718c7b63.
 | 230; 250; 70 | 34.3; 28.5 | 43.2; 25.5 | 81; 123 | 58.3; 48.8 | 123; 82 | 8.4; 9.3 | 2.12; 1.83 | 3.4; 3.7 |
 
 The new build happened to mine 6 to 14% more blocks in all three pairs, which costs CPU time and shortens the wait. The p99 of so short a run is its longest gap between blocks.
+
+**The kept limits** ran in the same way on a third machine, which the two networks saturated. That caps the signers' CPU time, and explains the waits. The bucket started empty here too.
+
+| Transfers/s; seed | Relay: ms/s | Frames in | kB sent | Signer: ms/s | Frames in | Wait, p50 (s) | Wait, p99 (s) |
+|---|---|---|---|---|---|---|---|
+| 111; 1 | 22.4; 21.2 | 30.3; 21.8 | 72; 94 | 36.7; 35.8 | 91; 82 | 9.5; 8.9 | 15.2; 13.5 |
+| 111; 2 | 21.4; 20.5 | 28.6; 23.6 | 71; 95 | 37.7; 37.5 | 115; 103 | 9.5; 9.2 | 19.3; 19.3 |
+| 111; 3 | 21.2; 19.7 | 24.6; 18.4 | 63; 83 | 39.4; 37.7 | 88; 79 | 7.2; 6.7 | 13.4; 13.7 |
+| 230; 1 | 33.6; 29.9 | 39.1; 22.7 | 78; 149 | 49.5; 47.8 | 118; 84 | 10.2; 10.6 | 21.1; 20.4 |
+| 230; 2 | 33.3; 32.3 | 39.5; 29.5 | 87; 160 | 49.7; 48.7 | 116; 95 | 7.7; 7.9 | 17.5; 14.7 |
+
+So at 111 a second a relay saves 4 to 7% of its CPU time and 17 to 28% of its frames, and sends 30% more bytes. A signer saves 1 to 4%. No change of the p99 wait is detectable.
 
 ## Tests
 
