@@ -30,7 +30,7 @@ The driver costs nothing: the earlier one was a wrapper around it. The sync does
 | **Write every id, sync when it enters another range of 2^24 µs, and round up only after a reboot** | Chosen. The boot id shows whether the page cache has survived. A system without one syncs each write. |
 
 The first two were not built. Two older round trips were removed instead of the new ones: the schema is selected in the message that begins the transaction, and a scan asks once for staged rows.
-A container that gets a boot id of its own moves the ids up to 17 s ahead at each restart.
+A container that gets a boot id of its own moves the ids up to 17 s ahead at each restart: ten in quick succession left them 75 s ahead.
 
 ## Result
 

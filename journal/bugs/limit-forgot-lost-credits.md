@@ -10,6 +10,6 @@
 
 **Cost.** Under a limit, one synced write for each checkpoint that changes the list. Each instance keeps only what it has seen, so the lost credits of another host count once that instance handles a checkpoint.
 
-**N237.** A reviewer (a model) found that the list followed only an imported journal. A start now merges those of all related journals, as it does their greatest ids.
+**N237.** A reviewer (a model) found that the list followed only an imported journal. A start now merges those of all related journals, as it does their greatest ids. So the unconfirmed credits of a test copy in the same journal directory count against the original until they are confirmed (N239). That copy looks like a later location of a restored database, and holding is the safe answer.
 
 **Tests.** `limit_counts_credits_that_a_restore_has_lost` and `limit_counts_the_lost_credits_of_another_location`.

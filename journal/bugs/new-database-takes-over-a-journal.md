@@ -47,10 +47,11 @@ An independent tester (a model) found these faults. N195 to N197 were new, and c
 | N197 | One start with another URL gave the usual one a new id, so the next restore asked about the database's own journal. | A database that returns continues its former journal, if that has its incarnation and no further command. | `one_start_at_another_location_makes_no_later_restore_wait` |
 | N199 | A restore of the original over a running copy got the copy's commands. | The replay itself, and not only a start, requires that the state has the journal's id. | `running_instance_of_a_copy_replays_nothing_after_a_restore_of_the_original` |
 
-A reviewer (a model) then found three more by reading.
+A reviewer (a model) then found more, mostly by reading.
 
 | Id | Fault | Fix | Test |
 |---|---|---|---|
 | N233 | N193 remained if the journal of the first location had no command. | At a new location, every database that was there before counts as a predecessor. | `new_database_asks_about_the_later_journal_of_a_predecessor_and_then_waits_for_no_copy` |
 | N234 | A copy inherits the accepted ids, and so stopped its original. | Those ids count only for a journal without the database's own. | The same |
 | N236 | The first fix of N197 let a copy continue the journal of a former location, which a backup then replayed. | The incarnation tells a second URL from a copy. | `copy_at_the_former_location_changes_no_backup_from_that_time` |
+| N238 | `accept-journal` succeeded without an import for a journal that only its instance can replay. This one was shown on processes. | It fails, and says so. | `restore_of_the_journal_too_fails_readiness_until_the_operator_gives_it_up` |

@@ -320,8 +320,16 @@ impl Operator {
     /// imports.
     pub fn accept_journal(&mut self, path: &Path) -> Result<()> {
         let has_name = |it: &JournalRecord| it.path.file_name() == path.file_name();
-        let accept = |_: &mut Store, state: &mut State| {
+        let accept = |store: &mut Store, state: &mut State| {
+            let incarnation = store.call_database(|it| it.query_incarnation())?;
             let records = &mut state.command_log.journals;
+            let awaits_instance =
+                |it: &JournalRecord| it.decision.is_none() && !it.is_compared(&incarnation);
+            ensure!(
+                !records.iter().any(|it| has_name(it) && awaits_instance(it)),
+                "only its instance can replay the journal {}; start that with the journal's directory",
+                path.display()
+            );
             (records.iter_mut().filter(|it| has_name(it) && it.awaits_decision()))
                 .for_each(|it| it.request_decision(Decision::Accepted));
             records.iter().any(has_name).then_some(()).with_context(|| {

@@ -162,7 +162,7 @@ pub(super) fn request_decisions(
         if header.owner == own_header.owner || !(may_be_predecessor || has_id || index.is_some()) {
             continue;
         }
-        // Neither is a command, so both are harmless if `source` belongs to a copy.
+        // If `source` belongs to a copy, a greater id is harmless, and its entries only delay credits.
         let journal = store.journal.as_mut().expect("it has a header");
         copy_maximum(&source, journal)?;
         if has_chain {

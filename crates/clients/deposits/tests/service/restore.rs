@@ -375,6 +375,7 @@ fn restore_of_the_journal_too_fails_readiness_until_the_operator_gives_it_up() {
         .with_extension("commands");
     [Path::new(&database.location), &journal_path].into_iter().for_each(|it| replace_file(it, it));
     assert_error(setup.run_until(&database, 0), "may lack commands of the journal");
+    assert_error(open_operator(&database).accept_journal(&journal_path), "only its instance");
 
     let address = select_address();
     let service = Service::start(ServiceConfig {
