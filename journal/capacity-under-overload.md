@@ -68,6 +68,20 @@ A node received each id 5.8 times, and executed each transfer 1.6 times.
 In the simulator, one seed of the floods gave the shares of the manual's table. Against 0.4.0, one sender that spreads its nonces leaves 60% (48 to 55), and 5,000 senders leave 90% (82 to 84).
 At 20 times the capacity the share is unchanged, and **light senders wait 9.7 s instead of 4.7 to 5.0.** I did not find which change causes that.
 
+## Five nodes at 150,000
+
+The capacity benchmark, on an otherwise idle machine with 32 cores, in release builds that alternated. Each build has its own generator.
+
+| | c41bc631 | ddf1b3a4 |
+|---|---|---|
+| Final per second | 66,000; 108,100; 98,800 | 87,900; 84,500; 86,500 |
+| Accepted of 7.5 million, in millions | 5.1; 6.9; 6.5 | 6.2; 5.4; 6.2 |
+| Not final at the end, in millions | 1.8; 1.4; 1.7 | 1.3; 1.4; 1.6 |
+| Median wait, s | 19.0; 9.0; 9.6 | 7.7; 8.9; 12.1 |
+
+**The changes gain nothing here.** The worst run is better, and the median is 12% lower, within the old range. The target of 150,000 is missed.
+The lower limit on the backlog is the first suspect, since nodes accept less while their engines are under half busy. It also makes an unsaturated node answer 1012 from 70% of its mempool, which LIVE-7 does not allow, so it should be reverted unless a comparison by itself shows a gain.
+
 ## What stands in the way
 
 **75,000 a second is missed, and so is 90% of the capacity past it.** The long run offered 50,000 for 330 s and then 75,000 for 210 s. It finalized 44,000 a second of the latter, and 5.1 of 30.9 million accepted transfers were not final at its end.
