@@ -22,6 +22,8 @@ For the first, 24 signers that all mine received blocks 0 to 5 s late for 370 s,
 | Had an age of 30 s, as it was measured before | 8 | 45.9 s |
 | Was still reported at that age | 2 | 35.9 s |
 
+In the test's own set-up, defense still started in 3 of the first 16 seeds at ddf1b3a4, against 4 of 12 before. So few seeds show no clear gain there.
+
 A partition of 25 s starts defense in none of 8 seeds, and did with the first seed before. One of 45 s still does. That is not fixed but accepted: it outlasts the grace, and equals a withheld fork, which [is undone](../first-reorg.md).
 So `open_defect_partition_of_45_s_starts_no_defense` is deleted. The same holds for a miner with 70% that lags by 15 s each way, as far as its forks outlast the grace.
 

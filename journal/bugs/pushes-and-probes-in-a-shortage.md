@@ -26,6 +26,8 @@ The invariant is again that work which a backlog causes does not grow with the b
 Seed 3 still failed with these two fixes, by about 2 s. The forks of the shortage gave most signers evidence, and no block was eligible for a quorum. Two proposals that only named a required block got no quorum.
 Those rounds ended 13 and 29 s after the shortage, because the timer still followed the quorum times of the shortage (A11). The next proposal had its prepare quorum within 0.7 s.
 
+At ddf1b3a4, seed 3 fails in the same 30 s, which was not traced again. Seed 4 passes, and no other seed was run.
+
 - A failed round gives no sample, and a fast ping does not end the sustained latency, [for a reason](heights-of-a-minute-under-lag.md). A lead is to discard the samples when the signer's own ping turns from slow to fast. It needs the seeds of that entry.
 - Letting only the first round name a requirement while quorums are slow changed nothing: those proposers had no other block to propose. It was dropped.
 
