@@ -93,6 +93,10 @@ No gap between checkpoints exceeded 4.6 s. The restarted signer proposed defense
    The next thing to try is to count a sender's old blocked transfers against its own window alone.
 3. **A quorum waits for slow signers.** Heights took 1.6 s instead of 0.8, which limits blocks to about 75,000 a second, and delayed the deposits of the earlier load by 15 s.
 
+**Five nodes still fall past their capacity (K53).** One run on 32 cores offered 150,000 a second for 330 s, with a retention of 15 s and terms of 20 checkpoints, on a tmpfs.
+They finalized 93,000 a second in seconds 16 to 26, 51,000 in seconds 36 to 56, and 40,600 over the run: about 40% of the capacity. Most cores were idle, and 1.2 million accepted transfers were not final at the end.
+No machine was slow there, so the slow entry node is not the only cause of gaps. That run had no counters, and c41bc631 was not run for as long. Its nodes reached 2.3 GiB, and their disks stayed near 12 GB together from the third minute.
+
 ## Mistakes
 
 - A run of the first cluster was refused for its duration, and I noticed only when that cluster's time was over.

@@ -28,5 +28,6 @@ The separate backlog limit of a congested node is deleted, since congestion alre
 
 ## What remains
 
+Both ids stay open. Sixteen machines hold 50,000 a second and stall their busiest senders at 75,000, and five nodes keep about 40% of their capacity past it.
 A node that is just too slow still announces ids that are seconds old. They fill its peers' queues for that link, ahead of its clients' ids. A dropped id then waits for a rebroadcast, for 3 to 8 s in the runs.
 A sender that closes no gap for 4 s leaves the backlog, so such senders still fill the mempool: `open_defect_senders_with_stalled_gaps_do_not_fill_the_mempool`.
