@@ -37,7 +37,7 @@ import {
 const LONG_DELAY_BLOCK_COUNT = 360;
 
 test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
-  const options = "--nodes 4 --confirmation-delay 1s --term-length 10 --block-rate 30 --difficulty 64 --accounts 10";
+  const options = "--nodes 2 --confirmation-delay 1s --term-length 10 --block-rate 30 --difficulty 64 --accounts 10";
   const { nodes } = await createNetwork(context, "network", options);
   const processes = nodes.map((node) => node.start());
   const url = nodes[0].rpc_url;
@@ -86,7 +86,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
     await rewriteAnswers(subtest, "pawl_getStake", (json) =>
       Object.assign(json.result ?? {}, { is_suspended: true, release_term: 340 }),
     );
-    assert.match(await readLookup(page, nodes[2].public_key), /StateUnlocked.* term 340/);
+    assert.match(await readLookup(page, nodes[1].public_key), /StateUnlocked.* term 340/);
   });
 
   await context.test("refuses an address with a wrong checksum", async () => {
@@ -144,8 +144,8 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   });
 
   await context.test("in a pause, never shows a mined deposit as final", async () => {
-    // Two of four equal stakes hold about half of the seats, far from a quorum.
-    await Promise.all(processes.slice(2).map((node) => node.stop()));
+    // Half of the seats are far from a quorum. They are one key's, so its node keeps its lease.
+    await processes[1].stop();
     await waitForText(page, "#reason", "No quorum");
     await waitForText(page, ".outdated #quorum", "has seen no quorum");
     minedHash = await sendTransfer(url, 77, "mined", "--memo", `FINAL ${MARKUP}`);
@@ -228,7 +228,7 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
   await context.test("shows the mined deposit as final once the quorum returns", async () => {
     await submitLookup(page, minedHash);
     await waitForText(result, ".badge", /not final: mined|unknown/);
-    nodes.slice(2).forEach((node) => node.start());
+    nodes[1].start();
     await result.locator(".badge.final").waitFor();
   });
 
