@@ -18,7 +18,8 @@ The delay and the number of accounts are no part of it: it showed within 30 s wi
 | A peer's request waits for no backlog of gossip. | Ids join the fetch queue on arrival, and requests alternate with responses. | `request_does_not_wait_for_the_announced_ids_of_its_link`, `requests_alternate_with_responses_precede_transactions_and_keep_their_order` |
 | Senders that advance do not fill the mempool. | The backlog limit is at most 70% of it. Blocked transfers count for 30 s while their sender closes gaps. | `clients_leave_room_in_the_mempool_for_the_transfers_of_peers`, `windows_stay_closed_for_30_s_while_senders_close_the_gaps_below_their_blocked_transfers` |
 
-The separate backlog limit of a congested node is deleted, since congestion already bounds the backlog by the rate.
+The separate backlog limit of a congested node was deleted too, and is restored: without it, `miners_with_full_links_stay_on_one_chain` had a gap of 8.75 s, for a limit of 8.
+With it, that seed has 7 s, and the campaign's eight seeds have 2 to 4 s. That margin is thin, and the seed had 3.25 s without this entry's changes. The figures of [the capacity](../capacity-under-overload.md) were measured without that limit.
 
 ## Cost
 

@@ -173,11 +173,12 @@ impl AdmissionQueue {
         mirror: &Mirror,
         WorkLimits { max_admitted_batches, max_checked_transactions }: WorkLimits,
     ) -> AdmissionWork {
-        let Mirror { load, checkpoint_capacity, .. } = mirror;
+        let Mirror { load, flow_control, checkpoint_capacity, .. } = mirror;
         let mut work = AdmissionWork {
             now,
             backlog_limit: load
                 .compute_backlog_limit()
+                .min(flow_control.compute_backlog_limit())
                 .min(checkpoint_capacity.compute_backlog_limit()),
             ..AdmissionWork::default()
         };

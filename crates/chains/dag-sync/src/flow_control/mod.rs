@@ -1,4 +1,4 @@
-//! Limits this node's blocks to what the committee stores (rule S17).
+//! Limits this node's blocks and backlog to what the committee stores (rule S17).
 //!
 //! Members acknowledge the blocks that they store. A new block is *small*, unless it and the large blocks
 //! in its past that the committee lacks fit a window, and none of those is overdue. So the members can
@@ -112,5 +112,10 @@ impl FlowControl {
     /// Returns whether a block was recently overdue.
     pub fn is_congested(&self) -> bool {
         self.window.is_congested()
+    }
+
+    /// Returns the backlog from which clients are refused.
+    pub fn compute_backlog_limit(&self) -> usize {
+        self.window.compute_backlog_limit()
     }
 }

@@ -16,8 +16,10 @@ const DECAY_TIME: Duration = Duration::from_secs(2);
 /// A large block that the committee has lacked for this long is *overdue*. Miners whose blocks spread much
 /// more slowly each prefer their own branch.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A node stays congested for this long after a block was overdue.
+/// The backlog stays limited for this long after a block was overdue.
 const CONGESTION_TIME: Duration = Duration::from_secs(5);
+/// The backlog may then exceed the recently acknowledged transactions by this many.
+const MIN_BACKLOG_LIMIT: usize = 8192;
 /// Beyond this many blocks, the oldest is forgotten.
 const MAX_BLOCKS: usize = 1024;
 
@@ -142,6 +144,13 @@ impl Window {
 
     pub fn is_congested(&self) -> bool {
         self.now < self.congested_until
+    }
+
+    pub fn compute_backlog_limit(&self) -> usize {
+        match self.is_congested() {
+            true => MIN_BACKLOG_LIMIT + self.acknowledged_count as usize,
+            false => usize::MAX,
+        }
     }
 }
 
