@@ -143,9 +143,18 @@ fn operator_can_forget_a_refused_payment_only_if_that_is_allowed() {
     });
 }
 
+/// A stopping node may close the connection before it answers. That decides nothing either, and has no code to check.
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn submission_that_a_shutdown_interrupts_has_an_unknown_outcome() {
+    let mut errors = (0..12).map(|_| interrupt_submission());
+    let error = errors.find(|it| matches!(it, pawl_client::ClientError::Rpc(_)));
+    let error = error.expect("none of 12 interrupted submissions got an answer");
+    assert!(error.has_code(ErrorCode::UnknownOutcome), "{error}");
+}
+
+/// Stops a node that has passed a client's payment to its enforcing node, and returns the client's error.
+fn interrupt_submission() -> pawl_client::ClientError {
     let cluster = Cluster::create_files();
     let node = cluster.get_enforcing_node(0);
     let (_process, node_address) = (cluster.start_node(node), node.get_rpc_address().to_string());
@@ -165,8 +174,7 @@ fn submission_that_a_shutdown_interrupts_has_an_unknown_outcome() {
     let call = thread::spawn(move || call_pawl(&url, SendRawTransaction { transaction }));
     receiver.recv().unwrap();
     stop_processes(vec![signer]);
-    let error = call.join().unwrap().unwrap_err();
-    assert!(error.has_code(ErrorCode::UnknownOutcome), "{error}");
+    call.join().unwrap().unwrap_err()
 }
 
 #[test]
