@@ -148,7 +148,7 @@ fn operator_can_forget_a_refused_payment_only_if_that_is_allowed() {
 #[ignore = "needs litecoind, from the Debian package of that name"]
 fn submission_that_a_shutdown_interrupts_has_an_unknown_outcome() {
     let mut errors = (0..12).map(|_| interrupt_submission());
-    let error = errors.find(|it| matches!(it, pawl_client::ClientError::Rpc(_)));
+    let error = errors.find(|it| !it.to_string().contains("connection closed"));
     let error = error.expect("none of 12 interrupted submissions got an answer");
     assert!(error.has_code(ErrorCode::UnknownOutcome), "{error}");
 }
