@@ -126,3 +126,15 @@ These remain, with their estimated gain in ms/s. None is built.
 | A cache of decompressed senders' keys | 0.4 | 0.4 | It needs our own batch equation for Ed25519, on which the validity of blocks would depend. |
 | One combined pairing per evidence, during malice | 0.5 | 0.5 | Little gain |
 | No pairing for the lease of a relay without clients | 0.3 | | The finalizer and the initial sync ask for it. A test network's samples would too. |
+
+## The benchmark after these changes
+
+Release builds alternated on an otherwise idle machine. In the first pair, the cores waited 888 and 357 s for the hypervisor, against at most 6 s in the others.
+
+| | c41bc631 | b76bb583 |
+|---|---|---|
+| Wait, p99 (s) | 75.9; 7.0; 9.3 | 54.4; 7.0; 9.3 |
+| Median signer (ms/s) | 30.5; 27.6; 27.6 | 28.7; 26.5; 26.7 |
+| Median other node (ms/s) | 13.8; 11.9; 11.8 | 12.8; 11.1; 11.2 |
+
+The wait is unchanged, and nodes use 4 to 6% less CPU time. Two runs of each build missed the scenario's limit of 10 s in a window.
