@@ -195,6 +195,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Baseline](baseline.md)
 - [Figures of release 0.1.0](release-0.1.0-figures.md)
 - [Figures that the manual had before 0.4.0](figures-before-0.4.0.md)
+- [Comparisons with earlier builds that the manual had](comparisons-with-earlier-builds.md)
 - [Full-size runs of the new store, relay and protocol version 2](full-size-runs.md)
 - [The failure scenarios before release 0.4.0](release-0.4.0-scenarios.md)
 - [Runs at full size and on many machines](large-runs.md)
