@@ -26,3 +26,28 @@ These four have no fix:
 - **A false lease.** [Signed leases](leases.md) would fix it, and need a second aggregation protocol.
 - **The delay of version 1.** The chain id is the hash of the genesis, so the service could verify the delay from the genesis. It has no test, because the mock chain of version 1 has no delay to understate.
 - **Seed search.** A threshold signature would remove the choice, and needs a key generation per term. A search of that size does not fit in a test.
+
+## The contradictions of release 0.4.0
+
+A later review by a model found 18 more. The developer who settled them compared each with the manual and, where named, the code; nobody else has checked this table.
+
+| Statement that stands | Result |
+|---|---|
+| P6 has no condition on the speed of honest blocks. | Defect K51. Outbidding beside Litecoin is the limit K28. |
+| No answer is more than 5 s stale. | [Fixed](quorum-leases.md) within the fault bound. |
+| An acknowledged or displaced transaction is submitted until final state decides it. | What remains of K35 is a known issue. |
+| pawl submits the conflict that it acknowledged last. | Rule O4 has the exception: the node has refused that one. Defect K109. |
+| A node that is not current accepts transactions. | Text: that holds on the built-in chain. Beside Litecoin an acknowledgement needs the node's validation. |
+| Delete no row of `pawl_credits`. | Text: except the edited row that `reconcile` names. |
+| No deposit is skipped. | N23 is fixed. An index that the lookahead never reaches is the limit K2, and a joined row is K5. |
+| A second label is a conflict. | Text. The API answers 409. |
+| The TypeScript verifier has the arguments of `pawl verify`. | Text: it reads no bundle. |
+| Stake stays locked for 14 days after its last seat. | Text: on the built-in chain. Beside Litecoin it is the limit K44. |
+| Finality pauses until enough guards are back. | Text, in both places. |
+| Wallet status 0 decides a payment. | Text: with the default `--wait`. |
+| Templates have the signal while the node has a lease. | Text, as rule B28 says. |
+| Memory does not grow with uptime. | Defects K39 and K78. |
+| Peers without stake cannot take every link. | The limit K73, and defect K74. |
+| A node that serves miners starts from an expired genesis. | Text. |
+| `cohort_count` must divide `seat_count` only before version 3. | Text, as `parameter_check.rs` has it. |
+| The target of `signer-faults` is 4.5 s. | Text: 10 s is where the scenario fails. |
