@@ -50,11 +50,11 @@ A node received each id 5.8 times, and executed each transfer 1.6 times.
 | Variant | Taken from the worst machine | Taking effect per second: seconds 5 to 40; 30 to 40 | Blocked in seconds 30 to 40 | Kept |
 |---|---:|---|---:|---|
 | c41bc631, two runs | 49%; 30% | 53,000; 47,000 and 48,000; 26,000 | 468,000 and 574,000 | |
-| A: a backlog limit of 400,000, blocked transfers count, own shard first | 43% | 42,000; 43,000 | 397,000 | Yes |
+| A: a backlog limit of 400,000, blocked transfers count, own shard first | 43% | 42,000; 43,000 | 397,000 | Only the last part |
 | A, and a slow node pushes its clients' transfers to two peers | 52% | 49,000; 35,000 | 394,000 | No: blocks took twice as long |
 | A, a slow node relays nothing, and gossip yields only if most links have a queue | 52% | 49,000; 55,000 | 327,000 | No |
 | A, and a slow node refuses all clients | 47% | 53,000; 55,000 | 251,000 | No: healthy nodes refused in bursts |
-| B: A with 479,000, ids on arrival, verification without the event loop, and the generator's retry at another node | 28% | 55,000; 47,000 | 369,000 | Yes |
+| B: A with 479,000, ids on arrival, verification without the event loop, and the generator's retry at another node | 28% | 55,000; 47,000 | 369,000 | Without that limit |
 | B with the old generator | 8% | 67,000; 71,000 | 83,000 | |
 | B with the narrower yield | 22% | 63,000; 55,000 | 137,000 | No |
 
@@ -80,7 +80,7 @@ The capacity benchmark, on an otherwise idle machine with 32 cores, in release b
 | Median wait, s | 19.0; 9.0; 9.6 | 7.7; 8.9; 12.1 |
 
 **The changes gain nothing here.** The worst run is better, and the median is 12% lower, within the old range. The target of 150,000 is missed.
-The lower limit on the backlog is the first suspect, since nodes accept less while their engines are under half busy. It also makes an unsaturated node answer 1012 from 70% of its mempool, which LIVE-7 does not allow, so it should be reverted unless a comparison by itself shows a gain.
+The lower limit on the backlog is the first suspect, since nodes accept less while their engines are under half busy. It also makes an unsaturated node answer 1012 from 70% of its mempool, which LIVE-7 does not allow. [It is undone](bugs/slow-entry-node-blocked-every-sender.md#undone-a-backlog-limit-within-the-mempool), with the counting of blocked transfers.
 
 ## What stands in the way
 

@@ -16,19 +16,23 @@ The delay and the number of accounts are no part of it: it showed within 30 s wi
 | Invariant | Change | Test |
 |---|---|---|
 | A peer's request waits for no backlog of gossip. | Ids join the fetch queue on arrival, and requests alternate with responses. | `request_does_not_wait_for_the_announced_ids_of_its_link`, `requests_alternate_with_responses_precede_transactions_and_keep_their_order` |
-| Senders that advance do not fill the mempool. | The backlog limit is at most 70% of it. Blocked transfers count for 30 s while their sender closes gaps. | `clients_leave_room_in_the_mempool_for_the_transfers_of_peers`, `windows_stay_closed_for_30_s_while_senders_close_the_gaps_below_their_blocked_transfers` |
 
 The separate backlog limit of a congested node was deleted too, and is restored: without it, `miners_with_full_links_stay_on_one_chain` had a gap of 8.75 s, for a limit of 8.
 With it, that seed has 7 s, and the campaign's eight seeds have 2 to 4 s. That margin is thin, and the seed had 3.25 s without this entry's changes. The figures of [the capacity](../capacity-under-overload.md) were measured without that limit.
 
-## Cost
+## Undone: a backlog limit within the mempool
 
-- A node that is not saturated refuses the busiest senders from 70% of its mempool.
-- By calculation, about 3,700 transfers a second from 1,000 accounts that keep gaps can narrow every sender's window to about 100 nonces. That took 27,000 before.
-  My first version had no bound of 30 s, and needed 670 a second. An independent reviewer (a model) found that.
+Commits bba8d26d and 37d27a20 limited the backlog to 70% of the mempool, and counted blocked transfers for 30 s while their sender closed gaps. Both are undone, so cause 2 remains.
+
+- **LIVE-7 was weaker.** A node that was not saturated refused the busiest senders from 70% of its mempool. `idle_node_refuses_no_client_before_its_mempool_is_full` now guards that.
+- **SEC-8 was weaker.** By calculation, about 3,700 transfers a second from 1,000 accounts that keep gaps could narrow every sender's window to about 100 nonces. It takes 27,000 again.
+  The first version had no bound of 30 s, and needed 670 a second. An independent reviewer (a model) found that.
+- **They gained nothing.** [Five nodes](../capacity-under-overload.md#five-nodes-at-150000) had a median rate 12% lower than c41bc631, and on sixteen machines the mempool still filled.
+
+The two tests of those rules went with them. The figures of sixteen machines were measured with both rules, and not again.
 
 ## What remains
 
 Both ids stay open. Sixteen machines hold 50,000 a second and stall their busiest senders at 75,000, and five nodes keep about 40% of their capacity past it.
 A node that is just too slow still announces ids that are seconds old. They fill its peers' queues for that link, ahead of its clients' ids. A dropped id then waits for a rebroadcast, for 3 to 8 s in the runs.
-A sender that closes no gap for 4 s leaves the backlog, so such senders still fill the mempool: `open_defect_senders_with_stalled_gaps_do_not_fill_the_mempool`.
+Blocked transfers leave the backlog after 4 s, so they still fill the mempool: `open_defect_senders_with_stalled_gaps_do_not_fill_the_mempool`.

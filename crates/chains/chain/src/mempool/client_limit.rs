@@ -12,7 +12,6 @@ use super::{
     admission::Sender,
     pending_set::PendingSet,
     sender_queue::{compute_rank, is_next_transfer},
-    sharding::AgeBounds,
 };
 use crate::{
     Transaction,
@@ -25,8 +24,6 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 /// retry. A faster growth would let in nonces that are far beyond a gap.
 const GROWTH_TIME: Duration = Duration::from_secs(1);
 const MAX_GROWTH_FACTOR: f64 = 1000.0;
-/// The backlog limit is at most the mempool's entries divided by this, which is 70% of the transfers that fit.
-const MEMPOOL_DIVISOR: usize = 2;
 /// Between two updates, the rank limit halves this often for an excess of one backlog limit.
 const HALVINGS_PER_LIMIT: usize = 4;
 /// A large block opens all windows at once. So while one part in this many of the backlog limit awaits
@@ -104,19 +101,15 @@ impl Default for ClientLimit {
     }
 }
 
-/// Returns the ranks of the ready transactions, and of the blocked ones that are not overdue, or not stale while
-/// their sender closes gaps. Any other has had its cost, and may stay for good.
-fn list_backlog_ranks(pending: &PendingSet, bounds: AgeBounds) -> Vec<u64> {
+/// Returns the ranks of the ready transactions, and of the blocked ones from `recent_sequence` on. An
+/// older blocked one has had its cost, and may stay for good.
+fn list_backlog_ranks(pending: &PendingSet, recent_sequence: u64) -> Vec<u64> {
     let mut ranks = Vec::with_capacity(pending.count_transactions());
     for (_, queue) in pending.iter_queues() {
         let ready_count = queue.count_ready_entries();
-        let min_sequence = match queue.progress_sequence >= Some(bounds.overdue_sequence) {
-            true => bounds.stale_sequence,
-            false => bounds.overdue_sequence,
-        };
         let entries = queue.iter_entries().enumerate();
         let entries =
-            entries.filter(|(index, it)| *index < ready_count || it.sequence >= min_sequence);
+            entries.filter(|(index, it)| *index < ready_count || it.sequence >= recent_sequence);
         ranks.extend(entries.map(|(_, entry)| compute_rank(queue.account, entry.nonce)));
     }
     ranks
@@ -127,25 +120,23 @@ impl ClientLimit {
     pub fn start_submission(
         &mut self,
         pending: &PendingSet,
-        (load, bounds): (ClientLoad, AgeBounds),
+        (load, recent_sequence): (ClientLoad, u64),
         transaction_count: usize,
     ) {
         let leaked_count = LIGHT_LOAD_RATE * (load.now - self.load.now).as_secs_f64();
         let count = (self.submitted_count - leaked_count).max(0.0) + transaction_count as f64;
         (self.submitted_count, self.load) = (count.min(2.0 * LIGHT_LOAD_BURST), load);
-        // A full mempool drops what peers send, and so makes gaps that only a rebroadcast closes.
-        let max_limit = pending.get_max_entry_count() as usize / MEMPOOL_DIVISOR;
-        self.load.backlog_limit = load.backlog_limit.min(max_limit).max(1);
         if load.now >= self.sample.time + UPDATE_INTERVAL {
-            self.update_rank_limit(pending, bounds);
+            self.update_rank_limit(pending, recent_sequence);
         }
     }
 
-    fn update_rank_limit(&mut self, pending: &PendingSet, bounds: AgeBounds) {
+    fn update_rank_limit(&mut self, pending: &PendingSet, recent_sequence: u64) {
         let ClientLoad { now, backlog_limit } = self.load;
         let pending_count = pending.count_transactions();
         let is_short = pending_count < backlog_limit / 2 && self.rank_limit == u64::MAX;
-        let mut ranks = if is_short { Vec::new() } else { list_backlog_ranks(pending, bounds) };
+        let mut ranks =
+            if is_short { Vec::new() } else { list_backlog_ranks(pending, recent_sequence) };
         let total_count = if is_short { pending_count } else { ranks.len() };
         ranks.retain(|rank| *rank <= self.rank_limit);
         if ranks.len() > backlog_limit {

@@ -264,7 +264,7 @@ impl Mempool {
         origin: Origin,
         load: Option<ClientLoad>,
     ) -> StoreResult<Submission> {
-        let load = load.map(|load| (load, self.sharding.find_age_bounds(load.now)));
+        let load = load.map(|load| (load, self.sharding.find_overdue_sequence(load.now)));
         self.submissions.prepare_submission(&mut self.pool, ledger, transactions, origin, load)
     }
 

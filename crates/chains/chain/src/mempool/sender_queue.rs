@@ -105,8 +105,6 @@ pub(super) struct SenderQueue {
     pub next_nonce: u64,
     /// The nonce of `account` when the queue was created.
     pub first_nonce: u64,
-    /// The sequence number of the last entry that has advanced `next_nonce`.
-    pub progress_sequence: Option<u64>,
     pub total_debit: u128,
     /// The number of entries that lock or unlock stake.
     pub stake_count: usize,
@@ -123,7 +121,6 @@ impl SenderQueue {
             account,
             next_nonce: account.nonce,
             first_nonce: account.nonce,
-            progress_sequence: None,
             total_debit: 0,
             stake_count: 0,
             mined_count: 0,
@@ -242,11 +239,10 @@ impl SenderQueue {
         self.total_debit += u128::from(action.get_debit().0);
         self.stake_count += usize::from(!action.is_transfer());
         let index = self.find_index(entry.nonce).expect_err("the nonce is unused");
-        let (closes_gap, sequence) = (entry.nonce == self.next_nonce, entry.sequence);
+        let closes_gap = entry.nonce == self.next_nonce;
         self.entries.insert(index, entry);
         if closes_gap {
             self.next_nonce = self.find_gap(self.next_nonce);
-            self.progress_sequence = Some(sequence);
         }
     }
 

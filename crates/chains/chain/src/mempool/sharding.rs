@@ -94,13 +94,6 @@ pub(super) struct ShardFilter {
     stale_sequence: u64,
 }
 
-/// The sequence numbers below which transactions are overdue, and stale.
-#[derive(Clone, Copy)]
-pub(super) struct AgeBounds {
-    pub overdue_sequence: u64,
-    pub stale_sequence: u64,
-}
-
 impl Default for Sharding {
     fn default() -> Self {
         Self { limits: SelectionLimits::NONE, marks: VecDeque::new() }
@@ -152,13 +145,6 @@ impl Sharding {
         self.find_sequence(now, self.limits.min_age + MAX_WAIT)
     }
 
-    pub fn find_age_bounds(&self, now: Duration) -> AgeBounds {
-        AgeBounds {
-            overdue_sequence: self.find_overdue_sequence(now),
-            stale_sequence: self.find_sequence(now, STALE_AGE),
-        }
-    }
-
     /// Returns the filter for one block, which chooses among `ready_count` transactions.
     pub fn create_filter(
         &self,
@@ -180,7 +166,6 @@ impl Sharding {
         let center = (share.start.midpoint(share.end) * RING_LENGTH) as u64;
         let SelectionLimits { max_count, min_age } = self.limits;
         let copy_count = MAX_COPY_COUNT.min(1.0 + rates.concurrent_block_count / shard_count);
-        let AgeBounds { overdue_sequence, stale_sequence } = self.find_age_bounds(now);
         ShardFilter {
             max_count: plan.max_count.min((max_count as f64 * copy_count) as usize),
             start: center.wrapping_sub(width / 2),
@@ -188,8 +173,8 @@ impl Sharding {
             multiplier: plan.seed | 1,
             end_sequence: self.find_sequence(now, min_age),
             filler_sequence: self.find_sequence(now, min_age + filler_wait),
-            overdue_sequence,
-            stale_sequence,
+            overdue_sequence: self.find_overdue_sequence(now),
+            stale_sequence: self.find_sequence(now, STALE_AGE),
         }
     }
 }

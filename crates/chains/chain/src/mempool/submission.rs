@@ -11,7 +11,6 @@ use super::{
     client_limit::{ClientLimit, ClientLoad},
     index::SharedSet,
     pool::Pool,
-    sharding::AgeBounds,
 };
 use crate::{
     Transaction, TransactionError,
@@ -103,13 +102,14 @@ pub(super) struct SubmissionTracker {
 }
 
 impl SubmissionTracker {
+    /// `load` comes with the sequence number from which a pending transaction is recent.
     pub fn prepare_submission(
         &mut self,
         pool: &mut Pool,
         ledger: &Ledger,
         transactions: &[Transaction],
         origin: Origin,
-        load: Option<(ClientLoad, AgeBounds)>,
+        load: Option<(ClientLoad, u64)>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
         let mut checker = BatchChecker::default();

@@ -148,33 +148,14 @@ fn windows_open_once_the_backlog_is_mined_or_has_stayed_blocked() {
     }
 }
 
-/// The flooders' low nonces arrive late, through a slow entry node.
 #[test]
-fn windows_stay_closed_for_30_s_while_senders_close_the_gaps_below_their_blocked_transfers() {
-    let mut node = LimitedNode::new(BACKLOG_LIMIT);
-    FLOODERS.for_each(|sender| node.add_peer_transfers(sender, WINDOW..4 * WINDOW));
-    for nonce in 0..36 {
-        FLOODERS.for_each(|sender| node.add_peer_transfers(sender, nonce..nonce + 1));
-        node.advance_time(Duration::from_secs(1));
-        if nonce < 30 {
-            assert!(node.submit_transfer(FLOODERS.start, 4 * WINDOW).is_some(), "nonce {nonce}");
-            assert_eq!(node.submit_transfer(FLOODERS.start, nonce + 1), None);
-            assert_eq!(node.submit_transfer(1, nonce), None);
-        }
-        node.node.mine();
-    }
-    assert_eq!(node.submit_transfer(1, 4 * WINDOW), None);
-}
-
-#[test]
-fn clients_leave_room_in_the_mempool_for_the_transfers_of_peers() {
+fn idle_node_refuses_no_client_before_its_mempool_is_full() {
     let mut node = LimitedNode::with_small_mempool();
-    for nonce in (0..100).step_by(10) {
+    for nonce in (0..90).step_by(10) {
         node.submit_from_flooders(nonce..nonce + 10);
         node.advance_time(Duration::from_millis(200));
     }
-    let pending_count = node.node.mempool.count_pending_transactions();
-    assert!((700..800).contains(&pending_count), "{pending_count} transfers are pending");
+    assert_eq!(node.node.mempool.count_pending_transactions(), 90 * FLOODERS.count());
 }
 
 /// Returns a node with a limit of 2 and `backlog` transfers, of which the first two outrank account 1.
