@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pawl_certificate::{Hash, PROTOCOL_VERSION};
 use pawl_engine::*;
-use pawl_finality::leaves::LeafRange;
+use pawl_finality::{leaves::LeafRange, retention::load_archived_heights};
 use pawl_status::FinalityState;
 use pawl_store::{Batch, MemoryStore, Store, Table};
 
@@ -160,11 +160,20 @@ fn node_of_any_version_waits_until_a_peer_has_its_leaf() {
         let fork = create_fork_of_version(version);
         let witness_store = fork.peer_store.clone();
         remove_pruned_leaves(&fork.peer_store);
-        for (store, is_forked) in [(&fork.forked_store, true), (&fork.ancestor_store, false)] {
+        for (is_forked, requires_archive) in [(true, true), (false, false), (false, true)] {
             let mut network = fork.start_peer();
-            network.open_node(store.clone(), set_retention).unwrap();
+            let store = if is_forked { &fork.forked_store } else { &fork.ancestor_store };
+            let configure = |config: &mut EngineConfig| {
+                set_retention(config);
+                config.requires_archive = requires_archive;
+            };
+            let has_archived_heights =
+                |network: &Network| !load_archived_heights(&*network.stores[1]).unwrap().is_empty();
+            network.open_node(store.clone(), configure).unwrap();
             network.run_for(90.0);
             let status = network.get_status(1);
+            assert_eq!(status.finality, FinalityState::Syncing, "version {version}: {status:?}");
+            assert!(!has_archived_heights(&network), "version {version}");
             assert!(status.checkpoint_height < 80 + TERM_LENGTH, "version {version}: {status:?}");
             assert!(status.reason.contains("none has proven"), "version {version}: {status:?}");
 
@@ -175,6 +184,11 @@ fn node_of_any_version_waits_until_a_peer_has_its_leaf() {
             let status = network.get_status(1);
             assert_eq!(status.finality == FinalityState::Conflict, is_forked, "{status:?}");
             assert_eq!(status.checkpoint_height < 80 + TERM_LENGTH, is_forked, "{status:?}");
+            assert_eq!(
+                has_archived_heights(&network),
+                requires_archive && !is_forked,
+                "{status:?}"
+            );
         }
     }
 }
