@@ -97,6 +97,7 @@ The [journal](../README.md) has the design decisions.
 - [A failed backup blocked its retry](failed-backup-blocked-its-retry.md)
 - [A replacement was acknowledged although the mempool save failed](failed-mempool-save-was-acknowledged.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [N62: a withdrawal was `failed`, and then paid](failed-mweb-withdrawal-was-paid.md)
+- [K106: a payment was `failed` while the public chain could mine it](failed-while-the-public-chain-had-diverged.md)
 - [A node without its enforcing node took and kept the signer](failover-to-node-without-enforcing-node.md)
 - [A false height kept dials paced through a pause](false-height-paced-dials.md)
 - [Faulty seats and cut-off honest ones kept a stale node current (K71, N133)](cut-off-seats-kept-a-stale-node-current.md)

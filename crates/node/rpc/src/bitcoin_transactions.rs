@@ -142,6 +142,13 @@ pub(crate) async fn get_transaction(
                     info.conflicting_transaction_hash = Some(conflict);
                     return Ok(Search::Found(info));
                 }
+                (TransactionState::Disputed(conflict), _) => {
+                    let message = format!(
+                        "the final transaction {conflict} conflicts with transaction {hash}, but the border node's \
+                         chain may lack that conflict, and can then mine it; see border_state, and do not pay again"
+                    );
+                    return Err(create_error(status, ErrorCode::UnknownOutcome, message).into());
+                }
                 (TransactionState::Mined(block_hash), _) => {
                     (info.status, info.block_hash) = (TransactionStatus::Mined, Some(block_hash));
                 }

@@ -114,7 +114,7 @@ impl BitcoinBackend {
             let seated_keys = committee.get_record().members.iter().map(|it| it.public_key);
             let mirror = Mirror::open(store.clone(), genesis)?;
             let has_mweb = genesis.work_chain.get_profile().has_mweb;
-            Ok(Self {
+            let mut backend = Self {
                 stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
                 enforcer: Enforcer::open(&mirror, config.may_probe, now)?,
@@ -124,6 +124,7 @@ impl BitcoinBackend {
                     has_mweb,
                     config.transaction_batch_delay,
                 )?,
+                monitors: NodeMonitors::open(&mirror, &config.optional_roles, now)?,
                 mirror,
                 parameters: genesis.parameters,
                 execution: None,
@@ -133,7 +134,6 @@ impl BitcoinBackend {
                 history: HistoryReader::default(),
                 kernel_backfill: KernelBackfill::open(&*store)?,
                 stall_detector: StallDetector::default(),
-                monitors: NodeMonitors::open(&*store, &config.optional_roles, now)?,
                 miner_admission: MinerAdmission::new(),
                 mined_blocks: MinedBlocks::default(),
                 certified: CertifiedBlocks::new(now, genesis.get_signed_block()),
@@ -144,7 +144,9 @@ impl BitcoinBackend {
                 is_signer,
                 is_slice_due: false,
                 wakeup_count: 0,
-            })
+            };
+            backend.update_disputed_checkpoint()?;
+            Ok(backend)
         })
     }
 

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use pawl_status::WorkChainStatus;
-use pawl_store::{Store, StoreResult};
+use pawl_store::StoreResult;
 
 use super::BitcoinBackend;
 use crate::{
     NodeRole,
+    mirror::Mirror,
     nodes::{BorderLag, BorderView, DivergenceMonitor, IsolationRecord, NodeHealth, Step},
 };
 
@@ -17,22 +18,18 @@ pub(super) struct NodeMonitors {
     pub health: NodeHealth,
     pub border_lag: BorderLag,
     pub isolation: IsolationRecord,
-    divergence: DivergenceMonitor,
+    pub divergence: DivergenceMonitor,
 }
 
 impl NodeMonitors {
-    pub fn open(
-        store: &dyn Store,
-        optional_roles: &[NodeRole],
-        now: Duration,
-    ) -> StoreResult<Self> {
+    pub fn open(mirror: &Mirror, optional_roles: &[NodeRole], now: Duration) -> StoreResult<Self> {
         let has_border_node = optional_roles.contains(&NodeRole::Border);
         Ok(Self {
             now,
             health: NodeHealth::new(optional_roles),
             border_lag: BorderLag::new(now, has_border_node),
-            isolation: IsolationRecord::open(store)?,
-            divergence: DivergenceMonitor::open(store, has_border_node)?,
+            isolation: IsolationRecord::open(&*mirror.store)?,
+            divergence: DivergenceMonitor::open(mirror, has_border_node, now)?,
         })
     }
 
@@ -40,17 +37,20 @@ impl NodeMonitors {
         let (now, own_height) = (step.context.now, step.mirror.tree.get_tip().height);
         self.health.record_requests(now, step.sessions);
         self.border_lag.detect_pause(now, step.context.lease_time);
-        self.border_lag.run_step(
-            now,
-            own_height,
-            view,
-            self.health.is_disconnected(NodeRole::Border),
-        );
-        self.divergence.run_step(step, view)
+        let is_disconnected = self.health.is_disconnected(NodeRole::Border);
+        self.border_lag.run_step(now, own_height, view, is_disconnected);
+        self.divergence.run_step(step, view, is_disconnected)
     }
 }
 
 impl BitcoinBackend {
+    /// Precedes the first lookup, and each scan of final blocks (rule O7).
+    pub(super) fn update_disputed_checkpoint(&mut self) -> StoreResult<()> {
+        let height = self.monitors.divergence.find_first_disputed_checkpoint(&self.mirror)?;
+        self.transactions.outbox.set_first_disputed_checkpoint(height);
+        Ok(())
+    }
+
     pub(super) fn create_work_chain_status(&self) -> WorkChainStatus {
         let NodeMonitors { now, health, divergence, .. } = &self.monitors;
         let rejected_block = self.enforcer.rejection.describe_block();

@@ -47,6 +47,7 @@ impl BitcoinBackend {
             }
         }
         self.run_node_steps(context)?;
+        self.update_disputed_checkpoint()?;
         self.run_history_step(context)?;
         self.downloader.run_pass(create_step!(self, context));
         let depth = self.mirror.tree.take_reorg_depth();

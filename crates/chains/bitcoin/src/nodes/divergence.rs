@@ -9,7 +9,7 @@ use pawl_store::{Batch, Store, StoreResult, Table};
 use tracing::{error, info};
 
 use super::{Step, border::BorderView, health::EVIDENCE_LIFETIME};
-use crate::{Lane, NodeRequest, NodeResponse, NodeRole};
+use crate::{Lane, NodeRequest, NodeResponse, NodeRole, mirror::Mirror};
 
 const DIVERGENCE_KEY: &[u8] = b"bitcoin/border-divergence";
 const WORK_READ_INTERVAL: Duration = Duration::from_secs(2);
@@ -27,14 +27,20 @@ pub(crate) struct DivergenceMonitor {
     divergence: Option<Divergence>,
     /// The border node's tip, and when it was last compared with the checkpoint.
     border_tip: Option<(BlockId, Duration)>,
+    /// The height of the newest final block that needs no further comparison with the border node's chain, and until
+    /// when later ones wait for theirs. `None` without a border node.
+    comparison: Option<(u64, Duration)>,
     work_read_at: Duration,
 }
 
 impl DivergenceMonitor {
-    pub fn open(store: &dyn Store, has_border_node: bool) -> StoreResult<Self> {
+    pub fn open(mirror: &Mirror, has_border_node: bool, now: Duration) -> StoreResult<Self> {
+        let (store, final_height) = (&*mirror.store, mirror.tree.get_checkpoint().height);
         let stored: Option<Option<Divergence>> = store.load(Table::Metadata, DIVERGENCE_KEY)?;
         let divergence = stored.flatten();
-        let mut monitor = Self { divergence, border_tip: None, work_read_at: Duration::ZERO };
+        let comparison = has_border_node.then_some((final_height, now + EVIDENCE_LIFETIME));
+        let mut monitor =
+            Self { divergence, border_tip: None, comparison, work_read_at: Duration::ZERO };
         monitor.save_divergence(store, divergence.filter(|_| has_border_node))?;
         Ok(monitor)
     }
@@ -44,7 +50,16 @@ impl DivergenceMonitor {
         &mut self,
         Step { context, mirror, sessions, .. }: &mut Step,
         view: Option<BorderView>,
+        is_disconnected: bool,
     ) -> StoreResult<()> {
+        if let Some((height, deadline)) = &mut self.comparison {
+            if view.is_some() {
+                *deadline = context.now + EVIDENCE_LIFETIME;
+            }
+            if view.is_some() || is_disconnected || context.now > *deadline {
+                *height = mirror.tree.get_checkpoint().height;
+            }
+        }
         let mut divergence = self.divergence;
         if let Some(BorderView { tip, fork, .. }) = view {
             self.border_tip = Some((tip, context.now));
@@ -91,6 +106,20 @@ impl DivergenceMonitor {
             }
         }
         self.save_divergence(&*mirror.store, divergence)
+    }
+
+    /// Returns the height of the oldest checkpoint with a block that the border node's chain conflicts with, or has
+    /// yet to be compared with.
+    pub fn find_first_disputed_checkpoint(&self, mirror: &Mirror) -> StoreResult<Option<u64>> {
+        let heights =
+            [self.divergence.map(|it| it.fork.height), self.comparison.map(|(height, _)| height)];
+        let final_height = mirror.tree.get_checkpoint().height;
+        let Some(height) = heights.into_iter().flatten().min().filter(|it| *it < final_height)
+        else {
+            return Ok(None);
+        };
+        let block = mirror.final_chain.reader.get_by_height(height + 1)?;
+        Ok(Some(block.and_then(|it| it.checkpoint_height).unwrap_or(0)))
     }
 
     fn save_divergence(

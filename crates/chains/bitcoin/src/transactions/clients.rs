@@ -147,6 +147,9 @@ impl Transactions {
         if let Some(Outcome::Conflict(record)) = outcome {
             return Ok(Some(match self.outbox.conflicts.decide_state(&record)? {
                 TransactionState::Failed(conflict) => SubmissionResult::Failed(conflict),
+                TransactionState::Disputed(_) => SubmissionResult::Unknown(
+                    "a final transaction conflicts with it, but the border node's chain may lack that",
+                ),
                 TransactionState::FinalByKernels { .. } => SubmissionResult::Acknowledged(*hash),
                 _ => SubmissionResult::Refused(format!(
                     "the final transaction {} conflicts with it, but another transaction can have its MWEB part",

@@ -41,11 +41,13 @@ pub(super) enum Outcome {
 pub(super) struct ConflictIndex {
     store: Arc<dyn Store>,
     has_mweb: bool,
+    /// The public chain may lack the transactions of the checkpoints from this height on.
+    pub first_disputed_checkpoint: Option<u64>,
 }
 
 impl ConflictIndex {
     pub fn new(store: Arc<dyn Store>, has_mweb: bool) -> Self {
-        Self { store, has_mweb }
+        Self { store, has_mweb, first_disputed_checkpoint: None }
     }
 
     /// Stores the final transaction that has each input or kernel.
@@ -152,10 +154,20 @@ impl ConflictIndex {
         Ok(conflict.map(|conflict| Outcome::Conflict(ConflictRecord { conflict, mweb })))
     }
 
+    /// Returns whether the public chain may lack the final transaction `hash`. One without a position, such as an
+    /// immature coinbase, can be in any final block.
+    fn is_disputed(&self, hash: &Hash) -> StoreResult<bool> {
+        let Some(height) = self.first_disputed_checkpoint else { return Ok(false) };
+        Ok(load_position(&*self.store, hash)?.is_none_or(|it| it.checkpoint_height >= height))
+    }
+
     /// This is the only source of [`TransactionState::Failed`].
     pub fn decide_state(&self, record: &ConflictRecord) -> StoreResult<TransactionState> {
         let Some(effect) = &record.mweb else {
-            return Ok(TransactionState::Failed(record.conflict));
+            return Ok(match self.is_disputed(&record.conflict)? {
+                true => TransactionState::Disputed(record.conflict),
+                false => TransactionState::Failed(record.conflict),
+            });
         };
         let mut heights = Vec::new();
         for kernel in &effect.kernels {

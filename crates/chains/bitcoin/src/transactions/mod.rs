@@ -53,6 +53,8 @@ pub enum TransactionState {
     /// The transaction with this hash is final, and conflicts with it or with an ancestor. No transaction can
     /// make its payment any more.
     Failed(Hash),
+    /// As [`Self::Failed`], but the border node's chain may lack that conflict, and so make the payment.
+    Disputed(Hash),
     /// As [`Self::Failed`], but another transaction can have, or has had, its MWEB part.
     Conflicted(Hash),
     /// In the outbox, in a block that is about to enter it, or with a conflict that proves nothing.

@@ -190,6 +190,10 @@ impl Outbox {
         Ok(outbox)
     }
 
+    pub fn set_first_disputed_checkpoint(&mut self, height: Option<u64>) {
+        self.conflicts.first_disputed_checkpoint = height;
+    }
+
     pub fn count_rows(&self) -> usize {
         self.entries.len()
     }

@@ -126,15 +126,39 @@ impl BitcoinSimulation {
         }
     }
 
+    /// Returns whether the border node of `machine` has another block than the final chain at some height.
+    fn has_border_node_diverged(&self, machine: usize) -> bool {
+        self.chain.machines[machine].nodes.get(&NodeRole::Border).is_some_and(|node| {
+            let height = node.model.get_tip().height.min(self.chain.checker.get_final_height());
+            node.model.get_active_hash(height) != self.chain.checker.get_final_hash(height)
+        })
+    }
+
+    /// As [`Self::get_answer`]. A failure is withheld for as long as the border node's chain has diverged, so that
+    /// counts as the outcome.
+    fn get_settled_answer(&self, machine: usize, hash: &Hash) -> Option<Answer> {
+        Some(match self.get_answer(machine, hash)? {
+            Answer::Unfinalized(TransactionState::Disputed(conflict))
+                if self.has_border_node_diverged(machine) =>
+            {
+                Answer::Unfinalized(TransactionState::Failed(conflict))
+            }
+            answer => answer,
+        })
+    }
+
     /// Asks each machine for the transactions that have yet to end there.
     pub(super) fn check_answers(&mut self) {
         self.update_oracle();
         for (key @ (machine, hash), is_acknowledged) in self.chain.delivery.open.clone() {
-            let Some(answer) = self.get_answer(machine, &hash) else { continue };
+            let Some(answer) = self.get_settled_answer(machine, &hash) else { continue };
             let is_right = match answer {
                 Answer::Final => self.chain.delivery.is_final(&hash),
                 Answer::Unfinalized(TransactionState::Failed(conflict)) => {
                     self.outcome.coverage.increment("transactions_failed");
+                    self.chain.delivery.is_conflict(hash, conflict)
+                }
+                Answer::Unfinalized(TransactionState::Disputed(conflict)) => {
                     self.chain.delivery.is_conflict(hash, conflict)
                 }
                 Answer::Unfinalized(TransactionState::Mined(_) | TransactionState::Pending) => true,
@@ -257,7 +281,8 @@ impl BitcoinSimulation {
             return Some(format!("a client was told that {hash} has failed by {conflict}"));
         }
         self.chain.delivery.ended.iter().find_map(|((machine, hash), expected)| {
-            let actual = self.get_answer(*machine, hash).filter(|actual| actual != expected)?;
+            let actual =
+                self.get_settled_answer(*machine, hash).filter(|actual| actual != expected)?;
             Some(format!("machine {machine} answers {actual:?} for {hash}, after {expected:?}"))
         })
     }

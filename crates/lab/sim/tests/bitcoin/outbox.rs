@@ -1,11 +1,13 @@
 //! The delivery of transactions (rules O1 to O6). Only a test mines blocks here.
 
+mod divergence;
 mod mweb;
 mod open_defects;
 
 use std::time::Duration;
 
 use bitcoin::{ScriptBuf, Transaction, Witness};
+use divergence::expect_failure_after_divergence;
 use pawl_bitcoin::{
     BitcoinMessage, NodeRequest, NodeResponse, NodeRole, RawTransaction, SubmissionResult,
     TransactionState, convert_hash,
@@ -451,7 +453,7 @@ fn payment_of_a_border_fork_fails_by_a_conflict_that_was_final_before_it_was_rea
     let bodies = [vec![], vec![], vec![], vec![payment.clone()], descendants];
     network.mine_branch((PAYER, NodeRole::Border), parent, bodies);
     network.run_for(5);
-    assert_eq!([&payment, &child].map(|it| network.get_answer(it)), [create_failure(&conflict); 2]);
+    expect_failure_after_divergence(&mut network, &[&payment, &child], &conflict);
 }
 
 /// A recovery leaves such forks. The one that is 300 deep exceeds a request for ancestors.
@@ -473,10 +475,12 @@ fn payments_of_a_fork_from_below_the_anchor_are_compared_with_the_blocks_up_to_i
             network.start_pawl(PAYER);
             network.expect_absence(&[paid]);
             network.finalize_mempool(2);
-            assert_eq!(
-                [&conflict, &unpaid].map(|it| network.get_answer(it)),
-                [create_failure(spent), Answer::Final]
-            );
+            assert_eq!(network.get_answer(&unpaid), Answer::Final);
+            if network.simulation.get_node(PAYER, role).get_tip() == network.get_tip(MINER) {
+                assert_eq!(network.get_answer(&conflict), create_failure(spent));
+            } else {
+                expect_failure_after_divergence(&mut network, &[&conflict], spent);
+            }
         }
     }
 }
@@ -596,7 +600,7 @@ fn spend_of_a_displaced_coinbase_fails_by_the_final_one() {
     let spend = create_child(&coinbase, FEE, 0);
     network.mine_branch((PAYER, NodeRole::Border), root, [vec![spend.clone()]]);
     network.run_for(5);
-    assert_eq!(network.get_answer(&spend), create_failure(&final_coinbase));
+    expect_failure_after_divergence(&mut network, &[&spend], &final_coinbase);
 }
 
 #[test]
@@ -631,7 +635,7 @@ fn original_is_withheld_while_its_acknowledged_replacement_is_non_final() {
     assert_eq!([&original, &replacement].map(|it| network.get_answer(it)), [PENDING; 2]);
     // The miner has had the original all along.
     network.finalize_mempool(1);
-    assert_eq!(network.get_answer(&replacement), create_failure(&original));
+    expect_failure_after_divergence(&mut network, &[&replacement], &original);
 }
 
 #[test]

@@ -1,28 +1,21 @@
 //! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
 
-use pawl_api::BorderState;
-
 use super::*;
 
 #[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "a payment of the public chain is reported as failed")]
-fn open_defect_payment_that_the_diverged_public_chain_has_mined_is_not_failed() {
+#[ignore = "no certificate binds the miners that run no pawl"]
+#[should_panic(expected = "the public chain has mined a failed payment")]
+fn open_defect_failed_payment_is_not_mined_by_a_later_fork() {
     let mut network = Network::new();
-    let payment = network.create_payment();
+    let (payment, parent) = (network.create_payment(), network.get_tip(PAYER));
     let conflict = create_conflict(&payment, FEE);
     network.acknowledge(&payment);
-    let bodies = vec![vec![payment.clone()], Vec::new(), Vec::new()];
-    network.mine_unread_fork(NodeRole::Border, vec![conflict.clone()], bodies);
-    network.start_pawl(PAYER);
-    network.run_for(30);
-    let status = get_status(&network.simulation, PAYER).work_chain.unwrap();
-    assert_eq!(status.border_state, BorderState::Diverged);
-    assert_ne!(
-        network.get_answer(&payment),
-        create_failure(&conflict),
-        "a payment of the public chain is reported as failed"
-    );
+    network.mine_block(vec![conflict.clone()]);
+    network.run_for(20);
+    assert_eq!(network.get_answer(&payment), create_failure(&conflict));
+    let tip = network.mine_branch((PAYER, NodeRole::Border), parent, [vec![payment], Vec::new()]);
+    let border_tip = network.simulation.get_node(PAYER, NodeRole::Border).get_tip();
+    assert_ne!(border_tip, tip, "the public chain has mined a failed payment");
 }
 
 /// The miner's node does not accept replacements.
