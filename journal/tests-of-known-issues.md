@@ -17,7 +17,6 @@ About 45 rows of the README had no test. 36 new `open_defect_` tests cover most 
 
 Commit b94fd333 wrote `version-4-previous-network.sqlite` beside two mock nodes: `--until-height 5` on the sample chain with recipient 0, and then `--previous-chain`.
 The test of N42 scales the node's limit on a proof from about 14,000 checkpoints to 14, since signing such a chain would take too long.
-The test of K40 checks that the node is `syncing`, and calls no gateway.
 
 ## Tried and failed
 

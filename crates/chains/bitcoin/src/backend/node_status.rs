@@ -9,7 +9,7 @@ use super::BitcoinBackend;
 use crate::{
     NodeRole,
     mirror::Mirror,
-    nodes::{BorderLag, BorderView, DivergenceMonitor, IsolationRecord, NodeHealth, Step},
+    nodes::{BorderLag, BorderReport, DivergenceMonitor, IsolationRecord, NodeHealth, Step},
 };
 
 pub(super) struct NodeMonitors {
@@ -33,13 +33,13 @@ impl NodeMonitors {
         })
     }
 
-    pub fn run_step(&mut self, step: &mut Step, view: Option<BorderView>) -> StoreResult<()> {
+    pub fn run_step(&mut self, step: &mut Step, report: BorderReport) -> StoreResult<()> {
         let (now, own_height) = (step.context.now, step.mirror.tree.get_tip().height);
         self.health.record_requests(now, step.sessions);
         self.border_lag.detect_pause(now, step.context.lease_time);
         let is_disconnected = self.health.is_disconnected(NodeRole::Border);
-        self.border_lag.run_step(now, own_height, view, is_disconnected);
-        self.divergence.run_step(step, view, is_disconnected)
+        self.border_lag.run_step(now, own_height, report, is_disconnected);
+        self.divergence.run_step(step, report.view, is_disconnected)
     }
 }
 
@@ -77,11 +77,7 @@ impl BitcoinBackend {
         if let Some(fault) = self.describe_fault(NodeRole::Enforcing).or(damage) {
             return Some(format!("the enforcing node {fault}"));
         }
-        let reason = self.monitors.border_lag.describe_lag(self.mirror.tree.get_tip().height)?;
-        Some(match self.describe_fault(NodeRole::Border) {
-            Some(fault) => format!("{reason}, which {fault}"),
-            None => reason,
-        })
+        self.monitors.border_lag.describe_lag(self.mirror.tree.get_tip().height)
     }
 
     /// Returns a predicate of which the node is the subject.

@@ -159,7 +159,7 @@ impl BitcoinBackend {
         let (isolation, store) = (&mut self.monitors.isolation, &*step.mirror.store);
         self.final_only.set_isolation(isolation.update_state(step.context, store, is_connected)?);
         self.final_only.run_step(step, &mut self.history)?;
-        self.monitors.run_step(step, self.border.take_view())?;
+        self.monitors.run_step(step, self.border.take_report())?;
         if context.checkpoints.is_behind() {
             self.wakeup_count += 1;
         }

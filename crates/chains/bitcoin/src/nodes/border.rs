@@ -21,8 +21,17 @@ pub(crate) struct BorderView {
     pub tip: BlockId,
     /// The newest block that it shares with the final chain, if it conflicts with the checkpoint.
     pub fork: Option<BlockId>,
-    /// Whether it has blocks that the mirror lacks, rule B2 admits, and the enforcing node has not rejected.
+    /// Whether it has blocks that the mirror lacks and rule B2 admits.
     pub has_admissible_blocks: bool,
+}
+
+/// What the reader has learned since it was last asked.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct BorderReport {
+    /// The newest one.
+    pub view: Option<BorderView>,
+    /// The result of the newest attempt to import one of the node's blocks.
+    pub is_import_successful: Option<bool>,
 }
 
 /// Why the last attempt to import the node's next block has failed.
@@ -34,7 +43,9 @@ enum ImportFailure {
 
 #[derive(Default)]
 pub(crate) struct BorderReader {
-    view: Option<BorderView>,
+    report: BorderReport,
+    /// The first of the blocks that the node has returned last, until the mirror has it.
+    returned_hash: Option<Hash>,
     /// The oldest block of the node's active chain that the mirror lacks.
     next_block: Option<BlockId>,
     failure: Option<ImportFailure>,
@@ -54,7 +65,8 @@ impl BorderReader {
 
     fn record_failure(&mut self, now: Duration, failure: ImportFailure) {
         (self.read_at, self.need_retry_at) = (now + RETRY_DELAY, now + RETRY_DELAY);
-        self.failure = Some(failure);
+        (self.failure, self.returned_hash) = (Some(failure), None);
+        self.report.is_import_successful = Some(false);
     }
 
     /// `common` is the newest block of the node's active chain that the mirror has.
@@ -65,17 +77,19 @@ impl BorderReader {
         if std::mem::replace(&mut self.next_block, next_block) != next_block || !is_admitted {
             self.failure = None;
         }
-        self.view = locator.get_tip().map(|tip| BorderView {
+        if self.returned_hash.take_if(|hash| tree.find_block(hash).is_some()).is_some() {
+            self.report.is_import_successful = Some(true);
+        }
+        self.report.view = locator.get_tip().map(|tip| BorderView {
             tip,
             fork: (next_block.is_some() && common.height < tree.get_checkpoint().height)
                 .then_some(common),
-            has_admissible_blocks: is_admitted && self.failure != Some(ImportFailure::Rejected),
+            has_admissible_blocks: is_admitted,
         });
     }
 
-    /// Returns the newest view since the last call.
-    pub(super) fn take_view(&mut self) -> Option<BorderView> {
-        self.view.take()
+    pub(super) fn take_report(&mut self) -> BorderReport {
+        std::mem::take(&mut self.report)
     }
 
     pub(super) fn describe_fault(&self) -> Option<String> {
@@ -130,6 +144,7 @@ impl BorderReader {
             self.read_at = step.context.now + RETRY_DELAY;
             return;
         }
+        self.returned_hash = first_hash;
         for block in blocks.into_iter().map_while(|block| block) {
             step.relay.compact.relay_block(step.context, &step.mirror.tree, &block, SOURCE);
             step.candidates.add_block(SOURCE, block);

@@ -1,8 +1,11 @@
 //! Decides whether pawl is behind its border node's chain (rule B24). No vote depends on it.
+//!
+//! That node is untrusted. So once it has failed to supply the blocks that it shows, only an imported block makes its
+//! lead count again.
 
 use std::time::Duration;
 
-use super::{border::BorderView, health::EVIDENCE_LIFETIME};
+use super::{border::BorderReport, health::EVIDENCE_LIFETIME};
 
 /// Exceeds the time in which a block is read and validated. It also bounds the wait for the first view.
 const LAG_TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,6 +21,8 @@ struct Lead {
 
 pub(crate) struct BorderLag {
     lead: Option<Lead>,
+    /// Whether the border node has failed to supply a block since the last one that was imported from it.
+    has_failed: bool,
     /// Set from the start until the border node has been read or has failed.
     first_view_deadline: Option<Duration>,
     /// The newest reading of the clock that also runs during a suspension.
@@ -30,6 +35,7 @@ impl BorderLag {
     pub fn new(now: Duration, has_border_node: bool) -> Self {
         Self {
             lead: None,
+            has_failed: false,
             first_view_deadline: has_border_node.then_some(now + LAG_TIMEOUT),
             last_lease_time: None,
             resumption_end_time: Duration::ZERO,
@@ -44,12 +50,11 @@ impl BorderLag {
         }
     }
 
-    /// `view` is the newest reading of the border node's chain since the last call.
     pub fn run_step(
         &mut self,
         now: Duration,
         own_height: u64,
-        view: Option<BorderView>,
+        BorderReport { view, is_import_successful }: BorderReport,
         is_disconnected: bool,
     ) {
         if let Some(view) = view {
@@ -60,9 +65,13 @@ impl BorderLag {
         }
         self.first_view_deadline
             .take_if(|deadline| view.is_some() || is_disconnected || now >= *deadline);
-        // A border node that has stopped must not keep miners without work.
-        self.lead
-            .take_if(|lead| own_height >= lead.newest.0 || now > lead.newest.1 + EVIDENCE_LIFETIME);
+        self.has_failed = is_import_successful.map_or(self.has_failed, |it| !it);
+        self.lead.take_if(|lead| self.has_failed || own_height >= lead.newest.0);
+        let has_stopped =
+            |lead: &mut Lead| is_disconnected || now > lead.newest.1 + EVIDENCE_LIFETIME;
+        // A pause of this process also makes a reading expire.
+        self.has_failed |=
+            self.lead.take_if(has_stopped).is_some() && now >= self.resumption_end_time;
         if let Some(lead) = &mut self.lead {
             let is_late = now > lead.target.1 + LAG_TIMEOUT;
             if own_height >= lead.target.0 {
@@ -93,19 +102,49 @@ mod tests {
     use pawl_certificate::{BlockId, Hash};
 
     use super::*;
+    use crate::nodes::border::BorderView;
 
     const STEP: Duration = Duration::from_millis(250);
+
+    fn create_report(height: u64, has_admissible_blocks: bool) -> BorderReport {
+        let tip = BlockId { height, hash: Hash::ZERO };
+        let view = Some(BorderView { tip, fork: None, has_admissible_blocks });
+        BorderReport { view, is_import_successful: None }
+    }
+
+    /// The faults are a missing or rejected block, a closed connection, and a call that hangs.
+    #[test]
+    fn lead_of_a_node_that_has_failed_counts_only_after_an_import() {
+        let (lead, silence) = (create_report(1000, true), BorderReport::default());
+        let failure = BorderReport { is_import_successful: Some(false), ..silence };
+        for (report, is_disconnected, duration_s) in
+            [(failure, false, 1), (silence, true, 1), (silence, false, 21)]
+        {
+            let (mut lag, mut now) = (BorderLag::new(Duration::ZERO, true), Duration::ZERO);
+            let mut run_steps = |duration_s, report, is_disconnected| {
+                for _ in 0..duration_s {
+                    now += Duration::from_secs(1);
+                    lag.detect_pause(now, now);
+                    lag.run_step(now, 0, report, is_disconnected);
+                }
+                lag.is_behind()
+            };
+            assert!(run_steps(10, lead, false));
+            assert!(!run_steps(duration_s, report, is_disconnected));
+            assert!((0..100).all(|_| !run_steps(1, lead, false)));
+            run_steps(1, BorderReport { is_import_successful: Some(true), ..lead }, false);
+            assert!(run_steps(6, lead, false));
+        }
+    }
 
     #[test]
     fn lead_counts_at_once_after_a_pause_also_if_an_older_view_precedes_it() {
         for (pause_s, expected) in [(4, false), (6, true)] {
             let mut lag = BorderLag::new(Duration::ZERO, true);
             for (time_s, height) in [(0, 0), (pause_s, 0), (pause_s + 1, 3000)] {
-                let (now, tip) =
-                    (Duration::from_secs(time_s), BlockId { height, hash: Hash::ZERO });
-                let view = BorderView { tip, fork: None, has_admissible_blocks: height > 0 };
+                let now = Duration::from_secs(time_s);
                 lag.detect_pause(now, now);
-                lag.run_step(now, 0, Some(view), false);
+                lag.run_step(now, 0, create_report(height, height > 0), false);
             }
             assert_eq!(lag.is_behind(), expected, "after a pause of {pause_s} s");
         }
@@ -120,10 +159,8 @@ mod tests {
             for index in 0..1000 {
                 height += 1;
                 own_height = u64::from(height - lag_count).clamp(own_height, own_height + 3);
-                let tip = BlockId { height: height.into(), hash: Hash::ZERO };
-                let view =
-                    BorderView { tip, fork: None, has_admissible_blocks: own_height < tip.height };
-                lag.run_step(STEP * height, own_height, Some(view), false);
+                let report = create_report(height.into(), own_height < height.into());
+                lag.run_step(STEP * height, own_height, report, false);
                 if index > 500 {
                     assert_eq!(
                         lag.is_behind(),

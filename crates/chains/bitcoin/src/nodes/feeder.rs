@@ -7,7 +7,7 @@ use pawl_store::StoreResult;
 use tracing::{error, warn};
 
 use super::{
-    BorderReader, BorderView, HistoryReader, MARKED_INVALID, Recipient, Step,
+    BorderReader, BorderReport, HistoryReader, MARKED_INVALID, Recipient, Step,
     final_only::HiddenBlocks,
     locator::{Location, Locator},
 };
@@ -103,9 +103,8 @@ impl Feeder {
         self.reader.iter_mut().for_each(|reader| reader.record_rejection(now));
     }
 
-    /// Returns the newest view of the border node's chain since the last call.
-    pub fn take_view(&mut self) -> Option<BorderView> {
-        self.reader.as_mut()?.take_view()
+    pub fn take_report(&mut self) -> BorderReport {
+        self.reader.as_mut().map(BorderReader::take_report).unwrap_or_default()
     }
 
     /// Returns why blocks do not pass to or from the node, as a predicate of which that is the subject.

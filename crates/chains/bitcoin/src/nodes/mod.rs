@@ -21,7 +21,7 @@ mod signed_block;
 mod stall_detector;
 mod sweeper;
 
-pub(crate) use border::{BorderReader, BorderView};
+pub(crate) use border::{BorderReader, BorderReport};
 pub(crate) use border_lag::BorderLag;
 pub(crate) use divergence::DivergenceMonitor;
 pub(crate) use enforcer::Enforcer;

@@ -439,10 +439,10 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
-fn node_behind_a_pruned_border_node_is_not_ready_and_gives_no_template_but_certifies() {
+fn border_node_that_lacks_its_blocks_does_not_stop_the_gateway() {
     let cluster = Cluster::create_files();
     let (node, border) = (cluster.get_enforcing_node(0), &cluster.work_chain.border_node);
-    let (_process, border_process) =
+    let _processes =
         (cluster.start_node(node), start_with_arguments(&cluster, border, &["-prune=1"]));
     let anchor_height = cluster.work_chain.anchor_height;
     mine_blocks(border, 3);
@@ -462,23 +462,16 @@ fn node_behind_a_pruned_border_node_is_not_ready_and_gives_no_template_but_certi
     let _pawl = cluster.start_pawl(0);
     wait_for_state(&cluster, WorkNodeRole::Border, WorkNodeState::Degraded, "-prune=0");
     cluster.wait_for_final_tip(0, node);
+    // pawl is the node's peer only while it admits miners.
+    wait_for_peer_count(node, 1);
+    wait_until("pawl is ready", || read_route(&cluster, 0, "/ready").contains(" 200 "));
+    // This exceeds the 5 s of rule B24.
     for _ in 0..30 {
-        let status = cluster.get_status(0).unwrap();
-        assert_eq!(status.finality, FinalityState::Syncing);
-        let expected = format!("behind the border node at block {}", anchor_height + 1053);
-        assert!(
-            status.reason.contains(&expected) && status.reason.contains("pruned"),
-            "{}",
-            status.reason
-        );
-        assert!(read_route(&cluster, 0, "/ready").contains(" 503 "));
-        assert_eq!(call_node(node, "getconnectioncount", json!([])), 0);
+        let reason = cluster.get_status(0).unwrap().reason;
+        assert!(!reason.contains("border node"), "{reason}");
         thread::sleep(Duration::from_millis(200));
     }
-    // A border node that is down shows nothing.
-    drop(border_process);
-    wait_for_peer_count(node, 1);
-    assert!(read_route(&cluster, 0, "/ready").contains(" 200 "));
+    wait_for_state(&cluster, WorkNodeRole::Border, WorkNodeState::Degraded, "-prune=0");
 }
 
 #[test]

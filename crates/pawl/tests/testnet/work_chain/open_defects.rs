@@ -80,33 +80,3 @@ fn open_defect_payment_from_before_the_anchor_of_a_recovery_is_found() {
     });
     assert!(!is_not_found, "a final payment gets error 1004 after the recovery");
 }
-
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "a pruned border node keeps pawl syncing")]
-fn open_defect_border_node_that_lacks_its_blocks_does_not_stop_the_gateway() {
-    let cluster = Cluster::create_files();
-    let (node, border) = (cluster.get_enforcing_node(0), &cluster.work_chain.border_node);
-    let _processes =
-        (cluster.start_node(node), start_with_arguments(&cluster, border, &["-prune=1"]));
-    let anchor_height = cluster.work_chain.anchor_height;
-    mine_blocks(border, 3);
-    copy_blocks(border, node, anchor_height + 1);
-    // A node prunes whole files of 128 MiB, and only on a chain of over 1,000 blocks.
-    let descriptor = format!("raw(6a{})", "00".repeat(950_000));
-    call_node(border, "generatetodescriptor", json!([150, descriptor]));
-    mine_blocks(border, 900);
-    call_node(border, "pruneblockchain", json!([anchor_height + 700]));
-    let _pawl = cluster.start_pawl(0);
-    wait_for_state(&cluster, WorkNodeRole::Border, WorkNodeState::Degraded, "-prune=0");
-    cluster.wait_for_final_tip(0, node);
-    // This exceeds the 5 s of rule B24. A syncing node gives no template.
-    thread::sleep(Duration::from_secs(6));
-    let status = cluster.get_status(0).unwrap();
-    assert_ne!(
-        status.finality,
-        FinalityState::Syncing,
-        "a pruned border node keeps pawl syncing: {}",
-        status.reason
-    );
-}
