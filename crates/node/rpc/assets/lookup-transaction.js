@@ -111,6 +111,8 @@ async function describeUnfinalized(status, transaction) {
 }
 
 async function describeFinal(status, { transaction_hash, checkpoint_height, halted_chain_id }) {
+  if (network && checkpoint_height === 0)
+    return [createParagraph(createStatusBadge("final"), " It precedes the anchor, so only the halted network has its receipts.")];
   const checkpoint = `checkpoint ${formatInteger(checkpoint_height)}${halted_chain_id ? " of a halted chain" : ""}`;
   const { proof, committee } = await fetchProof(status, transaction_hash);
   const kind = network ? "has no output with a receipt" : "is not a transfer";

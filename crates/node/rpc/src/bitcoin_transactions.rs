@@ -208,9 +208,13 @@ pub(crate) async fn get_deposit_proof(
     parameters: GetDepositProof,
 ) -> Result<DepositProof, RpcError> {
     let hash = parameters.transaction_hash;
-    let status = get_transaction(&methods, &handle, hash).await?.status;
+    let TransactionInfo { status, checkpoint_height, .. } =
+        get_transaction(&methods, &handle, hash).await?;
     let read_position = move |view: &NodeView| Ok(load_position(&*view.snapshot, &hash)?);
     let (code, message) = match status {
+        TransactionStatus::Final if checkpoint_height == Some(0) => {
+            (ErrorCode::NotFound, format!("transaction {hash} is final, but precedes the anchor"))
+        }
         TransactionStatus::Final if handle.read_view(read_position).await?.is_none() => {
             (ErrorCode::NotFound, format!("transaction {hash} is final only inside MWEB"))
         }

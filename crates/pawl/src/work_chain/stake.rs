@@ -469,6 +469,9 @@ impl<'a> Staker<'a> {
             (None, _) if find_output(&self.wallet.client, stake).await?.is_none() => {
                 Err("the output is spent, or was never sent")
             }
+            (None, Ok(info)) if info.checkpoint_height == Some(0) => {
+                Err("the output precedes the anchor, and is not in the genesis")
+            }
             (None, Ok(info)) if info.status == TransactionStatus::Final => Err(
                 "when it became final, the lock ended within stake.lock_time, or was below minimum_stake",
             ),

@@ -112,16 +112,15 @@ impl BitcoinBackend {
         Gadget::open(gadget_config, &gadget_genesis, now, |_| {
             let committee = gadget_genesis.create_committee();
             let seated_keys = committee.get_record().members.iter().map(|it| it.public_key);
-            let mirror = Mirror::open(store.clone(), genesis)?;
-            let has_mweb = genesis.work_chain.get_profile().has_mweb;
+            let mut mirror = Mirror::open(store.clone(), genesis)?;
             let mut backend = Self {
                 stake_proofs: StakeProofs::new(scheme.clone()),
                 stakes: Stakes::open(&*store, scheme, genesis, seated_keys)?,
                 enforcer: Enforcer::open(&mirror, config.may_probe, now)?,
                 activation: Activation::new(genesis, &config, is_signer, &mirror.tree),
                 transactions: Transactions::open(
-                    &mirror,
-                    has_mweb,
+                    &mut mirror,
+                    genesis,
                     config.transaction_batch_delay,
                 )?,
                 monitors: NodeMonitors::open(&mirror, &config.optional_roles, now)?,

@@ -3,10 +3,15 @@
 use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use pawl_finality::receipt_tables::index_transaction;
 use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
-use super::{TransactionStep, decoded::list_input_ids, outbox::Outbox};
-use crate::{NodeRole, RawBlock, mirror::Mirror, nodes::Recipient};
+use super::{
+    TransactionStep,
+    decoded::list_input_ids,
+    outbox::{EXPIRY_TIME, Outbox},
+};
+use crate::{BitcoinGenesis, NodeRole, RawBlock, mirror::Mirror, nodes::Recipient};
 
 const CURSORS_KEY: &[u8] = b"bitcoin/spender-index";
 /// Schema version 2 has no index. It stores the next height, and the heights that it has yet to scan again.
@@ -27,6 +32,8 @@ struct Cursors {
 #[derive(Default)]
 pub(crate) struct FinalScan {
     cursors: Cursors,
+    /// Whether the blocks up to the anchor are those of a halted network, whose payments get a position.
+    is_recovered: bool,
     /// Blocks from the enforcing node, whose bodies the mirror has deleted.
     read_blocks: VecDeque<RawBlock>,
     read_at: Duration,
@@ -47,10 +54,18 @@ impl Cursors {
 }
 
 impl FinalScan {
-    pub(super) fn open(mirror: &Mirror) -> StoreResult<Self> {
+    pub(super) fn open(mirror: &mut Mirror, genesis: &BitcoinGenesis) -> StoreResult<Self> {
         let cursors = mirror.store.load(Table::Metadata, CURSORS_KEY)?;
-        let mut scan = Self::default();
-        scan.set_cursors(&*mirror.store, cursors.map_or_else(|| Cursors::new(mirror), Ok)?)?;
+        let mut cursors = cursors.map_or_else(|| Cursors::new(mirror), Ok)?;
+        let mut scan = Self { is_recovered: genesis.recovery.is_some(), ..Self::default() };
+        if scan.is_recovered {
+            // The genesis does not name the anchor of the halted network.
+            let depth = EXPIRY_TIME.div_duration_f64(genesis.parameters.get_block_interval());
+            let first_height = genesis.anchor.height.saturating_sub(depth as u64) + 1;
+            cursors.target_height = cursors.target_height.min(first_height);
+            mirror.final_chain.request_ancestors(first_height);
+        }
+        scan.set_cursors(&*mirror.store, cursors)?;
         Ok(scan)
     }
 
@@ -66,6 +81,11 @@ impl FinalScan {
     /// Returns whether a block up to `height` has yet to be indexed.
     pub(super) fn has_unscanned_block(&self, height: u64) -> bool {
         self.cursors.target_height < self.cursors.indexed_heights.start.min(height + 1)
+    }
+
+    /// Returns whether a payment of the halted network may have yet to get its position.
+    pub(super) fn has_unscanned_history(&self, mirror: &Mirror) -> bool {
+        self.is_recovered && self.has_unscanned_block(mirror.final_chain.anchor.height)
     }
 
     /// Returns whether every requested block up to `height` is final and indexed.
@@ -109,16 +129,31 @@ impl FinalScan {
             }
             return Ok(is_due);
         };
-        scan_block(outbox, height, &block)?;
+        let is_history = self.is_recovered && height <= mirror.final_chain.anchor.height;
+        scan_block(outbox, height, &block, is_history.then_some(&*mirror.store))?;
         let indexed_heights = start.min(height)..end.max(height + 1);
         self.set_cursors(&*mirror.store, Cursors { indexed_heights, target_height }).map(|()| true)
     }
 }
 
-fn scan_block(outbox: &mut Outbox, height: u64, block: &RawBlock) -> StoreResult<()> {
+/// With a `position_store`, the block's payments become final there in checkpoint 0. Its coinbase may mature later.
+fn scan_block(
+    outbox: &mut Outbox,
+    height: u64,
+    block: &RawBlock,
+    position_store: Option<&dyn Store>,
+) -> StoreResult<()> {
     let transactions = block.decode_transactions().map_err(|error| {
         StoreError::io(format!("final block {height}"), format!("cannot decode it: {error}"))
     })?;
+    if let Some(store) = position_store {
+        let mut batch = Batch::default();
+        let hashes = transactions.iter().skip(1).map(|it| it.hash);
+        hashes
+            .chain(block.list_kernel_hashes())
+            .for_each(|it| index_transaction(0, &it, &mut batch));
+        store.write(batch)?;
+    }
     let mut spenders = Vec::new();
     for transaction in &transactions {
         let mut ids = list_input_ids(&transaction.body);

@@ -38,7 +38,7 @@ use relay::TransactionRelay;
 pub(crate) use template::{Displaced, TemplateTracker};
 
 use crate::{
-    Context, NodeRole, RawTransaction,
+    BitcoinGenesis, Context, NodeRole, RawTransaction,
     mirror::Mirror,
     nodes::{HistoryReader, Sessions},
 };
@@ -97,10 +97,15 @@ pub(crate) struct Transactions {
 }
 
 impl Transactions {
-    pub fn open(mirror: &Mirror, has_mweb: bool, batch_delay: Duration) -> StoreResult<Self> {
+    pub fn open(
+        mirror: &mut Mirror,
+        genesis: &BitcoinGenesis,
+        batch_delay: Duration,
+    ) -> StoreResult<Self> {
+        let has_mweb = genesis.work_chain.get_profile().has_mweb;
         let mut transactions = Self {
             outbox: Outbox::open(mirror.store.clone(), has_mweb)?,
-            scan: FinalScan::open(mirror)?,
+            scan: FinalScan::open(mirror, genesis)?,
             submissions: Submissions::default(),
             branch_readers: Default::default(),
             mempool: MempoolCache::open(mirror.store.clone())?,
@@ -135,7 +140,10 @@ impl Transactions {
             || self.outbox.conflicts.load_unproven_conflict(hash)?.is_some()
         {
             TransactionState::Pending
-        } else if self.branch_readers[0].is_reading() || self.mempool.may_be_lost(hash) {
+        } else if self.branch_readers[0].is_reading()
+            || self.mempool.may_be_lost(hash)
+            || self.scan.has_unscanned_history(mirror)
+        {
             TransactionState::Undecided
         } else {
             TransactionState::Absent
