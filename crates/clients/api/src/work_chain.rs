@@ -143,7 +143,7 @@ pub struct LinearTransactionContent {
     /// The first 1,000 of those that get a receipt.
     pub outputs: Vec<PaymentOutput>,
     pub is_coinbase: bool,
-    /// Null while it is pending.
+    /// Null while it is pending. It can be null for a final one without a receipt.
     pub block_hash: Option<Hash>,
 }
 

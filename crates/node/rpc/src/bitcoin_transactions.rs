@@ -61,17 +61,14 @@ impl TransactionMethods {
     }
 
     /// Reads the transaction from the block `block_hash`, or else from the mempool.
-    pub(crate) async fn find_raw_transaction(
+    pub(crate) async fn read_transaction(
         &self,
         hash: Hash,
         block_hash: Option<Hash>,
     ) -> Result<Option<RawTransaction>, CallError> {
         let parameters = (NodeHash(hash), 0, block_hash.map(NodeHash));
-        match self.client.call::<String>("getrawtransaction", parameters).await {
-            Ok(digits) => Ok(const_hex::decode(digits).ok().map(|it| RawTransaction(it.into()))),
-            Err(CallError::Refused { .. }) => Ok(None),
-            Err(error) => Err(error),
-        }
+        let digits = self.client.call::<String>("getrawtransaction", parameters).await?;
+        Ok(const_hex::decode(digits).ok().map(|it| RawTransaction(it.into())))
     }
 
     /// Reads each of `hashes` from the mempool, in one request.

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use pawl_api::{TransactionStatus, work_chain::GetLinearTransactionContent};
 use pawl_testnet::{
     process::stop_processes,
     work_chain::{WorkNode, ensure_wallet},
@@ -148,4 +149,35 @@ fn copy_with_an_altered_mweb_input_is_replaced_or_its_node_is_reported_as_stalle
         node.reason.as_ref().is_some_and(|it| it.contains("has not answered"))
             && !status.is_current()
     });
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
+fn peg_out_has_content_in_each_status() {
+    if !is_litecoin() {
+        return;
+    }
+    let cluster = Cluster::create_files();
+    let node = cluster.get_enforcing_node(0);
+    let _processes = (cluster.start_node(node), cluster.start_pawl(0));
+    create_mweb_wallet(node);
+    cluster.wait_for_final_tip(0, node);
+    let hash = send_balance(node, "bech32");
+    let transaction_hash = hash.as_str().unwrap().parse().unwrap();
+    let check_content = || {
+        let request = GetLinearTransactionContent { transaction_hash };
+        match call_pawl(cluster.get_rpc_url(0), request) {
+            Ok(content) => assert_eq!(content.outputs, []),
+            Err(error) => assert!(!error.has_code(pawl_api::ErrorCode::NotFound), "{error}"),
+        }
+    };
+    assert_eq!(wait_for_info(&cluster, &hash).status, TransactionStatus::Pending);
+    check_content();
+    mine_blocks(node, 1);
+    wait_until("the payment is mined", || {
+        wait_for_info(&cluster, &hash).status != TransactionStatus::Pending
+    });
+    check_content();
+    mine_until_final(&cluster, &[hash]);
+    call_pawl(cluster.get_rpc_url(0), GetLinearTransactionContent { transaction_hash }).unwrap();
 }
