@@ -664,6 +664,25 @@ fn newest_acknowledged_conflict_is_restored_and_a_refused_one_blocks_no_other() 
     assert!(network.is_in_mempool(PAYER, &expensive));
 }
 
+/// The mempools are full for each of several durations, so that they empty at any phase of the retries.
+#[test]
+fn original_is_not_submitted_once_the_mempool_would_accept_its_refused_replacement() {
+    for duration_s in [3, 10, 13, 45] {
+        let mut network = Network::new();
+        network.set_policy(MempoolPolicy { has_replacement: true, ..MempoolPolicy::default() });
+        let original = network.create_payment();
+        let replacement = create_conflict(&original, FEE);
+        network.acknowledge(&original);
+        network.acknowledge(&replacement);
+        network.run_for(2);
+        network.set_policy(FULL_MEMPOOL);
+        network.run_for(8 + duration_s);
+        network.set_policy(MempoolPolicy::default());
+        network.finalize_mempool(5);
+        assert_eq!(network.get_answer(&replacement), Answer::Final, "after {duration_s} s");
+    }
+}
+
 #[test]
 fn payment_that_is_acknowledged_when_mined_is_paid_after_its_block_is_displaced() {
     let mut network = Network::new();

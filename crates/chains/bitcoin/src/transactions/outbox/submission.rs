@@ -60,6 +60,8 @@ pub(super) struct Schedule {
 pub(super) struct Selection {
     /// The next one is last.
     hashes: Vec<Hash>,
+    /// The rows in whose turn the last batch had a refused conflict with priority. They follow its answer.
+    deferred_hashes: Vec<Hash>,
     select_at: Duration,
     /// What remains of [`RETRIES_PER_SECOND`] in the second `budget_time_s`.
     retry_budget: usize,
@@ -131,6 +133,17 @@ impl Outbox {
             }
         }
         Ok(false)
+    }
+
+    /// Returns the newest acknowledged conflict that has priority over the row of `transaction` if the node accepts it.
+    fn find_newest_conflict(&self, transaction: &DecodedTransaction) -> StoreResult<Option<Hash>> {
+        let get_sequence = |hash: &Hash| {
+            let (origin, sequence) = self.entries.get(hash)?.header.rank;
+            origin.is_acknowledged().then_some(sequence)
+        };
+        let spenders = self.list_spenders(transaction.iter_inputs())?.into_iter();
+        let newer = spenders.filter(|it| get_sequence(it) > get_sequence(&transaction.hash));
+        Ok(newer.max_by_key(get_sequence))
     }
 
     /// Records that the enforcing node's mempool has returned `transaction` for `hash`.
@@ -242,7 +255,7 @@ impl Outbox {
     }
 
     pub fn has_due_rows(&self) -> bool {
-        !self.selection.hashes.is_empty()
+        !self.selection.hashes.is_empty() || !self.selection.deferred_hashes.is_empty()
     }
 
     fn is_half_full(&self, origin: Origin) -> bool {
@@ -297,6 +310,13 @@ impl Outbox {
             self.select_due_rows(now, time_ms, tip_height);
         }
         let (mut hashes, mut batch) = (Vec::new(), TransactionQueue::default());
+        while let Some(hash) = self.selection.deferred_hashes.pop_if(|_| !batch.has_full_batch()) {
+            if let Some((copies, _)) = self.check_row(&hash)?
+                && !self.is_withheld(&copies[0])?
+            {
+                self.add_copies(hash, &copies, (&mut hashes, &mut batch));
+            }
+        }
         for _ in 0..MAX_READS_PER_STEP {
             let Some(hash) = self.selection.hashes.pop_if(|_| !batch.has_full_batch()) else {
                 break;
@@ -320,19 +340,42 @@ impl Outbox {
                 let origin = self.entries[&hash].header.rank.0;
                 warn!(%hash, ?origin, "an unmined transaction of the outbox has expired");
                 self.remove_row(&hash, Batch::default())?;
-            } else if !self.is_withheld(&copies[0])? {
-                let index =
-                    &mut self.entries.get_mut(&hash).expect("it is due").schedule.next_copy_index;
-                for _ in 0..copies.len() {
-                    hashes.push(hash);
-                    batch.extend([Queued::new(copies[*index].clone())]);
-                    *index = (*index + 1) % copies.len();
-                    if batch.has_full_batch() {
-                        break;
-                    }
+                continue;
+            }
+            if self.is_withheld(&copies[0])? {
+                continue;
+            }
+            if let Some(conflict) = self.find_newest_conflict(&decoded)? {
+                // The cause of the conflict's last refusal, such as a full mempool, may have ended.
+                self.selection.deferred_hashes.push(hash);
+                let budget = &mut self.selection.retry_budget;
+                if !hashes.contains(&conflict) {
+                    *budget = budget.saturating_sub(self.entries[&conflict].count_retry_units());
+                    let (copies, _) = self.load_row(&conflict)?;
+                    self.add_copies(conflict, &copies, (&mut hashes, &mut batch));
                 }
+            } else if !hashes.contains(&hash) {
+                self.add_copies(hash, &copies, (&mut hashes, &mut batch));
             }
         }
         Ok((hashes, batch.into_transactions()))
+    }
+
+    /// Adds the next `copies` of the row of `hash` to `batch`, and `hash` to `hashes` for each.
+    fn add_copies(
+        &mut self,
+        hash: Hash,
+        copies: &[RawTransaction],
+        (hashes, batch): (&mut Vec<Hash>, &mut TransactionQueue),
+    ) {
+        let index = &mut self.entries.get_mut(&hash).expect("it is due").schedule.next_copy_index;
+        for _ in 0..copies.len() {
+            hashes.push(hash);
+            batch.extend([Queued::new(copies[*index].clone())]);
+            *index = (*index + 1) % copies.len();
+            if batch.has_full_batch() {
+                break;
+            }
+        }
     }
 }
