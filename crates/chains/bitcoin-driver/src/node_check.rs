@@ -21,6 +21,9 @@ use crate::{
 /// A node sends its `verack` just before it records the peer's user agent.
 const PEER_LOOKUP_ATTEMPT_COUNT: u32 = 40;
 const PEER_LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
+/// Litecoin Core follows 0.21 with 24, which names a payment from MWEB coins by another hash than that of its first
+/// kernel. No block has that hash, so a paid withdrawal would not be found.
+const MIN_UNSUPPORTED_LITECOIN_VERSION: u32 = 220_000;
 
 /// What a failed check prevents.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -176,6 +179,14 @@ async fn check_version(
             "{client} has version {version}, which an altered MWEB block or an invalidation can stall; on \
              {network}, upgrade it to Litecoin Core 0.21.5.6 ({min_version}) or later"
         ),
+    })?;
+    let is_litecoin = !matches!(network, Network::Custom(_)) && network.get_profile().has_mweb;
+    require(!is_litecoin || version < MIN_UNSUPPORTED_LITECOIN_VERSION, || {
+        format!(
+            "{client} is Litecoin Core {}, whose hashes of MWEB payments pawl cannot follow; use the series \
+             0.21, from 0.21.5.6 on",
+            version / 10_000
+        )
     })
 }
 
@@ -341,12 +352,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn enforcing_and_final_only_nodes_need_the_minimum_version() {
+    async fn enforcing_and_final_only_nodes_need_a_supported_version() {
         for (role, version, expected) in [
             (Enforcing, 210_505, true),
             (FinalOnly, 210_505, true),
             (FinalOnly, 210_506, false),
             (Border, 210_505, false),
+            (Enforcing, 240_001, true),
+            (FinalOnly, 240_001, true),
+            (Border, 240_001, false),
         ] {
             let (client, anchor) = (&start_mock(version), BlockId { height: 0, hash: Hash::ZERO });
             let node =
