@@ -8,6 +8,7 @@ use bitcoin::{
     bip32::{DerivationPath, KeySource, Xpriv},
     consensus::encode::deserialize_hex,
     hashes::{Hash, ripemd160},
+    psbt,
     secp256k1::{PublicKey, Secp256k1, SecretKey},
 };
 use pawl_bitcoin::{Network, OwnerKey, StakeOwner};
@@ -161,11 +162,20 @@ impl Wallet {
             "changeAddress": self.format_address(change_script),
             "changePosition": outputs.len(),
         });
-        let parameters =
-            (json!([]), Vec::from_iter(outputs.iter().map(describe_output)), 0, options);
-        decode_psbt(
-            &self.client.call::<PsbtResult>("walletcreatefundedpsbt", parameters).await?.psbt,
-        )
+        let outputs = outputs.iter().map(describe_output).collect();
+        let mut parameters = vec![json!([]), outputs, json!(0), options];
+        let request_psbt = async |parameters: &[serde_json::Value]| {
+            let result = self.client.call::<PsbtResult>("walletcreatefundedpsbt", parameters);
+            decode_psbt(&result.await?.psbt)
+        };
+        match request_psbt(&parameters).await {
+            // Only a node whose default is version 2 accepts `psbt_version`, which follows `bip32derivs`.
+            Err(error) if matches!(error.downcast_ref(), Some(psbt::Error::Version(_))) => {
+                parameters.extend([json!(true), json!(0)]);
+                request_psbt(&parameters).await
+            }
+            result => result,
+        }
     }
 
     /// Adds the derivations of the wallet's keys, so that a signer recognizes its own outputs.
@@ -281,7 +291,41 @@ impl Wallet {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    use bitcoin::{absolute::LockTime, transaction::Version};
+    use serde_json::Value;
+
     use super::*;
+
+    /// `PSBT_GLOBAL_TX_VERSION`, both counts of zero, and `PSBT_GLOBAL_VERSION` 2.
+    const VERSION_2_PSBT: &str = "cHNidP8BAgQCAAAAAQQBAAEFAQAB+wQCAAAAAA==";
+
+    #[tokio::test]
+    async fn psbt_is_funded_by_a_node_whose_default_is_version_2() {
+        let (version, lock_time) = (Version::TWO, LockTime::ZERO);
+        let transaction = Transaction { version, lock_time, input: vec![], output: vec![] };
+        let expected = Psbt::from_unsigned_tx(transaction).unwrap();
+        let (listener, text) = (TcpListener::bind("127.0.0.1:0").unwrap(), encode_psbt(&expected));
+        let url = format!("http://user:password@{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let mut reader = BufReader::new(&stream);
+                (&mut reader).lines().map_while(Result::ok).find(String::is_empty);
+                let call = Value::deserialize(&mut serde_json::Deserializer::from_reader(reader));
+                let psbt = if call.unwrap()["params"][5] == 0 { &text } else { VERSION_2_PSBT };
+                let body = json!({ "result": { "psbt": psbt } });
+                write!(stream, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{body}").unwrap();
+            }
+        });
+        let client = RpcClient::new(&url, None).unwrap();
+        let wallet = Wallet { client, network: Network::LitecoinRegtest };
+        let script = ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
+        assert_eq!(wallet.fund_psbt(&[], &script, FeeRate::ZERO).await.unwrap(), expected);
+    }
 
     #[test]
     fn secret_key_of_each_network_is_parsed() {
