@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use crate::{
     CallError, NodeHash, RpcClient,
     profile_check::{check_chain_fields, identify_built_in_network},
-    requests::HexBytes,
+    requests::{HexBytes, get_header},
     rpc_methods::list_forbidden_methods,
 };
 
@@ -278,6 +278,7 @@ async fn check_public_peers(
 
 pub(crate) async fn check_tip_serialization(client: &RpcClient) -> Result<(), CallError> {
     let tip: NodeHash = client.call("getbestblockhash", ()).await?;
+    get_header(client, tip).await?;
     let bytes: HexBytes = client.call("getblock", (tip, 0)).await?;
     check_block_size(client, tip, bytes.0.len()).await
 }

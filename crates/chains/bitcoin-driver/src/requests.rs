@@ -230,9 +230,23 @@ async fn get_headers(
     let mut headers = client.call_batch("getblockheader", parameters).await?.into_iter();
     let take_header = |hash: &Result<_, _>| {
         let header = hash.as_ref().ok().and_then(|_| headers.next()).transpose()?;
-        Ok(header.map(|HexBytes(bytes)| RawHeader(bytes)))
+        header.map(|bytes| decode_header(client, bytes)).transpose()
     };
     hashes.iter().map(take_header).collect()
+}
+
+fn decode_header(client: &RpcClient, HexBytes(bytes): HexBytes) -> Result<RawHeader, CallError> {
+    bytes[..].try_into().map(RawHeader).map_err(|_| {
+        CallError::Misconfigured(format!(
+            "{client} has a block header of {} bytes, and pawl follows only chains with 80-byte headers; \
+             Bitcoin Knots has left that format after version 29.4",
+            bytes.len()
+        ))
+    })
+}
+
+pub(crate) async fn get_header(client: &RpcClient, hash: NodeHash) -> Result<RawHeader, CallError> {
+    decode_header(client, client.call("getblockheader", (hash, false)).await?)
 }
 
 async fn get_chain_work(
@@ -292,8 +306,7 @@ pub(crate) async fn get_parent_hash(
     client: &RpcClient,
     hash: NodeHash,
 ) -> Result<NodeHash, CallError> {
-    let HexBytes(bytes) = client.call("getblockheader", (hash, false)).await?;
-    Ok(NodeHash(RawHeader(bytes).get_parent_hash()))
+    Ok(NodeHash(get_header(client, hash).await?.get_parent_hash()))
 }
 
 fn create_submission(block: &RawBlock) -> (&'static str, serde_json::Value) {

@@ -66,3 +66,15 @@ async fn transfer_inside_mweb_is_accepted_with_more_than_the_base_fee() {
     });
     assert_eq!(response.await, NodeResponse::Sent(vec![Ok(Hash::ZERO)]));
 }
+
+/// Bitcoin Knots after 29.4 has headers of 164 bytes.
+#[tokio::test]
+async fn header_of_164_bytes_is_refused_with_its_cause() {
+    let client = start_mock(|call| match call["method"].as_str() {
+        Some("getblockhash") => json!({ "result": NodeHash(Hash::ZERO) }),
+        _ => json!({ "result": "00".repeat(164) }),
+    });
+    let result = execute_request(&client, Network::Bitcoin, NodeRequest::GetHeaders(vec![1])).await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("164 bytes"), "the error does not name the header's length: {error}");
+}
