@@ -19,7 +19,9 @@ mod wallets;
 pub use call_budget::CallBudget;
 pub use driver::{Driver, NodeEndpoint, SetupError};
 pub use peer_connection::{Announcement, PeerConnection};
-pub use profile_check::{check_peer_fields, check_profile, identify_network};
+pub use profile_check::{
+    check_displayed_version, check_peer_fields, check_profile, identify_network,
+};
 pub use requests::{NodeHash, execute_request, get_template_rules, get_tip, has_active_block};
 pub use rpc_client::{CallError, Credentials, RpcClient};
 pub use rpc_methods::{GATEWAY_RPC_METHODS, RPC_METHODS, WALLET_RPC_METHODS, iter_rpc_methods};

@@ -106,6 +106,24 @@ async fn check_address_fields(client: &RpcClient, network: Network) -> Result<()
     Ok(())
 }
 
+/// Checks that the node displays the first of `script_hash_versions`. That order is a part of the chain id, and affects
+/// only how addresses are shown, so it must not stop the commands of a running network.
+pub async fn check_displayed_version(
+    client: &RpcClient,
+    network: Network,
+) -> Result<(), CallError> {
+    let script = ScriptBuf::new_p2sh(&ScriptHash::all_zeros());
+    let expected = network.format_address(&script).unwrap_or_default();
+    let info: Value = client.call("validateaddress", [&expected]).await?;
+    require(info["address"] == expected, || {
+        format!(
+            "address.script_hash_versions of the profile {network} must start with the version that {client} \
+             displays: it shows {expected} as {}",
+            info["address"]
+        )
+    })
+}
+
 async fn check_work_hash(client: &RpcClient, network: Network) -> Result<(), CallError> {
     let mut hash = get_tip(client).await?.hash;
     for _ in 0..WORK_CHECK_HEADER_COUNT {

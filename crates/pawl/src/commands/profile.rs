@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use pawl_bitcoin::{Network, Profile};
-use pawl_bitcoin_driver::{check_peer_fields, check_profile};
+use pawl_bitcoin_driver::{check_displayed_version, check_peer_fields, check_profile};
 use pawl_node::{AnyGenesis, read_any_genesis_file, read_text_file};
 
 use crate::work_chain::WorkNodeOptions;
@@ -77,6 +77,7 @@ pub async fn run(Arguments { command }: Arguments) -> Result<ExitCode> {
             }
             let client = node.create_client()?;
             check_profile(&client, network).await?;
+            check_displayed_version(&client, network).await?;
             let unchecked_fields = match peer_address {
                 Some(address) => check_peer_fields(&client, network, address).await.map(|()| "")?,
                 None => " --peer-address also checks the table `node`.",

@@ -30,6 +30,7 @@ has_mweb s/has_mweb = true/has_mweb = false/;s/, "mweb"//
 address.bech32_prefix s/rexc/rltc/
 address.key_hash_version s/111/48/
 address.script_hash_versions s/196/5/
+address.script_hash_versions s/58, 196/196, 58/
 node.magic s/e1e2e3e4/fabfb5da/
 node.peer_protocol_version s/70012/200/
 node.extended_key_prefix s/tpub/xpub/
