@@ -16,12 +16,32 @@ use super::{
     decoded::{DecodedTransaction, list_input_ids},
 };
 
-/// Replaces the row of a transaction whose outputs outside MWEB will never be spent.
+/// Replaces the row of a transaction that needs no delivery, although it is not final.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct ConflictRecord {
     /// The final transaction that has ended the row.
     pub conflict: Hash,
-    mweb: Option<MwebEffect>,
+    kind: RecordKind,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum RecordKind {
+    /// No block can have the transaction, which has no MWEB part.
+    Excluded,
+    /// No block can have the transaction, but one can have its MWEB part.
+    ExcludedOutsideMweb(MwebEffect),
+    /// It has only peg-in outputs, whose kernels are final. A block can still have it, because a kernel can recur.
+    PaidByKernels(MwebEffect),
+}
+
+impl ConflictRecord {
+    /// Returns the conflict if no block can have the transaction. Only that passes to the spenders of its outputs.
+    pub fn get_excluding_conflict(&self) -> Option<Hash> {
+        match self.kind {
+            RecordKind::Excluded | RecordKind::ExcludedOutsideMweb(_) => Some(self.conflict),
+            RecordKind::PaidByKernels(_) => None,
+        }
+    }
 }
 
 /// What another transaction can still do, or has done, with the MWEB part.
@@ -72,7 +92,7 @@ impl ConflictIndex {
         match self.store.load(Table::ConflictRecords, &hash.0)? {
             None if !self.has_mweb => {
                 let conflict = self.store.load(Table::FailedTransactions, &hash.0)?;
-                Ok(conflict.map(|conflict| ConflictRecord { conflict, mweb: None }))
+                Ok(conflict.map(|conflict| ConflictRecord { conflict, kind: RecordKind::Excluded }))
             }
             record => Ok(record),
         }
@@ -123,7 +143,17 @@ impl ConflictIndex {
         transaction: &DecodedTransaction,
         conflict: Hash,
     ) -> ConflictRecord {
-        ConflictRecord { conflict, mweb: self.describe_effect(transaction) }
+        let effect = self.describe_effect(transaction);
+        let kind = effect.map_or(RecordKind::Excluded, RecordKind::ExcludedOutsideMweb);
+        ConflictRecord { conflict, kind }
+    }
+
+    /// Returns the conflict by which the outputs of `parent` will never exist. The chain overrules any record.
+    fn find_parent_conflict(&self, parent: &Hash) -> StoreResult<Option<Hash>> {
+        match self.load_record(parent)?.and_then(|it| it.get_excluding_conflict()) {
+            Some(conflict) if load_position(&*self.store, parent)?.is_none() => Ok(Some(conflict)),
+            _ => Ok(None),
+        }
     }
 
     /// Returns `None` while `transaction` needs delivery.
@@ -139,19 +169,20 @@ impl ConflictIndex {
         }
         let inputs = list_input_ids(&transaction.body);
         let spenders = inputs.iter().map(|input| self.load_spender(input));
-        let parent_conflicts = transaction
-            .iter_parent_hashes()
-            .map(|it| Ok(self.load_record(&it)?.map(|it| it.conflict)));
+        let parent_conflicts =
+            transaction.iter_parent_hashes().map(|it| self.find_parent_conflict(&it));
         let conflict = spenders.chain(parent_conflicts).find_map(Result::transpose).transpose()?;
-        if conflict == Some(hash) {
-            return Ok(Some(Outcome::Final));
-        }
-        let mweb = self.describe_effect(transaction);
-        let conflict = match (conflict, &mweb) {
-            (None, Some(it)) if it.is_whole_payment => self.find_last_spender(&it.kernels)?,
-            _ => conflict,
+        let record = match (conflict, self.describe_effect(transaction)) {
+            (Some(conflict), _) if conflict == hash => return Ok(Some(Outcome::Final)),
+            (Some(conflict), _) => Some(self.create_record(transaction, conflict)),
+            (None, Some(effect)) if effect.is_whole_payment => {
+                let conflict = self.find_last_spender(&effect.kernels)?;
+                let kind = RecordKind::PaidByKernels(effect);
+                conflict.map(|conflict| ConflictRecord { conflict, kind })
+            }
+            (None, _) => None,
         };
-        Ok(conflict.map(|conflict| Outcome::Conflict(ConflictRecord { conflict, mweb })))
+        Ok(record.map(Outcome::Conflict))
     }
 
     /// Returns whether the public chain may lack the final transaction `hash`. One without a position, such as an
@@ -163,7 +194,9 @@ impl ConflictIndex {
 
     /// This is the only source of [`TransactionState::Failed`].
     pub fn decide_state(&self, record: &ConflictRecord) -> StoreResult<TransactionState> {
-        let Some(effect) = &record.mweb else {
+        let (RecordKind::ExcludedOutsideMweb(effect) | RecordKind::PaidByKernels(effect)) =
+            &record.kind
+        else {
             return Ok(match self.is_disputed(&record.conflict)? {
                 true => TransactionState::Disputed(record.conflict),
                 false => TransactionState::Failed(record.conflict),

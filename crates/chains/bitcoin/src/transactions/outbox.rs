@@ -443,18 +443,20 @@ impl Outbox {
     }
 
     /// Removes the rows of `root` and its descendants. With a `record` for `root`, records replace them, and
-    /// a spender of an MWEB output stays, because another transaction can create that.
+    /// a spender of an MWEB output stays, because another transaction can create that. Every descendant stays if
+    /// a block can still have `root`.
     fn remove_descendants(
         &mut self,
         root: &DecodedTransaction,
         record: Option<ConflictRecord>,
     ) -> StoreResult<()> {
         let conflict = record.as_ref().map(|it| it.conflict);
+        let is_excluded = record.as_ref().and_then(|it| it.get_excluding_conflict()).is_some();
         let list_children = |parent: &DecodedTransaction| match conflict {
             Some(conflict) => {
                 let mweb_children = self.list_spenders(parent.mweb_outputs.iter().copied())?;
                 self.conflicts.add_unproven_conflict(&mweb_children, conflict)?;
-                self.list_spenders(parent.iter_outpoints())
+                self.list_spenders(parent.iter_outpoints().filter(|_| is_excluded))
             }
             None => self.list_spenders(parent.iter_outputs()),
         };

@@ -163,6 +163,30 @@ fn child_of_a_failed_transaction_fails_at_its_entry_with_its_descendants() {
     ));
 }
 
+/// The child is the integration transaction of the peg-in's block, and the grandchild spends a peg-out.
+#[test]
+fn repeated_peg_in_fails_no_descendant() {
+    let (kernel, first_integration) = (Hash([5; 32]), Hash([7; 32]));
+    let mut chain = create_chain(0, 3);
+    chain[0].output[0].script_pubkey = [&[0x59, 0x20], &kernel.0[..]].concat().into();
+    for index in 1..3 {
+        chain[index].input[0].previous_output.txid = chain[index - 1].compute_txid();
+    }
+    for order in [[0, 1, 2], [2, 1, 0]] {
+        let mut outbox = open_outbox();
+        outbox.record_final_spends(&[(kernel, first_integration)]).unwrap();
+        for index in order {
+            outbox.record_outcome(&RawTransaction::encode(&chain[index])).unwrap();
+            add_row(&mut outbox, Origin::SideBlock, CopyKind::Unverified, &chain[index]);
+        }
+        assert!(!outbox.contains(&compute_hash(&chain[0])));
+        for hash in chain[1..].iter().map(compute_hash) {
+            let actual = (find_state(&outbox, hash), outbox.contains(&hash));
+            assert_eq!(actual, (None, true), "order {order:?}");
+        }
+    }
+}
+
 fn open_outbox() -> Outbox {
     Outbox::open(Arc::new(MemoryStore::default()), true).unwrap()
 }
