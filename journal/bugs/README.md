@@ -103,6 +103,7 @@ The [journal](../README.md) has the design decisions.
 - [A false height kept dials paced through a pause](false-height-paced-dials.md)
 - [Faulty seats and cut-off honest ones kept a stale node current (K71, N133)](cut-off-seats-kept-a-stale-node-current.md)
 - [N82, K26: a final transaction had no content](final-transaction-had-no-content.md)
+- [N264: an invented MWEB part kept a failed payment `pending`](invented-kernel-kept-a-failed-payment-pending.md)
 - [N76, K45: the headers of Bitcoin Knots gave "invalid string length"](knots-header-had-the-wrong-error.md)
 - [N74, N75: Litecoin Core 24 passed the checks, and did not work](litecoin-core-24-was-accepted.md)
 - [K109: pawl submitted a replaced payment before its replacement](original-preceded-its-refused-replacement.md)

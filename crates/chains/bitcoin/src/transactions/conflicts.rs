@@ -125,12 +125,11 @@ impl ConflictIndex {
     }
 
     fn describe_effect(&self, transaction: &DecodedTransaction) -> Option<MwebEffect> {
-        let peg_in_kernels = transaction.list_peg_in_kernels();
-        let is_whole_payment = peg_in_kernels.len() == transaction.body.output.len();
-        let kernels =
-            if transaction.is_inside_mweb() { vec![transaction.hash] } else { peg_in_kernels };
-        // The hash covers no further kernel, which may be another payment or the payment itself.
-        let has_other_kernel = transaction.mweb_kernels.iter().any(|it| !kernels.contains(it));
+        let is_whole_payment =
+            transaction.list_peg_in_kernels().len() == transaction.body.output.len();
+        // A further kernel may be another payment, or the payment itself.
+        let (kernels, has_other_kernel) =
+            (transaction.list_covered_kernels(), transaction.has_uncovered_kernel());
         (self.has_mweb && (!kernels.is_empty() || has_other_kernel)).then_some(MwebEffect {
             is_whole_payment: is_whole_payment && !has_other_kernel,
             kernels,

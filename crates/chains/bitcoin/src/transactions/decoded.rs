@@ -57,6 +57,17 @@ impl DecodedTransaction {
         scripts.filter_map(mweb::find_peg_in_kernel).collect()
     }
 
+    /// Returns the kernels that every copy with its hash has or funds.
+    pub fn list_covered_kernels(&self) -> Vec<Hash> {
+        if self.is_inside_mweb() { vec![self.hash] } else { self.list_peg_in_kernels() }
+    }
+
+    /// Anyone can add such a kernel to a copy, also an invalid one.
+    pub fn has_uncovered_kernel(&self) -> bool {
+        let covered_kernels = self.list_covered_kernels();
+        self.mweb_kernels.iter().any(|it| !covered_kernels.contains(it))
+    }
+
     pub fn iter_inputs(&self) -> impl Iterator<Item = OutputId> {
         list_input_ids(&self.body).into_iter().chain(self.mweb_inputs.iter().copied())
     }

@@ -402,6 +402,13 @@ impl Outbox {
         let Some(decoded) = DecodedTransaction::decode(transaction) else { return Ok(None) };
         self.check_row(&decoded.hash)?;
         let outcome = self.conflicts.find_outcome(&decoded)?;
+        // No node has checked these bytes, so what their hash does not cover decides only this answer.
+        if let Some(Outcome::Conflict(record)) = &outcome
+            && decoded.has_uncovered_kernel()
+        {
+            let record = self.conflicts.create_record(&decoded, record.conflict);
+            return Ok(Some(Outcome::Conflict(record)));
+        }
         if let Some(Outcome::Conflict(record)) = &outcome
             && self.conflicts.load_record(&decoded.hash)?.is_none()
         {

@@ -131,6 +131,25 @@ fn forged_copy_with_a_spent_input_does_not_fail_the_hash_of_a_payment() {
 }
 
 #[test]
+fn copy_with_an_invented_kernel_decides_only_its_own_answer() {
+    let mut network = Network::with_config(|config| config.has_mweb = true);
+    let payment = network.create_payment();
+    let (hash, conflict) = (compute_hash(&payment), create_conflict(&payment, FEE));
+    network.mine_block(vec![conflict.clone()]);
+    network.run_for(20);
+    let mut body = payment.clone();
+    body.input.iter_mut().for_each(|input| input.witness.clear());
+    let copy = encode_transaction(Some(&body), &create_part(10, &[]).encode_for_transaction());
+    for _ in 0..2 {
+        let id = network.simulation.submit_raw_transaction(PAYER, copy.clone(), hash);
+        assert!(matches!(network.wait_for_result(id), SubmissionResult::Refused(_)));
+        let expected = SubmissionResult::Failed(compute_hash(&conflict));
+        assert_eq!(network.submit_transaction(&payment), expected);
+        assert_eq!(network.get_answer(&payment), create_failure(&conflict));
+    }
+}
+
+#[test]
 fn payments_that_may_never_end_leave_a_half_full_outbox_and_stay_pending() {
     let (mut network, [first, second, third]) = Network::with_mweb_outputs();
     // Only the first keeps an unspent input.
