@@ -10,6 +10,8 @@
 
 The added syncs also shifted the simulator's random numbers. In seed 4 of `finality_resumes_without_a_required_block_and_its_holder_follows`, the honest miner then outran the censor, so no block was ever required and there was no pause to observe. The test now runs 10 seeds, checks each that has started a defense, and needs at least 8 of them.
 
-**Cost.** One write and one deletion per relayed transaction, and disk space for one mempool. An invalidation still waits up to 2 s for unread transactions. Without that wait, a start on a fork would lose all that arrived while pawl was down; without its limit, a flood could delay enforcement. What is unread after it can still be lost.
+**Cost.** One write and one deletion per relayed transaction, and disk space for one mempool.
 
-**Tests.** `payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool`, and the expected failure `open_defect_relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes`.
+**The wait of an invalidation** was at most 2 s, so that a flood could not delay enforcement, and a start on a fork lost most of a mempool of 100,000 payments. But one listing is finite. The 2 s now start once its transactions are read, and bound only the wait for later arrivals. A start on a fork therefore takes as long as the read of the mempool, during which the gateway gives no template. After 20 s the node is shown as `degraded`.
+
+**Tests.** `payment_that_has_left_the_memory_cache_survives_a_loss_of_the_mempool`, `invalidation_at_the_start_loses_no_payment_of_a_large_mempool`, and the expected failure `open_defect_relayed_payment_that_no_peer_has_survives_a_loss_of_both_processes`.

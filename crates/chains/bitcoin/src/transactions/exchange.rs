@@ -28,7 +28,8 @@ use crate::{
 const LANE: Lane = Lane::Transactions;
 /// Bounds what one listing relays, as while the node loads a saved mempool. Links fetch the others.
 const MAX_RELAYED_PER_LISTING: usize = 1 << 14;
-/// Bounds the delay of an invalidation, which waits until the mempool's new transactions are cached.
+/// An invalidation waits until the mempool's transactions are cached. This bounds the wait for announced ones, of which
+/// a flood never ends.
 const INVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The estimated time in which the node returns one transaction.
 const READ_COST: Duration = Duration::from_micros(50);
@@ -307,6 +308,12 @@ impl Transactions {
             sessions.send_request(ROLE, LANE, request);
         }
         let exchange = &mut self.exchanges.enforcing;
+        // No further listing starts during the wait, so these reads end.
+        let is_reading_listing = exchange.read_purpose == Some(ReadPurpose::Cache)
+            || self.relay.has_reads(ReadPurpose::Cache) && !sessions.is_idle(ROLE, LANE);
+        if let Some(time) = exchange.invalidation_deadline.as_mut().filter(|_| is_reading_listing) {
+            *time = now + INVALIDATION_TIMEOUT;
+        }
         let is_reading = exchange.is_listing_urgent
             || [ReadPurpose::Relay, ReadPurpose::Cache]
                 .into_iter()
@@ -395,7 +402,9 @@ impl Transactions {
         }
         let exchange = &mut self.exchanges.enforcing;
         if mem::take(&mut exchange.is_listing_urgent)
-            || is_synchronized && self.mempool.is_listing_due(context.now, false)
+            || is_synchronized
+                && exchange.invalidation_deadline.is_none()
+                && self.mempool.is_listing_due(context.now, false)
         {
             self.mempool.start_listing();
             exchange.read_purpose = Some(ReadPurpose::Cache);

@@ -835,9 +835,7 @@ fn open_defect_clients_that_fill_the_outbox_leave_space_for_a_high_fee() {
 }
 
 #[test]
-#[ignore = "an invalidation waits at most 2 s for the copies, so that a flood cannot delay it"]
-#[should_panic(expected = "an evicted payment is lost")]
-fn open_defect_invalidation_at_the_start_loses_no_payment_of_a_large_mempool() {
+fn invalidation_at_the_start_loses_no_payment_of_a_large_mempool() {
     let mut network = Network::new();
     network.mine_unread_fork(NodeRole::Enforcing, Vec::new(), vec![Vec::new(); 5]);
     let payments = Vec::from_iter((0..100_000).map(|_| network.create_payment()));
