@@ -25,6 +25,7 @@ mod comparison;
 mod credit_limit;
 mod credit_page;
 mod credit_reviews;
+mod credited_keys;
 mod cursor_ancestry;
 mod database;
 mod descriptor;

@@ -8,7 +8,7 @@
 //! | `deposit` | Credit |
 //!
 //! The exchange pays a deposit address only as a customer's withdrawal. The third case guards against a
-//! breach of that contract, as far as a receipt or a wallet shows one. If such a transfer has a credit, that is disputed. A staged address has the role that its entry
+//! breach of that contract, as far as a receipt or a wallet shows one. If such a transfer has or has lost a credit, that is disputed. A staged address has the role that its entry
 //! will give it, as a sender and wherever it would otherwise be credited.
 
 use std::collections::HashMap;
@@ -21,7 +21,8 @@ use pawl_certificate::{Address, BlockId, Hash};
 use crate::{
     CheckpointName, Role,
     credit_reviews::dispute_credits,
-    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
+    credited_keys::find_lost_credits,
+    database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE, get_transfer_key},
     recovery::correct_positions,
     registry::{Entry, load_entries, load_texts},
     staging::{find_staged_addresses, has_staged_rows},
@@ -185,7 +186,20 @@ pub(crate) fn scan_batch(
         recipients.get(&it.receipt.recipient).is_some_and(|it| it.role == Role::Deposit)
     };
     if store.has_indexes {
-        dispute_credits(store, state, &Vec::from_iter(internal_transfers.iter().filter(is_held)))?;
+        let held_transfers = Vec::from_iter(internal_transfers.iter().filter(is_held));
+        let lost_keys = find_lost_credits(store, &held_transfers)?;
+        let lost_credits =
+            held_transfers.iter().filter(|it| lost_keys.contains(&get_transfer_key(it)));
+        let lost_credits = lost_credits.copied().cloned().collect();
+        store.insert_transfers(
+            CREDITS_TABLE,
+            lost_credits,
+            &recipients,
+            find_block,
+            false,
+            state,
+        )?;
+        dispute_credits(store, state, &held_transfers)?;
     }
     let is_newest = end == state.get_next_position();
     for Deposit { receipt, .. } in store.insert_transfers(

@@ -14,7 +14,12 @@ use std::{
 
 use anyhow::{Context, Result};
 
-use crate::{TemporaryFailure, commands::Journal, database::CREDITS_TABLE, store::Store};
+use crate::{
+    TemporaryFailure,
+    commands::{CompanionFile, Journal},
+    database::CREDITS_TABLE,
+    store::Store,
+};
 
 pub(crate) const REPEATS_TABLE: &str = "pawl_repeated_credits";
 pub(crate) const REPEAT_COLUMNS: &str = "id bigint PRIMARY KEY, credit_id bigint NOT NULL";
@@ -31,16 +36,25 @@ static BOOT_ID: LazyLock<u64> = LazyLock::new(|| {
     u128::from_str_radix(text.trim(), 16).map_or(0, |id| id as u64)
 });
 
-/// Runs `access` on the file beside the journal that has the greatest id of a credit that the instance knows. It
-/// has no lock that a suspended process could hold. The text of [`read_limit_entries`] follows the id and the boot id.
+/// Runs `access` on a file beside `journal`.
+pub(crate) fn access_file<T: Default>(
+    journal: Option<&mut Journal>,
+    kind: CompanionFile,
+    access: impl FnOnce(&File) -> io::Result<T>,
+) -> Result<T> {
+    let Some(journal) = journal else { return Ok(T::default()) };
+    (journal.get_companion_file(kind).and_then(access))
+        .map_err(|error| TemporaryFailure(error.to_string()))
+        .with_context(|| format!("cannot use {}", journal.get_companion_path(kind).display()))
+}
+
+/// Runs `access` on the file that has the greatest id of a credit that the instance knows. The text of
+/// [`read_limit_entries`] follows the id and the boot id.
 fn access_maximum<T: Default>(
     journal: Option<&mut Journal>,
     access: impl FnOnce(&File) -> io::Result<T>,
 ) -> Result<T> {
-    let Some(journal) = journal else { return Ok(T::default()) };
-    (journal.get_last_id_file().and_then(access))
-        .map_err(|error| TemporaryFailure(error.to_string()))
-        .with_context(|| format!("cannot use {}", journal.get_last_id_path().display()))
+    access_file(journal, CompanionFile::LastId, access)
 }
 
 /// Returns an id that no used one exceeds. A new file is empty.
@@ -87,7 +101,9 @@ pub(crate) fn write_limit_entries(store: &mut Store, bytes: &[u8]) -> Result<()>
 
 /// Adds the entries of `source` to those of `target`.
 pub(crate) fn copy_limit_entries(source: &Journal, target: &mut Journal) -> Result<()> {
-    let Ok(source) = File::open(source.get_last_id_path()) else { return Ok(()) };
+    let Ok(source) = File::open(source.get_companion_path(CompanionFile::LastId)) else {
+        return Ok(());
+    };
     let read_entries = |file: &File| {
         io::Result::Ok(
             serde_json::from_slice::<Vec<serde_json::Value>>(&read_text(file)?).unwrap_or_default(),
@@ -105,9 +121,11 @@ pub(crate) fn copy_limit_entries(source: &Journal, target: &mut Journal) -> Resu
 
 /// Gives `target` the greatest id of `source`. A journal that was copied alone has none.
 pub(crate) fn copy_maximum(source: &Journal, target: &mut Journal) -> Result<()> {
-    access_maximum(Some(target), |file| match File::open(source.get_last_id_path()) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        source => raise_maximum(file, read_maximum(&source?)?),
+    access_maximum(Some(target), |file| {
+        match File::open(source.get_companion_path(CompanionFile::LastId)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            source => raise_maximum(file, read_maximum(&source?)?),
+        }
     })
 }
 

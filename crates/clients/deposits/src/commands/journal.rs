@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{log::LogPosition, succession::Succession};
 use crate::{
+    credited_keys::copy_credited_keys,
     failure::TemporaryFailure,
     sqlite::identify_file,
     transfer_ids::{copy_limit_entries, copy_maximum},
@@ -63,9 +64,20 @@ impl Header {
     }
 }
 
+/// A file beside a journal. It has no lock that a suspended process could hold.
+#[derive(Clone, Copy)]
+pub(crate) enum CompanionFile {
+    /// See `transfer_ids`.
+    LastId,
+    /// See `credited_keys`.
+    CreditedKeys,
+}
+
+const COMPANION_FILES: [CompanionFile; 2] = [CompanionFile::LastId, CompanionFile::CreditedKeys];
+
 pub(crate) struct Journal {
     connection: Connection,
-    last_id_file: Option<File>,
+    companion_files: [Option<File>; COMPANION_FILES.len()],
     /// Whether its file was created for this connection.
     is_new: bool,
     pub path: PathBuf,
@@ -151,7 +163,7 @@ impl Journal {
             );
             anyhow::Ok(Self {
                 connection,
-                last_id_file: None,
+                companion_files: Default::default(),
                 is_new: false,
                 path: path.into(),
                 file_id,
@@ -184,12 +196,10 @@ impl Journal {
                     Self { is_new: true, ..Self::open(&path)? }
                 }
             };
-        // A command of another user must not be the one to create it.
-        File::options()
-            .create(true)
-            .append(true)
-            .open(journal.get_last_id_path())
-            .with_context(advice)?;
+        // A command of another user must not be the one to create them.
+        for path in COMPANION_FILES.map(|it| journal.get_companion_path(it)) {
+            File::options().create(true).append(true).open(path).with_context(advice)?;
+        }
         journal.change_header(|header| {
             (header.chain_id, header.incarnation) = (chain_id, incarnation)
         })?;
@@ -197,27 +207,31 @@ impl Journal {
     }
 
     pub fn delete_if_new(self) -> std::io::Result<()> {
-        let paths = self.is_new.then(|| [self.path.clone(), self.get_last_id_path()]);
+        let paths = COMPANION_FILES.map(|it| self.get_companion_path(it)).into_iter();
+        let paths = self.is_new.then(|| paths.chain([self.path.clone()]));
         drop(self);
-        paths.iter().flatten().try_for_each(fs::remove_file)
+        paths.into_iter().flatten().try_for_each(fs::remove_file)
     }
 
-    /// See `transfer_ids`.
-    pub fn get_last_id_path(&self) -> PathBuf {
-        self.path.with_extension("last-id")
+    pub fn get_companion_path(&self, kind: CompanionFile) -> PathBuf {
+        self.path.with_extension(match kind {
+            CompanionFile::LastId => "last-id",
+            CompanionFile::CreditedKeys => "credits",
+        })
     }
 
     /// It stays open, so that crediting needs no free descriptor.
-    pub fn get_last_id_file(&mut self) -> std::io::Result<&File> {
-        let file = match self.last_id_file.take() {
+    pub fn get_companion_file(&mut self, kind: CompanionFile) -> std::io::Result<&File> {
+        let file = match self.companion_files[kind as usize].take() {
             Some(file) => file,
             None => {
-                let file = File::options().read(true).write(true).open(self.get_last_id_path())?;
+                let file =
+                    File::options().read(true).write(true).open(self.get_companion_path(kind))?;
                 // The last process may have been killed between a write and its sync.
                 file.sync_data().map(|()| file)?
             }
         };
-        Ok(self.last_id_file.insert(file))
+        Ok(self.companion_files[kind as usize].insert(file))
     }
 
     fn change_header(&mut self, change: impl FnOnce(&mut Header)) -> Result<()> {
@@ -319,6 +333,7 @@ impl Journal {
         self.import_commands(source, 0)?;
         copy_maximum(source, self)?;
         copy_limit_entries(source, self)?;
+        copy_credited_keys(source, self)?;
         self.change_header(|header| {
             previous_database_ids.remove(&header.owner.database_id);
             header.previous_database_ids.append(&mut previous_database_ids);

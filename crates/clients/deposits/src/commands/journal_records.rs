@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     Operator,
+    credited_keys::record_credits,
     failure::TemporaryFailure,
     state::{State, get_unix_time_s},
     store::Store,
@@ -161,10 +162,11 @@ fn get_copied_position(header: &Header) -> Option<LogPosition> {
     header.covering_position.map(|it| LogPosition { last_id: header.copied_id, ..it })
 }
 
-/// Copies the new commands to the journal of `store`. Returns the state, and the database's incarnation.
+/// Copies the new commands and credits to the journal of `store`. Returns the state, and the database's incarnation.
 fn copy_log(store: &mut Store) -> Result<(State, String)> {
     store.read_state_and_header(|store, state, header| {
         header.map_or(Ok(()), |header| copy_commands(store, &state, header))?;
+        record_credits(store, &state)?;
         Ok((state, store.call_database(|it| it.query_incarnation())?))
     })
 }

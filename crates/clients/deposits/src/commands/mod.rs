@@ -24,7 +24,7 @@ mod log;
 mod replay;
 mod succession;
 
-pub(crate) use journal::{Header, Journal};
+pub(crate) use journal::{CompanionFile, Header, Journal};
 pub(crate) use journal_records::{confirm_commands, select_listed_journal, update_journal};
 pub(crate) use journal_selection::open_instance_journal;
 pub(crate) use log::{

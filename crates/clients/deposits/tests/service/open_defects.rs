@@ -39,24 +39,6 @@ fn open_defect_interrupted_address_file_holds_no_transfer() {
 
 #[test]
 #[ignore = "open defect"]
-#[should_panic(expected = "the credit is held; is_row_lost is true")]
-fn open_defect_lost_credit_returns_although_its_sender_was_registered() {
-    for is_row_lost in [false, true] {
-        let ((setup, receipts), database) =
-            (create_transfers([(5, 1)]), TestDatabase::create_sqlite());
-        assert_eq!(setup.run_until(&database, 1).unwrap(), receipts);
-        if is_row_lost {
-            delete_credit(&database, 0);
-        }
-        setup.watch_recipients(&[5]);
-        setup.run_until(&database, 1).unwrap();
-        let held = database.read_transfers("pawl_held_transfers");
-        assert!(held.is_empty(), "the credit is held; is_row_lost is {is_row_lost}");
-    }
-}
-
-#[test]
-#[ignore = "open defect"]
 #[should_panic(expected = "a bundle without one of its deposits verifies")]
 fn open_defect_bundle_with_a_missing_line_and_a_lowered_count_is_refused() {
     let (setup, database) =

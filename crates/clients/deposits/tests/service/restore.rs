@@ -37,6 +37,7 @@ test_on_each_database!(
     backup_from_before_the_upgrade_is_not_ready_at_another_location,
     credit_that_was_resolved_as_internal_stays_invalid_after_a_restore,
     roles_that_were_set_after_a_rollback_survive_the_second_upgrade,
+    lost_credit_is_disputed_as_a_surviving_one_if_its_sender_was_registered,
 );
 
 fn read_roles(database: &TestDatabase) -> Vec<String> {
@@ -889,4 +890,30 @@ fn move_with_journals(database: TestDatabase) -> TestDatabase {
         fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
     }
     moved
+}
+
+/// Only the first transfer from address 5 has had a credit.
+fn lost_credit_is_disputed_as_a_surviving_one_if_its_sender_was_registered(database: TestDatabase) {
+    let (setup, [credited, held]) = create_transfers([(5, 1), (5, 1)]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    let moved = copy_database(&database);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), std::slice::from_ref(&credited));
+    setup.watch_recipients(&[5]);
+    let check_rows = |target: &TestDatabase| {
+        let config = ServiceConfig {
+            database: create_database_config(target),
+            ..setup.create_config(&database, 2)
+        };
+        assert_eq!(run_with(config, |_| {}).unwrap(), []);
+        assert_eq!(target.read_transfers("pawl_invalid_credits"), std::slice::from_ref(&credited));
+        assert_eq!(target.read_transfers("pawl_held_transfers"), std::slice::from_ref(&held));
+        assert_eq!(read_state(target)["credit_reviews"]["pending_count"], 1);
+    };
+    check_rows(&database);
+    delete_credit(&database, 0);
+    check_rows(&database);
+    restore_backup(&database, 0);
+    check_rows(&database);
+    check_rows(&moved);
 }

@@ -126,9 +126,10 @@ fn missing_rows_return_without_a_stop_although_a_sender_was_listed_later(databas
     database.execute_sql("DELETE FROM pawl_credits; DELETE FROM pawl_internal_transfers");
     setup.watch_recipients(&[5]);
     assert_eq!(setup.run_until(&database, 3).unwrap(), [deposit]);
-    assert_eq!(read_held_transfers(&database), [late_sender.clone(), internal]);
+    assert_eq!(read_held_transfers(&database), [internal]);
+    assert_eq!(database.read_transfers("pawl_invalid_credits"), std::slice::from_ref(&late_sender));
     let key @ (transaction_hash, output_index) = get_transfer_key(&late_sender);
-    let difference = pawl_deposits::DifferenceKind::Internal;
+    let difference = pawl_deposits::DifferenceKind::Invalid;
     let differences = open_operator(&database).compare_keys(&[key], Some(0)).unwrap();
     assert_eq!(
         differences,
