@@ -8,6 +8,9 @@
 
 **Rejected.** Deleting abandoned staged rows: under `--all-addresses`, the rest of an `own` list would then be credited.
 
-**Cost.** A long list is written once more, about 120 bytes an address until its chunk is registered (calculated). Stopping the command no longer stops the registration of what it has staged. A file whose registration was interrupted, and that no instance is given again, stays staged, as does a list that release 0.4.0 staged.
+**Cost.** A long list is written once more, about 120 bytes an address until its chunk is registered (calculated). Stopping the command no longer stops the registration of what it has staged. A list that release 0.4.0 staged stays so, because only its prefixes are stored.
 
-**Test.** `service_completes_an_interrupted_list_and_deletes_stale_staged_rows`.
+**Files.** An address file that was interrupted and never given again stayed staged too. Its parts now enter the same queue, which is the only way to stage an address, and get the file's rule for roles. A start takes them over without the timeout.
+That writes about 45 bytes more per address, or 69 in hexadecimal (calculated), while crediting waits for the staging (K10).
+
+**Test.** `service_completes_an_interrupted_list_and_deletes_stale_staged_rows` and `service_completes_an_interrupted_file_that_is_never_given_again`.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pawl_certificate::Hash;
+use pawl_certificate::{Hash, hash_value};
 use pawl_text_file::{TextFile, expand_path, is_pipe};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -25,14 +25,12 @@ use crate::{
     network_check::{UnconfirmedNetwork, confirm_network},
     nodes::Nodes,
     position::Position,
+    registration_queue::{compute_file_chunk_id, dequeue_chunk, queue_file_part},
     registry::{
         Entry, REGISTRATION_CHUNK_SIZE, pause_registration, sort_addresses, update_entries,
     },
     spreadsheet::{Layout, is_blank_list},
-    staging::{
-        STAGING_CHUNK_SIZE, StagedRole, select_staged_part, stage_addresses, stage_list,
-        unstage_addresses,
-    },
+    staging::{STAGING_CHUNK_SIZE, select_staged_part, unstage_addresses},
     state::State,
     store::Store,
 };
@@ -145,7 +143,50 @@ fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Re
     Ok(Additions { record, base, addresses })
 }
 
+/// Registers the distinct `addresses` of a file with `role`.
+pub(crate) fn register_file_addresses(
+    store: &mut Store,
+    state: &mut State,
+    addresses: &[ListedAddress],
+    role: Role,
+) -> Result<()> {
+    let (mut changed_addresses, mut derivations) = (Vec::new(), Vec::new());
+    update_entries(store, state, addresses, |(address, _), entry| {
+        derivations.extend(entry.as_ref().and_then(|it| it.derivation));
+        Ok(match entry {
+            // An internal transfer can become a credit, but a credit may already be withdrawn.
+            Some(entry)
+                if role == Role::Own && entry.role == Role::Deposit && !entry.is_explicit =>
+            {
+                changed_addresses.push(*address);
+                Entry { role, ..entry }
+            }
+            Some(entry) if entry.role == role => Entry { first_position: Position::MIN, ..entry },
+            entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
+        }
+        .pin_own_role(role))
+    })?;
+    state.mark_registered(derivations, Position::MIN);
+    if let Some(first_address) = changed_addresses.first() {
+        tracing::warn!(
+            address_count = changed_addresses.len(),
+            %first_address,
+            "--own-addresses changes the role of deposit addresses; pawl_invalid_credits lists their credits"
+        );
+    }
+    Ok(())
+}
+
 impl Additions {
+    /// Identifies `addresses`.
+    fn compute_key(&self) -> Hash {
+        let FileRecord { role, digest, .. } = self.record;
+        hash_value(
+            "pawl/file-registration",
+            &(role == Role::Own, digest, self.addresses.len() as u64),
+        )
+    }
+
     /// Returns whether `record` has the progress of this registration.
     fn is_partial_record(&self, record: &FileRecord) -> bool {
         FileRecord { progress: None, staged_count: 0, ..*record } == self.record
@@ -184,38 +225,14 @@ impl Additions {
         let (role, start) = (record.role, record.progress.unwrap_or_default().1);
         let unstaged = &select_staged_part(&self.addresses)[record.staged_count..];
         if let Some(chunk) = unstaged.chunks(STAGING_CHUNK_SIZE).next() {
-            stage_addresses(store, chunk, StagedRole { role, is_own_file: role == Role::Own })?;
+            queue_file_part(store, chunk, role, self.compute_key(), record.staged_count)?;
             record.staged_count += chunk.len();
             self.store_record(state, record);
             return Ok(Some(true));
         }
         let end = total.min(start + REGISTRATION_CHUNK_SIZE);
-        let (mut changed_addresses, mut derivations) = (Vec::new(), Vec::new());
-        update_entries(store, state, &self.addresses[start..end], |(address, _), entry| {
-            derivations.extend(entry.as_ref().and_then(|it| it.derivation));
-            Ok(match entry {
-                // An internal transfer can become a credit, but a credit may already be withdrawn.
-                Some(entry)
-                    if role == Role::Own && entry.role == Role::Deposit && !entry.is_explicit =>
-                {
-                    changed_addresses.push(*address);
-                    Entry { role, ..entry }
-                }
-                Some(entry) if entry.role == role => {
-                    Entry { first_position: Position::MIN, ..entry }
-                }
-                entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
-            }
-            .pin_own_role(role))
-        })?;
-        state.mark_registered(derivations, Position::MIN);
-        if let Some(first_address) = changed_addresses.first() {
-            tracing::warn!(
-                address_count = changed_addresses.len(),
-                %first_address,
-                "--own-addresses changes the role of deposit addresses; pawl_invalid_credits lists their credits"
-            );
-        }
+        register_file_addresses(store, state, &self.addresses[start..end], role)?;
+        dequeue_chunk(store, compute_file_chunk_id(self.compute_key(), start))?;
         unstage_addresses(store, &self.addresses[..end], start, role == Role::Own)?;
         let is_complete = end == total;
         record.progress = Some((total, end));
@@ -336,7 +353,14 @@ impl AddressFile {
         } else if let Some(reader) = self.later_rows.reader.take_if(|it| it.is_finished()) {
             // The read that follows the registration reports an invalid file.
             if let Ok(later) = reader.join().ok().context("the reader of a file panicked")? {
-                stage_list(store, &later.addresses, self.role)?;
+                let parts = later.addresses.chunks(STAGING_CHUNK_SIZE);
+                for (offset, part) in (0..).step_by(STAGING_CHUNK_SIZE).zip(parts) {
+                    let queue = |store: &mut Store| {
+                        queue_file_part(store, part, self.role, later.compute_key(), offset)
+                    };
+                    store.run_transaction(true, queue)?;
+                    pause_registration();
+                }
                 self.later_rows.record = Some(later.record);
             }
         } else if self.later_rows.reader.is_none()

@@ -1,6 +1,7 @@
-//! `pawl_queued_registrations`: the chunks of long lists that `register` has staged, and has yet to register.
+//! `pawl_queued_registrations`: the chunks of long lists that `register` or an address file has staged, and has yet
+//! to register.
 //!
-//! Invariant: the transaction that stages an address of such a list also queues it. If the command stops, any
+//! Invariant: the transaction that stages an address also queues it. If its process stops, any
 //! instance completes it, so that no address stays staged.
 
 use std::{
@@ -9,13 +10,16 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use pawl_certificate::Address;
+use pawl_certificate::{Address, Hash};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     ListedAddress, Role,
+    address_file::register_file_addresses,
     commands::{Command, RecordedStart, append_command, replay_command},
     failure::is_temporary_failure,
     registry::{REGISTRATION_CHUNK_SIZE, load_entries, pause_registration},
+    spreadsheet::parse_address,
     staging::{
         STAGING_CHUNK_SIZE, STAGING_TABLE, StagedRole, delete_registered_rows, stage_addresses,
     },
@@ -25,6 +29,48 @@ use crate::{
 
 pub(crate) const QUEUE_TABLE: &str = "pawl_queued_registrations";
 pub(crate) const QUEUE_COLUMNS: &str = "id bigint PRIMARY KEY, command text NOT NULL";
+
+/// The row of a file's chunk. Its id is negative, and it has each address as a list does.
+#[derive(Serialize, Deserialize)]
+struct FileChunk {
+    role: Role,
+    addresses: Vec<Box<str>>,
+}
+
+const MAX_FILE_CHUNK_ID: i64 = -1;
+
+/// Returns the id of the chunk at `offset` of the file registration `key`. Each instance computes the same.
+pub(crate) fn compute_file_chunk_id(Hash(key): Hash, offset: usize) -> i64 {
+    let hash = u64::from_be_bytes(*key.first_chunk().expect("a hash has 32 bytes"));
+    i64::MIN / 2 - (hash >> 2) as i64 + (offset / REGISTRATION_CHUNK_SIZE) as i64
+}
+
+/// Stages and queues the sorted `addresses`, which are at `offset` of the file registration `key`.
+pub(crate) fn queue_file_part(
+    store: &mut Store,
+    addresses: &[ListedAddress],
+    role: Role,
+    key: Hash,
+    offset: usize,
+) -> Result<()> {
+    stage_addresses(store, addresses, StagedRole { role, is_own_file: role == Role::Own })?;
+    let format_address = |(address, text): &ListedAddress| {
+        text.clone().unwrap_or_else(|| address.to_string().into())
+    };
+    for (id, chunk) in
+        (compute_file_chunk_id(key, offset)..).zip(addresses.chunks(REGISTRATION_CHUNK_SIZE))
+    {
+        let text = serde_json::to_string(&FileChunk {
+            role,
+            addresses: chunk.iter().map(format_address).collect(),
+        })?;
+        store.query_rows(
+            &format!("INSERT INTO {QUEUE_TABLE} VALUES ({id}, $1) ON CONFLICT DO NOTHING"),
+            &[&text],
+        )?;
+    }
+    Ok(())
+}
 
 /// Returns the command that registers `addresses` with those of `labels` that are theirs.
 pub(crate) fn create_registration(
@@ -77,16 +123,22 @@ fn register_oldest_chunk(store: &mut Store, state: &mut State, last_id: i64) -> 
         "SELECT CAST(id AS text) AS id_text, command FROM {QUEUE_TABLE} WHERE id <= {last_id} ORDER BY id LIMIT 1"
     );
     let Some(row) = store.query_rows(&query, &[])?.pop() else { return Ok(false) };
-    let mut command =
-        serde_json::from_str(&row[1]).context("pawl_queued_registrations is corrupt")?;
+    let (id, context) = (row[0].parse()?, "pawl_queued_registrations is corrupt");
+    dequeue_chunk(store, id)?;
+    if id <= MAX_FILE_CHUNK_ID {
+        let FileChunk { role, addresses } = serde_json::from_str(&row[1]).context(context)?;
+        let addresses = addresses.iter().map(|it| parse_address(it)).collect::<Result<Vec<_>>>();
+        return register_file_addresses(store, state, &addresses.context(context)?, role)
+            .map(|()| true);
+    }
+    let mut command = serde_json::from_str(&row[1]).context(context)?;
     if let Command::Register { role, addresses, labels, .. } = &mut command {
         let entries = load_entries(store, state, addresses.iter().map(|(it, _)| *it))?;
         addresses.retain(|(it, _)| entries.get(it).is_none_or(|entry| entry.role == *role));
         labels.retain(|it, _| entries.get(it).is_none_or(|entry| entry.label.is_none()));
     }
     append_command(store, state, &command)?;
-    replay_command(store, state, command)?;
-    dequeue_chunk(store, row[0].parse()?).map(|()| true)
+    replay_command(store, state, command).map(|()| true)
 }
 
 enum Step {
@@ -104,15 +156,34 @@ pub(crate) struct QueueCompletion {
     /// The numbers of rows and the last ids of both tables at `check_time`, and whether a completion has followed them.
     last_summary: (Vec<String>, bool),
     step: Option<Step>,
+    has_checked_file_chunks: bool,
 }
 
 impl QueueCompletion {
     pub fn new(timeout: Duration) -> Self {
-        Self { timeout, check_time: Instant::now(), last_summary: Default::default(), step: None }
+        Self {
+            timeout,
+            check_time: Instant::now(),
+            last_summary: Default::default(),
+            step: None,
+            has_checked_file_chunks: false,
+        }
     }
 
     pub fn is_busy(&self) -> bool {
         self.step.is_some()
+    }
+
+    /// Call it while no file of this instance is being registered. After a start, it takes over what remains of other
+    /// files without the timeout.
+    pub fn adopt_file_chunks(&mut self, store: &mut Store) -> Result<()> {
+        if self.step.is_none() && !std::mem::replace(&mut self.has_checked_file_chunks, true) {
+            let query =
+                format!("SELECT '' FROM {QUEUE_TABLE} WHERE id <= {MAX_FILE_CHUNK_ID} LIMIT 1");
+            let rows = store.run_transaction(false, |store| store.query_rows(&query, &[]))?;
+            self.step = rows.first().map(|_| Step::Registering(MAX_FILE_CHUNK_ID));
+        }
+        Ok(())
     }
 
     fn find_abandoned_rows(&mut self, store: &mut Store) -> Result<Option<Step>> {

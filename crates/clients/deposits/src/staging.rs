@@ -11,7 +11,7 @@ use pawl_certificate::Address;
 
 use crate::{
     ListedAddress, Role,
-    registry::{REGISTRATION_CHUNK_SIZE, pause_registration},
+    registry::REGISTRATION_CHUNK_SIZE,
     store::{Store, parse_address},
 };
 
@@ -112,17 +112,6 @@ pub(crate) fn stage_addresses(
     });
     let columns = "bucket, role, is_own_file, prefixes";
     store.call_database(|it| it.insert_rows(STAGING_TABLE, columns, &mut rows))
-}
-
-/// Stages the sorted `addresses` with `role`, in transactions of its own.
-pub(crate) fn stage_list(store: &mut Store, addresses: &[ListedAddress], role: Role) -> Result<()> {
-    addresses.chunks(STAGING_CHUNK_SIZE).try_for_each(|chunk| {
-        store.run_transaction(true, |store| {
-            stage_addresses(store, chunk, StagedRole { role, is_own_file: false })
-        })?;
-        pause_registration();
-        Ok(())
-    })
 }
 
 /// Deletes the rows, of any list, that have only addresses of the sorted and `registered` beginning of a

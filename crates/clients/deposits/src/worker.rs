@@ -350,6 +350,9 @@ impl Worker {
                 break;
             }
         }
+        if !iter_valid_files(&self.files).any(AddressFile::is_busy) {
+            self.queue_completion.adopt_file_chunks(&mut self.store)?;
+        }
         self.publish_state(state)
     }
 
@@ -541,6 +544,7 @@ impl Worker {
         let state = self.state.borrow();
         Ok(self.has_reached_end()
             && !iter_valid_files(&self.files).any(AddressFile::is_busy)
+            && !self.queue_completion.is_busy()
             && !state.has_incomplete_descriptor()
             && self.metrics.lock_values().webhook.is_none_or(|it| {
                 it.failure_count > 0 || it.last_credit_id >= Some(state.credits.last_id)

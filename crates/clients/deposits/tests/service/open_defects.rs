@@ -1,9 +1,8 @@
 //! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use pawl_audit::verify_bundle;
-use pawl_certificate::hash_value;
 use pawl_client::StreamCursor;
 use pawl_deposits::read_address_list;
 use serde_json::Value;
@@ -13,29 +12,6 @@ use crate::{
     roles::create_transfers,
     *,
 };
-
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "a transfer from an unregistered address is held")]
-fn open_defect_interrupted_address_file_holds_no_transfer() {
-    let create_address = |index: u32| Address(hash_value("test/address", &index).0);
-    let addresses = Vec::from_iter(BTreeSet::from_iter((0..5000).map(create_address)));
-    let sender = addresses[4999];
-    let mut chain = TestChain::create_sample(0);
-    chain.append_checkpoint(vec![Receipt { sender, ..create_receipt(0) }]);
-    let (setup, database) = (Setup::new(chain), TestDatabase::create_sqlite());
-    setup.run_until(&database, 0).unwrap();
-    let end_fault = registration_model::fail_at_address(&database, addresses[0]);
-    write_addresses(&setup.address_file, addresses);
-    assert_error(setup.run_until(&database, 0), "crash");
-    database.execute_sql(end_fault);
-    setup.watch_recipients(&[0]);
-    setup.run_until(&database, 1).unwrap();
-    let query = format!("SELECT role FROM pawl_address_roles WHERE address = '{sender}'");
-    let is_registered = !database.query_rows(&query).is_empty();
-    let is_held = !database.read_transfers("pawl_held_transfers").is_empty();
-    assert!(is_registered || !is_held, "a transfer from an unregistered address is held");
-}
 
 #[test]
 #[ignore = "open defect"]

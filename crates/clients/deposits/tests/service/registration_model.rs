@@ -24,6 +24,7 @@ use crate::{
 test_on_each_database!(
     wildcard_credits_no_address_of_an_interrupted_own_or_foreign_list,
     service_completes_an_interrupted_list_and_deletes_stale_staged_rows,
+    service_completes_an_interrupted_file_that_is_never_given_again,
 );
 
 /// A file with this many addresses is registered beside crediting.
@@ -364,4 +365,31 @@ fn restarts_and_additions_do_not_starve_the_backfill() {
         assert_error(result, "crash");
     }
     assert_eq!(database.read_credits(), setup.list_receipts(11));
+}
+
+fn service_completes_an_interrupted_file_that_is_never_given_again(database: TestDatabase) {
+    let create_address = |index: u32| Address(hash_value("test/address", &index).0);
+    let addresses = Vec::from_iter(BTreeSet::from_iter((0..5000).map(create_address)));
+    let deposit = Receipt { recipient: addresses[4999], ..create_receipt(0) };
+    let setup = create_setup([vec![deposit.clone()]]);
+    setup.run_until(&database, 0).unwrap();
+    let end_fault = fail_at_address(&database, addresses[0]);
+    write_addresses(&setup.address_file, addresses);
+    // The own file also changes the role of the deposit address 1.
+    let own_addresses = (5000..10_000).map(create_address).chain([Address([1; 32])]);
+    assert_error(setup.run_until(&database, 0), "crash");
+    database.execute_sql(end_fault);
+    let end_fault = fail_at_address(&database, Address([1; 32]));
+    write_addresses(&setup.own_address_file, own_addresses);
+    assert_error(setup.run_until(&database, 0), "crash");
+    database.execute_sql(end_fault);
+
+    setup.watch_recipients(&[0]);
+    setup.list_own_addresses(&[]);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), [deposit]);
+    let query =
+        "SELECT role, CAST(count(*) AS text) FROM pawl_address_roles GROUP BY role ORDER BY role";
+    assert_eq!(database.query_rows(query), [["deposit", "5003"], ["own", "5001"]]);
+    let query = "SELECT bucket FROM pawl_staged_addresses UNION SELECT command FROM pawl_queued_registrations";
+    assert!(database.query_rows(query).is_empty());
 }
