@@ -80,6 +80,9 @@ struct Entry {
     merged_amount: u64,
     /// The heights of this checkpoint and those earlier ones.
     checkpoint_heights: RangeInclusive<u64>,
+    /// Whether only a journal has supplied `amount`. A copy of the database may have admitted it under a greater limit.
+    #[serde(default)]
+    is_restored: bool,
 }
 
 /// What the stock node has shown: the pivot blocks up to `height` have had `confirmation_count`.
@@ -250,7 +253,9 @@ impl Exposure {
         for entry in recorded {
             match self.entries.binary_search_by_key(&entry.pivot, |it| it.pivot) {
                 Ok(index) => {
-                    self.entries[index].amount = self.entries[index].amount.max(entry.amount)
+                    let stored = &mut self.entries[index];
+                    stored.is_restored |= entry.amount > stored.amount;
+                    stored.amount = stored.amount.max(entry.amount);
                 }
                 Err(index) => {
                     let is_replaced = self.entries.get(index).is_some_and(|it| {
@@ -258,7 +263,7 @@ impl Exposure {
                             && it.checkpoint_heights.contains(entry.checkpoint_heights.end())
                     });
                     if !is_replaced {
-                        self.entries.insert(index, entry);
+                        self.entries.insert(index, Entry { is_restored: true, ..entry });
                     }
                 }
             }
@@ -270,15 +275,27 @@ impl Exposure {
     fn add_checkpoint(&mut self, height: u64, pivot: BlockId, amount: u64) -> bool {
         let index = self.entries.binary_search_by_key(&pivot, |entry| entry.pivot);
         let increase = amount.saturating_sub(index.map_or(0, |index| self.entries[index].amount));
-        if increase > self.max_amount.saturating_sub(self.sum_unconfirmed(Default::default())) {
+        let is_new =
+            increase > 0 || (amount > 0 && index.is_ok_and(|it| self.entries[it].is_restored));
+        if is_new
+            && increase.saturating_add(self.sum_unconfirmed(Default::default())) > self.max_amount
+        {
             return false;
         }
         match index {
             Ok(index) => self.entries[index].amount += increase,
             Err(index) => {
                 let checkpoint_heights = height..=height;
-                self.entries
-                    .insert(index, Entry { pivot, amount, merged_amount: 0, checkpoint_heights })
+                self.entries.insert(
+                    index,
+                    Entry {
+                        pivot,
+                        amount,
+                        merged_amount: 0,
+                        checkpoint_heights,
+                        is_restored: false,
+                    },
+                )
             }
         }
         while self.entries.len() > MAX_ENTRY_COUNT {

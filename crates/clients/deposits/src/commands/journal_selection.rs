@@ -165,12 +165,13 @@ pub(super) fn request_decisions(
         // If `source` belongs to a copy, a greater id is harmless, and its entries only delay credits.
         let journal = store.journal.as_mut().expect("it has a header");
         copy_maximum(&source, journal)?;
+        if log.foreign_journal_names.contains(&get_journal_name(&source.path)) {
+            continue;
+        }
         if has_chain {
             copy_limit_entries(&source, journal)?;
         }
-        if log.foreign_journal_names.contains(&get_journal_name(&source.path))
-            || !lacks_commands(store, &source)?
-        {
+        if !lacks_commands(store, &source)? {
             continue;
         }
         first_ids.extend(source.list_ids()?.first());

@@ -403,3 +403,49 @@ fn stock_node_that_gets_no_more_blocks_is_reported() {
     node.confirm_all_blocks();
     assert_eq!(service.wait_for_exit().unwrap(), receipts);
 }
+
+/// Returns a database with a limit of 1,500, whose copy in the same journal directory has credited 2,001 under a
+/// greater one. The stock node confirms nothing.
+fn create_original(
+    pairs: [(u8, u8); 3],
+) -> (Setup, [Receipt; 3], TestDatabase, Arc<MockStockNode>) {
+    let ((setup, receipts), database) =
+        (roles::create_transfers(pairs), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    setup.watch_recipients(&[1]);
+    run_with(add_limit(setup.create_config(&database, 0), &node, 1500), |_| {}).unwrap();
+    let copy = restore::copy_database(&database);
+    setup.watch_recipients(&[1, 2]);
+    let config = ServiceConfig {
+        database: create_database_config(&copy),
+        ..setup.create_config(&database, 2)
+    };
+    assert_eq!(run_with(add_limit(config, &node, 10_000), |_| {}).unwrap(), receipts[..2]);
+    setup.watch_recipients(&[1]);
+    (setup, receipts, database, node)
+}
+
+#[test]
+fn copy_with_a_greater_limit_does_not_raise_that_of_the_original() {
+    let (setup, receipts, database, node) = create_original([(9, 1), (9, 1), (9, 9)]);
+    let config = add_limit(setup.create_config(&database, 3), &node, 1500);
+    let service =
+        start_until_report(config, ["crediting has reached a limit", "limit_reached 1.0"]);
+    assert!(sum_credits_above(&setup, &database, 0) <= 1500);
+    node.confirm_all_blocks();
+    assert_eq!(service.wait_for_exit().unwrap(), receipts[..2]);
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "the credits of a copy hold a deposit")]
+fn open_defect_copy_does_not_use_the_limit_of_the_original() {
+    let (setup, _, database, node) = create_original([(9, 2), (9, 2), (9, 1)]);
+    let (config, (sender, result)) =
+        (add_limit(setup.create_config(&database, 3), &node, 1500), mpsc::channel());
+    thread::spawn(move || sender.send(run_with(config, |_| {})));
+    assert!(
+        result.recv_timeout(Duration::from_secs(20)).is_ok(),
+        "the credits of a copy hold a deposit"
+    );
+}
