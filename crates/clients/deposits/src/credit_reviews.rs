@@ -21,7 +21,7 @@ use crate::{
 };
 
 pub(crate) const REVIEWS_TABLE: &str = "pawl_credit_reviews";
-/// `decision` is `pending`, `credit` or `internal`.
+/// `decision` is `pending`, `credit`, `internal` or, for a transfer without a credit, `held`. See `held_keys`.
 pub(crate) const REVIEW_COLUMNS: &str = "
     transaction_hash text NOT NULL,
     output_index bigint NOT NULL,
@@ -33,6 +33,8 @@ pub(crate) const DISPUTED_KEYS_CLAUSES: &str =
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CreditReviews {
     pub pending_count: u64,
+    #[serde(default)]
+    pub has_held_keys: bool,
     /// The last ids of `pawl_credits` and `pawl_address_changes` before decisions were recorded.
     unrecorded_ids: Option<[i64; 2]>,
 }
@@ -66,7 +68,7 @@ pub(crate) fn find_invalid_credits(
     Ok(credits.filter(is_invalid).map(|(id, ..)| id).collect())
 }
 
-fn count_pending_reviews(store: &mut Store, state: &mut State) -> Result<()> {
+pub(crate) fn count_pending_reviews(store: &mut Store, state: &mut State) -> Result<()> {
     let query = format!("SELECT count(*) FROM {REVIEWS_TABLE} WHERE decision = 'pending'");
     state.credit_reviews.pending_count = store.scan_number(&query)?.unwrap_or(0);
     Ok(())
@@ -97,7 +99,8 @@ pub(crate) fn dispute_credits(
             continue;
         };
         let statement = format!(
-            "INSERT INTO {REVIEWS_TABLE} VALUES ('{hash}', {index}, 'pending') ON CONFLICT DO NOTHING RETURNING decision"
+            "INSERT INTO {REVIEWS_TABLE} VALUES ('{hash}', {index}, 'pending') ON CONFLICT (transaction_hash, output_index)
+             DO UPDATE SET decision = 'pending' WHERE {REVIEWS_TABLE}.decision = 'held' RETURNING decision"
         );
         if !state.lost_credit_ids.contains(&id)
             && !may_be_resolved(store, state, id, transfer)?

@@ -14,6 +14,7 @@ use crate::{
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     descriptor_registration::BUILT_IN_CHAIN_ERROR,
     failure::{Refusal, TemporaryFailure},
+    held_keys::hold_affected_transfers,
     network_check::{check_network, find_network},
     position::Position,
     registration_queue::{create_registration, dequeue_chunk, queue_list},
@@ -337,15 +338,16 @@ impl Operator {
 
     /// Has the service give the addresses of each of the stored `descriptors` its role.
     pub fn set_descriptor_roles(&mut self, descriptors: &[WalletDescriptor]) -> Result<()> {
-        let set_roles = |_: &mut Store, state: &mut State| {
-            descriptors.iter().try_for_each(|it| state.set_descriptor_role(it.id, it.role))?;
-            Ok((
-                (),
-                descriptors
-                    .iter()
-                    .map(|it| Command::SetDescriptorRole { id: it.id, role: it.role })
-                    .collect(),
-            ))
+        let set_roles = |store: &mut Store, state: &mut State| {
+            let mut commands = Vec::new();
+            for &WalletDescriptor { id, role, .. } in descriptors {
+                let addresses =
+                    format!("SELECT address FROM pawl_address_changes WHERE descriptor_id = {id}");
+                commands.extend(hold_affected_transfers(store, state, &addresses, role)?);
+                state.set_descriptor_role(id, role)?;
+                commands.push(Command::SetDescriptorRole { id, role });
+            }
+            Ok(((), commands))
         };
         self.run_command(set_roles).map(drop)
     }
@@ -377,8 +379,11 @@ impl Operator {
         let clauses = format!("{clauses} recipient = '{}' ORDER BY id", address.0);
         self.run_command(|store, state| {
             check_addresses(std::slice::from_ref(&address), state)?;
+            let mut commands =
+                hold_affected_transfers(store, state, &format!("'{}'", address.0), role)?;
             apply_role(store, state, &address, role)?;
-            Ok(((), vec![Command::SetRole { address, role }]))
+            commands.push(Command::SetRole { address, role });
+            Ok(((), commands))
         })?;
         self.store.run_transaction(false, |store| store.load_transfers(&clauses))
     }

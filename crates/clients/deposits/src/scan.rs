@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Unregistered, `foreign`, or registered from a later position | None |
 //! | `own` | Internal |
-//! | `deposit`, and a sender is `deposit` or `own`, or a wallet has paid it | Internal, and held for the operator's decision |
+//! | `deposit`, and a sender is `deposit` or `own`, a wallet has paid it, or its key is held | Internal, and held for the operator's decision |
 //! | `deposit` | Credit |
 //!
 //! The exchange pays a deposit address only as a customer's withdrawal. The third case guards against a
@@ -23,6 +23,7 @@ use crate::{
     credit_reviews::dispute_credits,
     credited_keys::find_lost_credits,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE, get_transfer_key},
+    held_keys::find_held_keys,
     recovery::correct_positions,
     registry::{Entry, load_entries, load_texts},
     staging::{find_staged_addresses, has_staged_rows},
@@ -172,9 +173,12 @@ pub(crate) fn scan_batch(
         role.or(staged_senders.get(address).map(|it| it.role)).is_some_and(|it| it != Role::Foreign)
     };
     let has_own_senders = !sender_entries.is_empty() || !staged_senders.is_empty();
+    let held_keys =
+        find_held_keys(store, state, transfers.iter().map(|(it, ..)| it.receipt.transaction_hash))?;
     let (mut credits, mut internal_transfers) = (Vec::new(), Vec::new());
     for (transfer, role, is_wildcard) in transfers {
         let is_internal = role == Role::Own
+            || held_keys.contains(&get_transfer_key(&transfer))
             || (!is_wildcard && wallet_check.is_own_payment(&transfer.receipt))
             || (!is_wildcard
                 && has_own_senders

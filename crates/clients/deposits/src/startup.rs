@@ -6,8 +6,11 @@ use anyhow::{Context, Result, ensure};
 use pawl_client::{ChainOrigin, RecoveryHistory, StreamCursor};
 
 use crate::{
-    RescanRequest, Role, ServiceConfig,
-    commands::{Journal, open_instance_journal, preserve_registry, report_failed_preservation},
+    CheckpointName, RescanRequest, Role, ServiceConfig,
+    commands::{
+        Command, Journal, append_command, open_instance_journal, preserve_registry,
+        report_failed_preservation,
+    },
     migration::{find_rescan_start, mark_earlier_losses, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
@@ -203,6 +206,12 @@ impl Startup<'_> {
         self.replay_journal(store, &mut state)?;
         if config.has_wildcard && !state.has_wildcard() {
             state.wildcard_ranges.insert(wildcard_start..Position::MAX);
+            // Every backup of a new database has the wildcard.
+            if !is_new {
+                let CheckpointName { chain_id, height } = state.name_position(wildcard_start);
+                let chain_id = chain_id.expect("the name is complete");
+                append_command(store, &mut state, &Command::StartWildcard { chain_id, height })?;
+            }
         }
         check_previous_histories(config, self.histories, &state)?;
         if let Some(request) = config.rescan {

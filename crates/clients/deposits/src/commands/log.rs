@@ -165,8 +165,10 @@ pub(crate) fn restore_commands(store: &mut Store, state: &mut State) -> Result<(
     match (first_id, scope) {
         (Some(id), None) => replay_log(store, state, id - 1, "")?,
         (id, Some(_)) => {
-            let condition =
-                format!(r#"AND (id >= {} OR command LIKE '{{"resolve"%')"#, id.unwrap_or(i64::MAX));
+            let condition = format!(
+                r#"AND (id >= {} OR command LIKE '{{"resolve"%' OR command LIKE '{{"hold"%')"#,
+                id.unwrap_or(i64::MAX)
+            );
             replay_log(store, state, 0, &condition)?;
         }
         (None, None) => {}

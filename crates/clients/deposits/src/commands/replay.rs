@@ -12,6 +12,7 @@ use crate::{
     credit_reviews::store_review,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES},
     failure::Refusal,
+    held_keys::hold_keys,
     network_check::find_network,
     operator::{apply_decision, apply_registration, apply_role, find_row},
     position::Position,
@@ -55,6 +56,11 @@ pub(crate) enum Command {
         descriptor: Box<WalletDescriptor>,
         max_lookahead: u32,
     },
+    /// Has the first checkpoint with the wildcard.
+    StartWildcard {
+        chain_id: Hash,
+        height: u64,
+    },
     /// Has the first checkpoint without the wildcard.
     EndWildcard {
         chain_id: Hash,
@@ -63,6 +69,10 @@ pub(crate) enum Command {
     Resolve {
         key: TransferKey,
         should_credit: bool,
+    },
+    /// See `held_keys`.
+    Hold {
+        keys: Vec<TransferKey>,
     },
 }
 
@@ -127,6 +137,9 @@ fn replay_decision(
     if !should_credit && find_row(store, CREDITS_TABLE, key)?.is_some() {
         return store_review(store, state, key, false).map(|()| true);
     }
+    if !should_credit {
+        hold_keys(store, state, &[key])?;
+    }
     if let Some(row) = find_row(store, INTERNAL_TRANSFERS_TABLE, key)?
         && !load_entries(store, state, [row.recipient])?.values().any(|it| it.role == Role::Deposit)
     {
@@ -186,6 +199,15 @@ fn apply_command(store: &mut Store, state: &mut State, command: &Command) -> Res
         Command::LimitLookahead { descriptor, max_lookahead } => {
             _ = state.limit_lookahead(descriptor, *max_lookahead)
         }
+        &Command::StartWildcard { chain_id, height } => {
+            // On an unknown chain, `--all-addresses` applies from the cursor.
+            if let Ok(start) =
+                state.find_position(CheckpointName { chain_id: Some(chain_id), height })
+            {
+                state.wildcard_ranges.insert(start..Position::MAX);
+            }
+        }
+        Command::Hold { keys } => hold_keys(store, state, keys)?,
         &Command::EndWildcard { chain_id, height } => {
             let Ok(end) = state.find_position(CheckpointName { chain_id: Some(chain_id), height })
             else {

@@ -22,6 +22,7 @@ mod reconciliation;
 mod recovery;
 mod registration;
 mod registration_model;
+mod replay;
 mod restore;
 mod roles;
 mod wallet_exports;

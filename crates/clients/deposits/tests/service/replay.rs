@@ -1,0 +1,74 @@
+//! A restore changes no transfer's outcome, and loses no registration, whatever its source.
+
+use crate::{roles::create_transfers, *};
+
+test_on_each_database!(
+    held_transfer_stays_held_after_a_restore_although_a_later_role_would_credit_it,
+);
+
+/// Address 7 is own when it is paid, and so is 8 when it pays. The last two transfers follow the corrections.
+fn held_transfer_stays_held_after_a_restore_although_a_later_role_would_credit_it(
+    database: TestDatabase,
+) {
+    let (setup, [to_own, from_own, resolved, first, second]) =
+        create_transfers([(9, 7), (8, 1), (8, 1), (9, 7), (8, 1)]);
+    setup.list_own_addresses(&[7, 8]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    setup.run_until(&database, 3).unwrap();
+    open_operator(&database).resolve_transfer(get_transfer_key(&resolved), false).unwrap();
+    set_role(&database, 7, Role::Deposit);
+    set_role(&database, 8, Role::Foreign);
+    let check_rows = || {
+        setup.run_until(&database, 5).unwrap();
+        assert_eq!(database.read_credits(), [first.clone(), second.clone()]);
+        assert_eq!(
+            database.read_transfers("pawl_held_transfers"),
+            [to_own.clone(), from_own.clone()]
+        );
+    };
+    check_rows();
+    database.execute_sql("DELETE FROM pawl_internal_transfers");
+    check_rows();
+    restore_backup(&database, 0);
+    check_rows();
+    open_operator(&database).resolve_transfer(get_transfer_key(&to_own), true).unwrap();
+    restore_backup(&database, 0);
+    setup.run_until(&database, 5).unwrap();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(vec![to_own, first, second]));
+    assert_eq!(database.read_transfers("pawl_invalid_credits"), []);
+}
+
+#[test]
+fn transfer_to_a_descriptor_stays_held_after_a_restore_although_its_role_was_corrected() {
+    let (setup, database) = (descriptors::create_deposits(&[&[0]]), TestDatabase::create_sqlite());
+    let mut wallet = descriptors::create_wallet(5);
+    let mut set_role = |role| {
+        wallet[0].role = role;
+        open_operator(&database).set_descriptor_roles(&wallet).unwrap();
+    };
+    run_with(descriptors::create_config(&setup, &database, 0, 5), |_| {}).unwrap();
+    set_role(Role::Own);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    setup.run_until(&database, 1).unwrap();
+    set_role(Role::Deposit);
+    restore_backup(&database, 0);
+    assert_eq!(setup.run_until(&database, 1).unwrap(), []);
+    assert_eq!(read_state(&database)["held_count"], 1);
+}
+
+#[test]
+fn all_addresses_starts_at_its_original_checkpoint_after_a_restore() {
+    let ((setup, [held, _, deposit]), database) =
+        (create_transfers([(0, 1), (9, 5), (9, 5)]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    setup.run_until(&database, 2).unwrap();
+    for _ in 0..2 {
+        let credits = run_with(enable_wildcard(setup.create_config(&database, 3)), |_| {}).unwrap();
+        assert_eq!(credits, std::slice::from_ref(&deposit));
+        assert_eq!(database.read_transfers("pawl_held_transfers"), std::slice::from_ref(&held));
+        restore_backup(&database, 0);
+    }
+}

@@ -1,0 +1,16 @@
+# A restore credited a held transfer (N280)
+
+**Found by** an independent tester (a model). An `own` address was paid and then became `deposit`, so the transfer was held. After a restore it was a valid credit. A sender that became `foreign` did the same.
+
+**Cause.** A replay applies the roles before the lost checkpoints are scanned again, and a scan uses the present roles.
+
+**Fix.** Invariant: only `resolve` turns an internal transfer into a credit. A `set-role` first logs the keys of the internal transfers that it could release, in its own transaction, so every journal that has the role has them. A scan credits no such key. A replayed `resolve internal` holds its key too.
+The start of `--all-addresses` is logged with its checkpoint, since it applied from the restored cursor. [K12](rewritten-credit-became-held.md) is the other direction.
+
+**Rejected.** Deferring the role until the cursor reaches its position: `foreign` must apply at once to a recipient, and a loss of single rows has no such moment. Logging at the scan: each sweep would cost a synced write.
+
+**Cost.** Once a key is held, one more lookup per row. `set-role foreign` reads the internal transfers, and that of a descriptor the registry.
+
+**What remains** (by reading): a transfer that only `--wallet-url` has held, and that is unresolved, is credited if the restored service lacks that wallet.
+
+**Tests.** The first three of `tests/service/replay.rs`.
