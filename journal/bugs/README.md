@@ -111,6 +111,7 @@ The [journal](../README.md) has the design decisions.
 - [N84: `profile check` accepted address versions in the wrong order](profile-check-accepted-the-wrong-order.md)
 - [N263: a repeated peg-in made valid withdrawals `failed`](repeated-peg-in-failed-valid-withdrawals.md)
 - [A restore credited a held transfer (N280)](restore-credited-a-held-transfer.md)
+- [A restore forgot the addresses of earlier files and options (N261, N281)](restore-forgot-earlier-files.md)
 - [A node on a slow link was not current, and full members evicted without end (K72)](slow-links-ended-leases.md)
 - [A corrected clock blocked the search for a snapshot (N135)](corrected-clock-blocked-the-snapshot.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)

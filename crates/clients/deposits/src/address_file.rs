@@ -22,6 +22,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     ListedAddress, Role,
+    commands::{Command, append_command},
     network_check::{UnconfirmedNetwork, confirm_network},
     nodes::Nodes,
     position::Position,
@@ -143,17 +144,38 @@ fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Re
     Ok(Additions { record, base, addresses })
 }
 
-/// Registers the distinct `addresses` of a file with `role`.
+/// Returns whether `state` has the record of any file with `role`.
+fn has_complete_record(state: &State, role: Role) -> bool {
+    state.file_records.iter().any(|it| it.role == role && it.progress.is_none())
+}
+
+/// Registers the distinct `addresses` of a file with `role`, and logs the changes, because a later version of the file
+/// may lack them. The first file of a database precedes its backups.
 pub(crate) fn register_file_addresses(
     store: &mut Store,
     state: &mut State,
     addresses: &[ListedAddress],
     role: Role,
 ) -> Result<()> {
-    let (mut changed_addresses, mut derivations) = (Vec::new(), Vec::new());
-    update_entries(store, state, addresses, |(address, _), entry| {
-        derivations.extend(entry.as_ref().and_then(|it| it.derivation));
-        Ok(match entry {
+    let addresses = apply_file_addresses(store, state, addresses, role)?;
+    if !addresses.is_empty() && (!state.is_unused() || has_complete_record(state, role)) {
+        append_command(store, state, &Command::RegisterFile { role, addresses })?;
+    }
+    Ok(())
+}
+
+/// Returns those of `addresses` whose entry it has changed.
+pub(crate) fn apply_file_addresses(
+    store: &mut Store,
+    state: &mut State,
+    addresses: &[ListedAddress],
+    role: Role,
+) -> Result<Vec<ListedAddress>> {
+    let (mut changed_addresses, mut derivations, mut written) =
+        (Vec::new(), Vec::new(), Vec::new());
+    update_entries(store, state, addresses, |listed @ (address, _), old| {
+        derivations.extend(old.as_ref().and_then(|it| it.derivation));
+        let entry = match old.clone() {
             // An internal transfer can become a credit, but a credit may already be withdrawn.
             Some(entry)
                 if role == Role::Own && entry.role == Role::Deposit && !entry.is_explicit =>
@@ -164,7 +186,9 @@ pub(crate) fn register_file_addresses(
             Some(entry) if entry.role == role => Entry { first_position: Position::MIN, ..entry },
             entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
         }
-        .pin_own_role(role))
+        .pin_own_role(role);
+        written.extend((old.as_ref() != Some(&entry)).then(|| listed.clone()));
+        Ok(entry)
     })?;
     state.mark_registered(derivations, Position::MIN);
     if let Some(first_address) = changed_addresses.first() {
@@ -174,7 +198,7 @@ pub(crate) fn register_file_addresses(
             "--own-addresses changes the role of deposit addresses; pawl_invalid_credits lists their credits"
         );
     }
-    Ok(())
+    Ok(written)
 }
 
 impl Additions {
@@ -292,7 +316,7 @@ impl AddressFile {
 
     /// Returns whether `state` has the record of any file with this role.
     pub fn has_predecessor(&self, state: &State) -> bool {
-        state.file_records.iter().any(|it| it.role == self.role && it.progress.is_none())
+        has_complete_record(state, self.role)
     }
 
     /// Returns the version of the file if it differs from `known_version`.

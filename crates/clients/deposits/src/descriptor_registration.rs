@@ -11,6 +11,7 @@ use pawl_bitcoin_types::Network;
 
 use crate::{
     ListedAddress, Role, WalletDescriptor,
+    commands::{Command, RecordedStart, append_command},
     descriptor::RangedDescriptor,
     lookahead::DescriptorRecord,
     network_check::{UnconfirmedNetwork, find_network},
@@ -158,8 +159,22 @@ impl DescriptorRegistration {
             return Ok(());
         }
         let network = select_network(descriptors, state, nodes)?;
-        ((), *state) = store.update_state(|_, state| {
-            descriptors.iter().try_for_each(|it| state.add_descriptor(it, network, Position::MIN))
+        ((), *state) = store.update_state(|store, state| {
+            // Later options may lack a descriptor. The first ones of a database precede its backups.
+            let should_log = !state.is_unused() || !state.descriptors.is_empty();
+            for descriptor in descriptors {
+                let is_new = !state.has_descriptors(std::slice::from_ref(descriptor));
+                state.add_descriptor(descriptor, network, Position::MIN)?;
+                if should_log && is_new {
+                    let command = Command::RegisterDescriptor {
+                        descriptor: Box::new(descriptor.clone()),
+                        network_name: network.to_string(),
+                        start: RecordedStart::Earliest,
+                    };
+                    append_command(store, state, &command)?;
+                }
+            }
+            Ok(())
         })?;
         self.has_stored_options = true;
         for descriptor in descriptors {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CheckpointName, ListedAddress, RegistrationStart, Role, TransferKey, WalletDescriptor,
+    address_file::apply_file_addresses,
     credit_reviews::store_review,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE, TRANSFER_TABLES},
     failure::Refusal,
@@ -38,6 +39,11 @@ pub(crate) enum Command {
         start: RecordedStart,
         addresses: Vec<ListedAddress>,
         labels: HashMap<Address, String>,
+    },
+    /// Has the addresses whose entries a file has changed.
+    RegisterFile {
+        role: Role,
+        addresses: Vec<ListedAddress>,
     },
     RegisterDescriptor {
         descriptor: Box<WalletDescriptor>,
@@ -191,11 +197,14 @@ fn apply_command(store: &mut Store, state: &mut State, command: &Command) -> Res
                 state.missing_change_count += 1;
             }
         }
+        Command::RegisterFile { role, addresses } => {
+            drop(apply_file_addresses(store, state, addresses, *role)?)
+        }
         Command::SetRole { address, role } => apply_role(store, state, address, *role)?,
         Command::SetDescriptorRole { id, role } => {
             return Ok(state.set_descriptor_role(*id, *role).is_ok());
         }
-        // An absent descriptor came from options, which the operator has corrected before this command.
+        // An absent descriptor came from the first options, which the operator has corrected before this command.
         Command::LimitLookahead { descriptor, max_lookahead } => {
             _ = state.limit_lookahead(descriptor, *max_lookahead)
         }

@@ -3,6 +3,7 @@
 use crate::{roles::create_transfers, *};
 
 test_on_each_database!(
+    addresses_of_an_earlier_file_survive_a_restore,
     held_transfer_stays_held_after_a_restore_although_a_later_role_would_credit_it,
 );
 
@@ -71,4 +72,30 @@ fn all_addresses_starts_at_its_original_checkpoint_after_a_restore() {
         assert_eq!(database.read_transfers("pawl_held_transfers"), std::slice::from_ref(&held));
         restore_backup(&database, 0);
     }
+}
+
+fn addresses_of_an_earlier_file_survive_a_restore(database: TestDatabase) {
+    let (setup, [deposit, held]) = create_transfers([(9, 5), (8, 1)]);
+    setup.run_until(&database, 0).unwrap();
+    create_backup(&database, 0);
+    setup.watch_recipients(&[5]);
+    setup.list_own_addresses(&[8]);
+    setup.run_until(&database, 0).unwrap();
+    setup.watch_recipients(&[0]);
+    setup.list_own_addresses(&[]);
+    restore_backup(&database, 0);
+    assert_eq!(setup.run_until(&database, 2).unwrap(), [deposit]);
+    assert_eq!(database.read_transfers("pawl_held_transfers"), [held]);
+    assert_eq!(database.query_rows("SELECT CAST(count(*) AS text) FROM pawl_commands"), [["2"]]);
+}
+
+#[test]
+fn descriptor_of_earlier_options_survives_a_restore() {
+    let (setup, database) =
+        (descriptors::create_deposits(&[&[], &[1]]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    create_backup(&database, 0);
+    run_with(descriptors::create_config(&setup, &database, 1, 5), |_| {}).unwrap();
+    restore_backup(&database, 0);
+    assert_eq!(setup.run_until(&database, 2).unwrap(), setup.list_receipts(2));
 }
