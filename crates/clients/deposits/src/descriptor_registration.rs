@@ -107,7 +107,8 @@ impl DerivedRange {
         let has_remainder = done_count + addresses.len() < self.addresses.len();
         record.progress = has_remainder.then_some((end, done_count + addresses.len()));
         record.registered_count = if has_remainder { start } else { end };
-        let DescriptorRecord { role, previous_role, .. } = *record;
+        let (role, replaced_roles) =
+            (record.role, [&record.earlier_roles, record.previous_role.as_slice()].concat());
         let (mut indexes, mut listed, mut changed_count) = (indexes.into_iter(), Vec::new(), 0);
         write_entries(store, state, &addresses, |_, entry| {
             let derivation =
@@ -126,7 +127,7 @@ impl DerivedRange {
             let is_member = entry.derivation == Some(derivation);
             // As with `--own-addresses`: an internal transfer can become a credit, but not the reverse.
             let is_replaced = (role == Role::Own && entry.role == Role::Deposit)
-                || (is_member && previous_role == Some(entry.role));
+                || (is_member && entry.role != role && replaced_roles.contains(&entry.role));
             if is_replaced && !entry.is_explicit {
                 changed_count += usize::from(entry.role == Role::Deposit);
                 entry.role = role;

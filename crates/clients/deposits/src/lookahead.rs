@@ -42,6 +42,9 @@ pub(crate) struct DescriptorRecord {
     pub role: Role,
     /// The role that `set-role` has replaced, until every address has the new one.
     pub previous_role: Option<Role>,
+    /// The roles that it has replaced before that one, until the same time.
+    #[serde(default)]
+    pub earlier_roles: Vec<Role>,
     pub label: Option<String>,
     pub lookahead: u32,
     /// One more than the greatest used index.
@@ -172,6 +175,7 @@ impl State {
                 network_name: network.to_string(),
                 role,
                 previous_role: None,
+                earlier_roles: Vec::new(),
                 label: None,
                 lookahead: 0,
                 used_count: 0,
@@ -259,10 +263,7 @@ impl State {
         let record =
             self.find_descriptor(id).context("the database does not have the descriptor")?;
         if record.role != role {
-            ensure!(
-                record.previous_role.is_none(),
-                "the service has yet to apply the descriptor's last change of role"
-            );
+            record.earlier_roles.extend(record.previous_role);
             (record.previous_role, record.role) = (Some(record.role), role);
             record.restart_registration();
             record.request_rescan(Position::MIN);
@@ -303,7 +304,7 @@ impl State {
         let (mut start, mut extension_start) = (Position::MAX, Position::MAX);
         for record in self.descriptors.iter_mut().filter(|it| it.count_missing_addresses() == 0) {
             start = start.min(record.rescan_position.take().unwrap_or(start));
-            record.previous_role = None;
+            (record.previous_role, record.earlier_roles) = (None, Vec::new());
             self.has_own_addresses |= record.role == Role::Own;
             let count = record.registered_count;
             if count >= record.get_target_count() && count > record.searched_count {

@@ -99,3 +99,23 @@ fn descriptor_of_earlier_options_survives_a_restore() {
     restore_backup(&database, 0);
     assert_eq!(setup.run_until(&database, 2).unwrap(), setup.list_receipts(2));
 }
+
+#[test]
+fn service_starts_after_a_restore_that_replays_several_roles_of_a_descriptor() {
+    let (setup, database) =
+        (descriptors::create_deposits(&[&[], &[1]]), TestDatabase::create_sqlite());
+    let mut wallet = descriptors::create_wallet(5);
+    let mut set_role = |role| {
+        wallet[0].role = role;
+        open_operator(&database).set_descriptor_roles(&wallet).unwrap();
+        setup.run_until(&database, 1).unwrap();
+    };
+    run_with(descriptors::create_config(&setup, &database, 1, 5), |_| {}).unwrap();
+    set_role(Role::Foreign);
+    create_backup(&database, 0);
+    set_role(Role::Own);
+    set_role(Role::Deposit);
+    restore_backup(&database, 0);
+    let credits = run_with(descriptors::create_config(&setup, &database, 2, 5), |_| {});
+    assert_eq!(credits.unwrap(), setup.list_receipts(2));
+}
