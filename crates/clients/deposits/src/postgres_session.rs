@@ -29,7 +29,7 @@ pub(crate) struct ServerIdentity {
     pub system_identifier: String,
     /// Eight hexadecimal digits. Each promotion and each recovery from an archive raises it.
     pub timeline: String,
-    start_time: String,
+    pub start_time: String,
 }
 
 impl ServerIdentity {

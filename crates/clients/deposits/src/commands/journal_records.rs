@@ -49,7 +49,7 @@ pub(super) struct JournalRecord {
     /// The `location` and `location_id` of its owner, for as long as that is this database.
     pub writer: Option<(String, u64)>,
     decision: Option<Decision>,
-    /// The `Database::query_incarnation` with whose log the journal was last compared.
+    /// The [`query_run`] with whose log the journal was last compared.
     incarnation: String,
     /// Whether another journal has shown a loss since, which not every incarnation does.
     has_loss: bool,
@@ -137,7 +137,7 @@ impl JournalRecord {
                  journal of this database"
             ),
             false => format!(
-                "the database was restored, moved or promoted, and may lack commands of the journal {path}; start its \
+                "the database was restored, moved, promoted or restarted, and may lack commands of the journal {path}; start its \
                  instance, or repeat the lost commands and run `pawl deposits forget-journals`"
             ),
         }
@@ -158,6 +158,14 @@ impl CommandLog {
     }
 }
 
+/// Returns the database's incarnation, and the start time of its server. A base backup or a snapshot of the server's
+/// disk keeps the former, but needs a restart.
+fn query_run(store: &mut Store) -> Result<String> {
+    let incarnation = store.call_database(|it| it.query_incarnation())?;
+    let server = store.call_database(|it| it.get_server());
+    Ok(incarnation + &server.map_or_else(String::new, |it| format!("/{}", it.start_time)))
+}
+
 fn get_copied_position(header: &Header) -> Option<LogPosition> {
     header.covering_position.map(|it| LogPosition { last_id: header.copied_id, ..it })
 }
@@ -167,7 +175,7 @@ fn copy_log(store: &mut Store) -> Result<(State, String)> {
     store.read_state_and_header(|store, state, header| {
         header.map_or(Ok(()), |header| copy_commands(store, &state, header))?;
         record_credits(store, &state)?;
-        Ok((state, store.call_database(|it| it.query_incarnation())?))
+        Ok((state, query_run(store)?))
     })
 }
 
@@ -186,8 +194,7 @@ pub(super) fn record_own_journal(
     state: &mut State,
     imported_ids: &[String],
 ) -> Result<()> {
-    let (incarnation, time_s) =
-        (store.call_database(|it| it.query_incarnation())?, get_unix_time_s());
+    let (incarnation, time_s) = (query_run(store)?, get_unix_time_s());
     let journal = store.journal.as_ref().expect("an instance has a journal");
     let (header, log) = (journal.read_header()?, &mut state.command_log);
     let own_record = JournalRecord {
@@ -323,7 +330,7 @@ impl Operator {
     pub fn accept_journal(&mut self, path: &Path) -> Result<()> {
         let has_name = |it: &JournalRecord| it.path.file_name() == path.file_name();
         let accept = |store: &mut Store, state: &mut State| {
-            let incarnation = store.call_database(|it| it.query_incarnation())?;
+            let incarnation = query_run(store)?;
             let records = &mut state.command_log.journals;
             let awaits_instance =
                 |it: &JournalRecord| it.decision.is_none() && !it.is_compared(&incarnation);
@@ -364,7 +371,7 @@ impl Operator {
     /// Gives up the journals that await a decision or, if there are none, a comparison. Returns their paths.
     pub fn forget_journals(&mut self) -> Result<Vec<PathBuf>> {
         let forget = |store: &mut Store, state: &mut State| {
-            let incarnation = store.call_database(|it| it.query_incarnation())?;
+            let incarnation = query_run(store)?;
             let log = &mut state.command_log;
             let mut records =
                 Vec::from_iter(log.journals.extract_if(.., |it| it.awaits_decision()));

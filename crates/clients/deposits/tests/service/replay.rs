@@ -119,3 +119,22 @@ fn service_starts_after_a_restore_that_replays_several_roles_of_a_descriptor() {
     let credits = run_with(descriptors::create_config(&setup, &database, 2, 5), |_| {});
     assert_eq!(credits.unwrap(), setup.list_receipts(2));
 }
+
+/// The recorded start time of the server stands for an earlier run, and the path for another host.
+#[test]
+#[ignore = "needs PAWL_TEST_POSTGRES_URL"]
+fn restart_of_the_server_fails_readiness_until_each_journal_is_compared() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_postgres());
+    let journal_directory = Some(database.get_directory().join("other-host"));
+    run_with(ServiceConfig { journal_directory, ..setup.create_config(&database, 0) }, |_| {})
+        .unwrap();
+    edit_state(&database, |state| state["command_log"]["journals"][0]["path"] = "/absent".into());
+    setup.run_until(&database, 0).unwrap();
+    let start_time =
+        &database.query_rows("SELECT extract(epoch FROM pg_postmaster_start_time())::text")[0][0];
+    database.execute_sql(&format!(
+        "UPDATE pawl_cursor SET cursor = replace(cursor, '{start_time}', '1')"
+    ));
+    assert_error(setup.run_until(&database, 0), "may lack commands of the journal /absent");
+}
