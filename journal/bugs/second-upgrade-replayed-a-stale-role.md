@@ -11,3 +11,6 @@
 **What remains.** A `resolve` of the earlier release has no record, so the journal's decision about the same transfer wins. A downgrade stays unsupported.
 
 **Test.** `roles_that_were_set_after_a_rollback_survive_the_second_upgrade`.
+
+**N283, a fault of that fix.** An independent tester (a model) showed that a `set-role` from before the first upgrade got that late time too, and replaced the journal's newer role.
+Each upgrade now stores the changes of role that it finds, with their row ids, in its journal, and a later upgrade imports only the others. The test is `role_from_before_the_first_upgrade_replaces_no_later_one`.

@@ -264,6 +264,22 @@ impl Journal {
         self.import_commands(&source, after_id)
     }
 
+    /// See `earlier_release`.
+    pub(super) fn store_initial_roles(&mut self, changes: &[(i64, String)]) -> Result<()> {
+        let transaction = self.connection.transaction()?;
+        transaction.execute_batch("CREATE TABLE IF NOT EXISTS initial_roles (id INTEGER, command TEXT, PRIMARY KEY (id, command)) STRICT")?;
+        for (id, command) in changes {
+            transaction
+                .execute("INSERT OR IGNORE INTO initial_roles VALUES (?, ?)", (id, command))?;
+        }
+        transaction.commit().with_context(|| describe_journal(&self.path))
+    }
+
+    pub(super) fn has_initial_role(&self, (id, command): &(i64, String)) -> bool {
+        let query = "SELECT 1 FROM initial_roles WHERE id = ? AND command = ?";
+        self.connection.query_row(query, (id, command), |_| Ok(())).is_ok()
+    }
+
     pub(super) fn is_writable(&self) -> bool {
         self.connection.execute("DELETE FROM header WHERE 0", []).is_ok()
     }

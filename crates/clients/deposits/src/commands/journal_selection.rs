@@ -120,9 +120,12 @@ pub(crate) fn open_instance_journal(
         None => Occasion::NewLocation,
         Some(_) => Occasion::SameLocation,
     };
-    let first_id =
-        request_decisions(store, state, occasion)?.filter(|_| occasion == Occasion::Upgrade);
-    first_id.map_or(Ok(()), |id| import_unlogged_roles(store, state, id))
+    let first_id = request_decisions(store, state, occasion)?;
+    if occasion == Occasion::Upgrade {
+        import_unlogged_roles(store, state, first_id)
+    } else {
+        Ok(())
+    }
 }
 
 /// Records each journal on this host that may belong to this database, and has a command that the complete log lacks.

@@ -917,3 +917,25 @@ fn lost_credit_is_disputed_as_a_surviving_one_if_its_sender_was_registered(datab
     check_rows(&database);
     check_rows(&moved);
 }
+
+#[test]
+fn role_from_before_the_first_upgrade_replaces_no_later_one() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    set_role(&database, 0, Role::Deposit);
+    remove_log(&database);
+    fs::remove_dir_all(database.get_directory().join("pawl-journals")).unwrap();
+    let backup = copy_database(&database);
+    setup.run_until(&database, 1).unwrap();
+    set_role(&database, 0, Role::Own);
+    replace_database(&database, Some(&backup));
+    // The cursor advances under the earlier release.
+    let later_time =
+        pawl_audit::format_time(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1000);
+    database.execute_sql(&format!("UPDATE pawl_cursor SET updated_at = '{later_time}'"));
+    let path = get_unassigned_path(setup.run_until(&database, 1));
+    open_operator(&database).accept_journal(&path).unwrap();
+    setup.run_until(&database, 1).unwrap();
+    assert_eq!(read_roles(&database)[0], "00 own");
+}
