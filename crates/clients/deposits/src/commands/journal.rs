@@ -49,7 +49,7 @@ pub(crate) struct Header {
     pub covering_position: Option<LogPosition>,
     /// The journal has every command of that log up to this id.
     pub copied_id: i64,
-    succession: Option<Succession>,
+    pub(super) succession: Option<Succession>,
 }
 
 impl Header {
@@ -79,7 +79,7 @@ pub(crate) struct Journal {
     connection: Connection,
     companion_files: [Option<File>; COMPANION_FILES.len()],
     /// Whether its file was created for this connection.
-    is_new: bool,
+    pub(super) is_new: bool,
     pub path: PathBuf,
     /// Differs between hosts, and for a copy from a backup, which may lack commands.
     pub file_id: String,
@@ -248,20 +248,28 @@ impl Journal {
         self.change_header(|header| header.succession = Some(succession))
     }
 
-    /// Adds the registry of the last database in this directory that a conflict has stopped on the same network.
+    /// Adds the registry of the database in this directory that a conflict has stopped on the same network, if there
+    /// is only one.
     pub fn import_predecessor(&mut self, chain_id: Hash, network_name: Option<&str>) -> Result<()> {
         let directory = self.path.parent().expect("the path is absolute");
-        let predecessors = list_journals(directory)?.into_iter().filter_map(|(journal, header)| {
-            Some((
-                header.succession.filter(|it| it.applies_to(chain_id, network_name))?.after_id,
-                journal,
-            ))
-        });
-        let Some((after_id, source)) = predecessors.max_by_key(|(after_id, _)| *after_id) else {
+        let predecessors = Vec::from_iter(list_journals(directory)?.into_iter().filter_map(
+            |(journal, header)| {
+                let succession =
+                    header.succession.filter(|it| it.applies_to(chain_id, network_name))?;
+                Some((succession, header.owner.database_id, journal))
+            },
+        ));
+        let Some((last, database_id, source)) =
+            predecessors.iter().max_by_key(|(it, ..)| it.after_id)
+        else {
             return Ok(());
         };
+        if predecessors.iter().any(|(it, id, _)| it.chain_id == last.chain_id && id != database_id)
+        {
+            return Ok(());
+        }
         tracing::info!(path = %source.path.display(), "taking the registry of the database that a conflict has stopped");
-        self.import_commands(&source, after_id)
+        self.import_commands(source, last.after_id)
     }
 
     /// See `earlier_release`.

@@ -145,6 +145,14 @@ impl JournalRecord {
 }
 
 impl CommandLog {
+    pub(super) fn request_decision(&mut self, source: &Journal, decision: Decision) {
+        let record = match self.journals.iter().position(|it| it.file_id == source.file_id) {
+            Some(index) => &mut self.journals[index],
+            None => self.journals.push_mut(JournalRecord::new(source)),
+        };
+        record.request_decision(decision);
+    }
+
     /// Fails while a journal may have the role or the decision that makes a credit invalid, and the operator has yet to
     /// decide about it, or an instance to import it. Nothing may then be credited, delivered or reported.
     pub fn require_decisions(&self) -> Result<(), TemporaryFailure> {
@@ -181,9 +189,18 @@ fn copy_log(store: &mut Store) -> Result<(State, String)> {
 
 /// Returns whether `source` has a command that neither the log nor the journal of `store` has.
 pub(super) fn lacks_commands(store: &mut Store, source: &Journal) -> Result<bool> {
+    lacks_commands_after(store, source, 0)
+}
+
+/// As [`lacks_commands`], for those that follow `after_id`.
+pub(super) fn lacks_commands_after(
+    store: &mut Store,
+    source: &Journal,
+    after_id: i64,
+) -> Result<bool> {
     let mut ids = source.list_ids()?;
     let own_ids = store.journal.as_ref().expect("an instance has a journal").list_ids()?;
-    ids.retain(|id| own_ids.binary_search(id).is_err());
+    ids.retain(|id| *id > after_id && own_ids.binary_search(id).is_err());
     Ok(!has_commands(store, &ids)?)
 }
 

@@ -8,7 +8,9 @@ use super::{
     Journal,
     earlier_release::import_unlogged_roles,
     journal::{Header, Owner, get_journal_name, list_journals},
-    journal_records::{Decision, JournalRecord, lacks_commands, record_own_journal},
+    journal_records::{
+        Decision, JournalRecord, lacks_commands, lacks_commands_after, record_own_journal,
+    },
     log::has_commands,
     restore_commands,
 };
@@ -120,12 +122,44 @@ pub(crate) fn open_instance_journal(
         None => Occasion::NewLocation,
         Some(_) => Occasion::SameLocation,
     };
+    request_succession(store, state, directory, network_name)?;
     let first_id = request_decisions(store, state, occasion)?;
     if occasion == Occasion::Upgrade {
         import_unlogged_roles(store, state, first_id)
     } else {
         Ok(())
     }
+}
+
+/// At the first start with a journal, records each in `directory` that the last conflict there has stopped, and whose
+/// registry the complete log lacks.
+fn request_succession(
+    store: &mut Store,
+    state: &mut State,
+    directory: &Path,
+    network_name: Option<&str>,
+) -> Result<()> {
+    if !store.journal.as_ref().is_some_and(|it| it.is_new) || state.has_previous_network {
+        return Ok(());
+    }
+    let sources = list_journals(directory)?.into_iter().filter_map(|(journal, header)| {
+        Some((
+            header.succession.filter(|it| it.applies_to(state.cursor.chain_id, network_name))?,
+            journal,
+        ))
+    });
+    let sources = Vec::from_iter(sources);
+    let last_chain_id = sources.iter().max_by_key(|(it, _)| it.after_id).map(|(it, _)| it.chain_id);
+    for (succession, source) in sources.iter().filter(|(it, _)| Some(it.chain_id) == last_chain_id)
+    {
+        let log = &mut state.command_log;
+        if !log.foreign_journal_names.contains(&get_journal_name(&source.path))
+            && lacks_commands_after(store, source, succession.after_id)?
+        {
+            log.request_decision(source, Decision::Blocking);
+        }
+    }
+    Ok(())
 }
 
 /// Records each journal on this host that may belong to this database, and has a command that the complete log lacks.
@@ -161,8 +195,8 @@ pub(super) fn request_decisions(
             || (!has_id && !ids.is_disjoint(&predecessor_ids))
             || (has_chain && occasion == Occasion::Upgrade)
             || has_location(&header);
-        let index = log.journals.iter().position(|it| it.file_id == source.file_id);
-        if header.owner == own_header.owner || !(may_be_predecessor || has_id || index.is_some()) {
+        let is_listed = log.journals.iter().any(|it| it.file_id == source.file_id);
+        if header.owner == own_header.owner || !(may_be_predecessor || has_id || is_listed) {
             continue;
         }
         // If `source` belongs to a copy, a greater id is harmless, and its entries only delay credits.
@@ -179,11 +213,7 @@ pub(super) fn request_decisions(
         }
         first_ids.extend(source.list_ids()?.first());
         let decision = if may_be_predecessor { Decision::Blocking } else { Decision::Pending };
-        let record = match index {
-            Some(index) => &mut log.journals[index],
-            None => log.journals.push_mut(JournalRecord::new(&source)),
-        };
-        record.request_decision(decision);
+        log.request_decision(&source, decision);
     }
     Ok(first_ids.into_iter().min())
 }

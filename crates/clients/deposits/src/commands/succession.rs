@@ -21,7 +21,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Succession {
     network_name: String,
-    chain_id: Hash,
+    pub chain_id: Hash,
     /// The commands after it register the whole registry.
     pub after_id: i64,
 }

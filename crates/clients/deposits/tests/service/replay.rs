@@ -138,3 +138,44 @@ fn restart_of_the_server_fails_readiness_until_each_journal_is_compared() {
     ));
     assert_error(setup.run_until(&database, 0), "may lack commands of the journal /absent");
 }
+
+/// Two databases share a journal directory, and each has one address of its own.
+#[test]
+fn successor_of_a_conflict_takes_no_registry_by_a_guess_and_misses_none() {
+    let (setup, directory) =
+        (descriptors::create_deposits(&[&[], &[], &[]]), tempfile::tempdir().unwrap());
+    let share_directory =
+        |config| ServiceConfig { journal_directory: Some(directory.path().into()), ..config };
+    let databases = [5, 6].map(|byte| {
+        let database = TestDatabase::create_sqlite();
+        run_with(share_directory(setup.create_config(&database, 3)), |_| {}).unwrap();
+        register(&database, byte, Role::Deposit, RegistrationStart::Unused).unwrap();
+        database
+    });
+    setup.node.set_conflict(Some(setup.chain.create_conflict(2)));
+    for database in &databases {
+        assert_error(
+            run_with(share_directory(setup.create_config(database, 9)), |_| {}),
+            "conflict",
+        );
+    }
+    let deposits = [5, 6]
+        .map(|byte| Receipt { recipient: Address([byte; 32]), ..create_receipt(byte.into()) });
+    let mut chain = TestChain::new("recovered", SKEWED_STAKES, 3);
+    chain.append_checkpoint(deposits.to_vec());
+    let next = Setup::new(chain);
+    next.node.set_network("litecoin-regtest");
+    // An instance with another directory is the first to start on the second successor.
+    for (index, database) in databases.iter().enumerate() {
+        let successor = TestDatabase::create_sqlite();
+        if index == 1 {
+            next.run_until(&successor, 0).unwrap();
+        }
+        let run_service = || run_with(share_directory(next.create_config(&successor, 1)), |_| {});
+        assert_error(run_service(), "crediting waits");
+        let path = read_state(database)["command_log"]["journals"][0]["path"].take();
+        open_operator(&successor).accept_journal(path.as_str().unwrap().as_ref()).unwrap();
+        assert_eq!(open_operator(&successor).forget_journals().unwrap().len(), 1);
+        assert_eq!(run_service().unwrap(), deposits[index..=index]);
+    }
+}
