@@ -4,11 +4,11 @@
 
 **Cause.** Only commands were logged, on the assumption that files and options can be read again.
 
-**Fix.** Invariant: every registration is logged, whatever its source. A file logs the entries that it changes, and a start each descriptor that it adds or widens.
+**Fix.** Invariant: every registration is logged, whatever its source. A file logs the entries that it changes, and a start each descriptor that it adds or widens. The instance copies those to its journal before it credits, and `limit-lookahead` logs how many addresses stay.
 The first file of each role and the first descriptors of a database without a checkpoint are exempt, so a first list of millions is not copied.
 
 **Cost.** A later address of a file takes as much as one of `register`. A new database at the same location now also waits for a decision about a journal that has only those.
 
-**What remains** (by reading): no one confirms a file, so the last 0.5 s before a failover may be in no journal. A credit limit is not logged, so keep its options on the command line.
+**What remains** (by reading): a credit limit is not logged, so keep its options on the command line.
 
-**Tests.** `addresses_of_an_earlier_file_survive_a_restore` and `descriptor_of_earlier_options_survives_a_restore`.
+**Tests.** `addresses_of_an_earlier_file_survive_a_restore`, `credit_of_a_lookahead_that_was_limited_later_survives_a_restore` and `descriptor_of_earlier_options_survives_a_restore`.

@@ -230,16 +230,18 @@ impl State {
     }
 
     /// Lowers the lookahead of `descriptor` to `max_lookahead`. If it has a `range` or `next_index`, lowers the
-    /// stored ones to those. Each address that has an entry stays required, so that a change of role reaches it.
+    /// stored ones to those. Each address that has an entry stays required, so that a change of role reaches it,
+    /// and so do the first `kept_count`. Returns the number that stays.
     pub fn limit_lookahead(
         &mut self,
         descriptor: &WalletDescriptor,
         max_lookahead: u32,
-    ) -> Result<()> {
+        kept_count: u32,
+    ) -> Result<u32> {
         let WalletDescriptor { id, used_count, min_count, .. } = *descriptor;
         let record =
             self.find_descriptor(id).context("the database does not have the descriptor")?;
-        let started_count = record.get_started_count();
+        let started_count = record.get_started_count().max(kept_count);
         if used_count.max(min_count) > 0 {
             // Only an export can have marked an index without an entry as used.
             record.used_count = record.used_count.min(used_count.max(started_count));
@@ -248,7 +250,7 @@ impl State {
         (record.min_count, record.reserve_count) = (record.min_count.max(started_count), 0);
         record.lookahead = record.lookahead.min(max_lookahead);
         self.apply_complete_descriptors();
-        Ok(())
+        Ok(started_count)
     }
 
     /// Returns whether a checkpoint before `start` must be scanned first, because it may show a sender to be

@@ -360,12 +360,15 @@ impl Operator {
     ) -> Result<()> {
         let limit = |_: &mut Store, state: &mut State| {
             let max_lookahead = max_lookahead.get();
-            descriptors.iter().try_for_each(|it| state.limit_lookahead(it, max_lookahead))?;
-            let create_command = |it: &WalletDescriptor| Command::LimitLookahead {
-                descriptor: Box::new(it.clone()),
-                max_lookahead,
-            };
-            Ok(((), descriptors.iter().map(create_command).collect()))
+            let commands = descriptors.iter().map(|it| {
+                let min_count = state.limit_lookahead(it, max_lookahead, 0)?;
+                Ok(Command::LimitLookahead {
+                    descriptor: Box::new(it.clone()),
+                    max_lookahead,
+                    min_count,
+                })
+            });
+            Ok(((), commands.collect::<Result<_>>()?))
         };
         self.run_command(limit).map(drop)
     }

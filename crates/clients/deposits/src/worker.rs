@@ -353,6 +353,10 @@ impl Worker {
         if !iter_valid_files(&self.files).any(AddressFile::is_busy) {
             self.queue_completion.adopt_file_chunks(&mut self.store)?;
         }
+        // No credit precedes the journal's copy of its registration.
+        if state.command_log.get_last_id() != self.state.borrow().command_log.get_last_id() {
+            update_journal(&mut self.store)?;
+        }
         self.publish_state(state)
     }
 

@@ -51,6 +51,12 @@ pub(crate) struct CommandLog {
     pub(super) succession: Option<Succession>,
 }
 
+impl CommandLog {
+    pub fn get_last_id(&self) -> i64 {
+        self.position.last_id
+    }
+}
+
 fn insert_command(store: &mut Store, id: i64, text: &str) -> Result<()> {
     store.query_rows(&format!("INSERT INTO {COMMANDS_TABLE} VALUES ({id}, $1)"), &[text]).map(drop)
 }

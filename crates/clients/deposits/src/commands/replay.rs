@@ -61,6 +61,9 @@ pub(crate) enum Command {
     LimitLookahead {
         descriptor: Box<WalletDescriptor>,
         max_lookahead: u32,
+        /// The addresses that stayed registered, and may have credits.
+        #[serde(default)]
+        min_count: u32,
     },
     /// Has the first checkpoint with the wildcard.
     StartWildcard {
@@ -205,8 +208,8 @@ fn apply_command(store: &mut Store, state: &mut State, command: &Command) -> Res
             return Ok(state.set_descriptor_role(*id, *role).is_ok());
         }
         // An absent descriptor came from the first options, which the operator has corrected before this command.
-        Command::LimitLookahead { descriptor, max_lookahead } => {
-            _ = state.limit_lookahead(descriptor, *max_lookahead)
+        Command::LimitLookahead { descriptor, max_lookahead, min_count } => {
+            _ = state.limit_lookahead(descriptor, *max_lookahead, *min_count)
         }
         &Command::StartWildcard { chain_id, height } => {
             // On an unknown chain, `--all-addresses` applies from the cursor.

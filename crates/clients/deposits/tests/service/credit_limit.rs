@@ -422,6 +422,8 @@ fn create_original(
     };
     assert_eq!(run_with(add_limit(config, &node, 10_000), |_| {}).unwrap(), receipts[..2]);
     setup.watch_recipients(&[1]);
+    // Otherwise the original would also ask about the copy's address.
+    delete_journal_commands(&database);
     (setup, receipts, database, node)
 }
 

@@ -195,6 +195,10 @@ fn restore_backup(database: &TestDatabase, index: u64) {
 /// Also loses the later commands, as a restore after the loss of every instance's disk does.
 fn restore_backup_without_journal(database: &TestDatabase, index: u64) {
     restore_backup(database, index);
+    delete_journal_commands(database);
+}
+
+fn delete_journal_commands(database: &TestDatabase) {
     let entries = fs::read_dir(database.get_directory().join("pawl-journals")).unwrap();
     for path in
         entries.map(|it| it.unwrap().path()).filter(|it| it.extension().unwrap() == "commands")

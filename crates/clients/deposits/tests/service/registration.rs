@@ -351,7 +351,10 @@ fn invalid_own_file_delays_new_deposit_addresses_and_no_crediting_even_after_a_r
         }
     };
     assert_error(run_with(setup.create_config(&database, 9), break_file), "line 2");
-    assert_eq!(database.read_credits(), [20, 32, 60, 72].map(create_receipt));
+    // The journal has address 1, which was registered before the own file became invalid.
+    let mut expected = setup.list_receipts(9);
+    expected.retain(|it| it.recipient.0[0] < 2);
+    assert_eq!(database.read_credits(), expected);
 }
 
 /// The second instance's start and registration must not hold the lock for a time that grows with the file.

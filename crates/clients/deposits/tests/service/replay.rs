@@ -179,3 +179,20 @@ fn successor_of_a_conflict_takes_no_registry_by_a_guess_and_misses_none() {
         assert_eq!(run_service().unwrap(), deposits[index..=index]);
     }
 }
+
+#[test]
+fn credit_of_a_lookahead_that_was_limited_later_survives_a_restore() {
+    let (setup, database) =
+        (descriptors::create_deposits(&[&[], &[15]]), TestDatabase::create_sqlite());
+    let run_until = |height, lookahead| {
+        run_with(descriptors::create_config(&setup, &database, height, lookahead), |_| {}).unwrap()
+    };
+    run_until(1, 5);
+    create_backup(&database, 0);
+    assert_eq!(run_until(2, 20), setup.list_receipts(2));
+    open_operator(&database)
+        .limit_lookaheads(&descriptors::create_wallet(5), 5.try_into().unwrap())
+        .unwrap();
+    restore_backup(&database, 0);
+    assert_eq!(run_until(2, 5), setup.list_receipts(2));
+}
