@@ -188,7 +188,7 @@ fn copy_log(store: &mut Store) -> Result<(State, String)> {
 }
 
 /// Returns whether `source` has a command that neither the log nor the journal of `store` has.
-pub(super) fn lacks_commands(store: &mut Store, source: &Journal) -> Result<bool> {
+fn lacks_commands(store: &mut Store, source: &Journal) -> Result<bool> {
     lacks_commands_after(store, source, 0)
 }
 

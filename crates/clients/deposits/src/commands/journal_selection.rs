@@ -8,9 +8,7 @@ use super::{
     Journal,
     earlier_release::import_unlogged_roles,
     journal::{Header, Owner, get_journal_name, list_journals},
-    journal_records::{
-        Decision, JournalRecord, lacks_commands, lacks_commands_after, record_own_journal,
-    },
+    journal_records::{Decision, JournalRecord, lacks_commands_after, record_own_journal},
     log::has_commands,
     restore_commands,
 };
@@ -169,6 +167,7 @@ pub(super) fn request_decisions(
     state: &mut State,
     occasion: Occasion,
 ) -> Result<Option<i64>> {
+    let chain_ids = Vec::from_iter(state.iter_chains().map(|(id, _)| id));
     let (log, mut first_ids) = (&mut state.command_log, Vec::new());
     let journal = store.journal.as_ref().expect("an instance has a journal");
     let own_header = journal.read_header()?;
@@ -176,9 +175,8 @@ pub(super) fn request_decisions(
     for source in log.journals.iter().filter_map(JournalRecord::open_journal) {
         sources.push(source.read_header().map(|header| (source, header))?);
     }
-    let has_location = |it: &Header| {
-        it.chain_id == state.cursor.chain_id && it.owner.location == own_header.owner.location
-    };
+    // A recovery or a replaced genesis changes the chain, but not the exchange's addresses.
+    let has_location = |it: &Header| it.owner.location == own_header.owner.location;
     // The database may continue one that was here before, and has confirmed its commands elsewhere.
     let mut predecessor_ids = own_header.previous_database_ids.clone();
     for (_, header) in
@@ -193,7 +191,7 @@ pub(super) fn request_decisions(
         // A copy for tests must not stop a database that has stayed in place.
         let may_be_predecessor = (has_id && occasion != Occasion::SameLocation)
             || (!has_id && !ids.is_disjoint(&predecessor_ids))
-            || (has_chain && occasion == Occasion::Upgrade)
+            || (chain_ids.contains(&header.chain_id) && occasion == Occasion::Upgrade)
             || has_location(&header);
         let is_listed = log.journals.iter().any(|it| it.file_id == source.file_id);
         if header.owner == own_header.owner || !(may_be_predecessor || has_id || is_listed) {
@@ -208,7 +206,9 @@ pub(super) fn request_decisions(
         if has_chain {
             copy_limit_entries(&source, journal)?;
         }
-        if !lacks_commands(store, &source)? {
+        // The commands of a succession have the whole registry.
+        let after_id = header.succession.filter(|_| !has_chain).map_or(0, |it| it.after_id);
+        if !lacks_commands_after(store, &source, after_id)? {
             continue;
         }
         first_ids.extend(source.list_ids()?.first());

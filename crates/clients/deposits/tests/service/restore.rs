@@ -357,8 +357,14 @@ fn new_database_credits_nothing_until_the_journal_of_its_predecessor_is_assigned
     assert_eq!(setup.run_until(&database, 1).unwrap(), []);
 
     fs::remove_file(&database.location).unwrap();
-    Setup::new(TestChain::new("other", SKEWED_STAKES, 3)).run_until(&database, 0).unwrap();
+    // The other chain may continue the first.
+    let other = Setup::new(TestChain::new("other", SKEWED_STAKES, 3));
+    assert_error(other.run_until(&database, 0), "crediting waits");
     assert_eq!(read_roles(&database).len(), 4);
+    open_operator(&database).accept_journal(&path).unwrap();
+    open_operator(&database).forget_journals().unwrap();
+    other.run_until(&database, 0).unwrap();
+    assert_eq!(read_roles(&database)[4..], ["05 deposit"]);
 }
 
 #[test]
