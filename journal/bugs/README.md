@@ -26,6 +26,7 @@ The [journal](../README.md) has the design decisions.
 - [In a conflict, the backfill credited another history than the cursor's (N114)](backfill-read-another-history.md)
 - [A backfill made a lost credit valid again (N152)](backfill-revived-a-lost-credit.md)
 - [A backlog leaves at the rate of new transfers](backlog-relay.md)
+- [A backup from before a recovery could not catch up (N285)](backup-before-a-recovery-could-not-catch-up.md)
 - [The service was ready after the restore of a base backup (N282)](base-backup-restore-was-ready.md)
 - [An upgraded database reported a stall before its first checkpoint](block-interval-after-upgrade.md)
 - [The metric for the block interval ignored a change](block-interval-metric-ignored-a-change.md)

@@ -76,6 +76,51 @@ pub(crate) fn check_previous_histories(
     Ok(())
 }
 
+fn read_last_block(history: &RecoveryHistory) -> Result<BlockId> {
+    let RecoveryPoint { chain_id, checkpoint_height, .. } = history.get_point();
+    let entry = history.read_entries_from(chain_id, checkpoint_height)?.next();
+    Ok(entry.context("it has no checkpoint")??.checkpoint.get_pivot())
+}
+
+/// Moves the cursor of a backup that ends below `anchor` to the end of its network's file among `histories`, and makes
+/// the checkpoints in between unscanned. Returns the new height, if it has moved. The file has no signatures, so the
+/// operator must authenticate its last checkpoint.
+pub(crate) fn complete_halted_network(
+    config: &ServiceConfig,
+    histories: &[Arc<RecoveryHistory>],
+    anchor: BlockId,
+    state: &mut State,
+) -> Result<Option<u64>> {
+    let is_ahead = |it: &&Arc<RecoveryHistory>| {
+        it.get_point().chain_id == state.cursor.chain_id
+            && it.get_point().checkpoint_height > state.cursor.checkpoint_height
+    };
+    let has_gap = state.block_range.last_block.is_some_and(|it| it.height < anchor.height);
+    let Some(history) = histories.iter().find(is_ahead).filter(|_| has_gap) else {
+        return Ok(None);
+    };
+    history.check_cursor(&state.cursor).context("--previous-history")?;
+    let RecoveryPoint { checkpoint_height, checkpoint_hash, .. } = history.get_point();
+    if config.pin_hash != Some(checkpoint_hash) {
+        ensure!(
+            config.accepted_skipped_block_count.is_some(),
+            "the database ends at checkpoint {} of the halted network, and --previous-history has the rest; confirm with the \
+             chain's operators that checkpoint {checkpoint_height} had the hash {checkpoint_hash}, and start once with --pin {checkpoint_hash}",
+            state.cursor.checkpoint_height
+        );
+        return Ok(None);
+    }
+    let start = state.get_next_position();
+    state.cursor =
+        StreamCursor { checkpoint_height, checkpoint_hash: Some(checkpoint_hash), ..state.cursor };
+    state.block_range.last_block = Some(read_last_block(history)?);
+    state.add_unscanned(start..Position::MAX);
+    if !state.descriptors.is_empty() {
+        state.descriptor_backlog.insert(start..state.get_next_position());
+    }
+    Ok(Some(checkpoint_height))
+}
+
 /// Makes the network of `history` the oldest of `state`, which a release that stored nothing of it has moved. So the
 /// operator must authenticate its last checkpoint, and say where the database started. The current network starts
 /// after `anchor`.
@@ -86,8 +131,7 @@ pub(crate) fn add_unrecorded_network(
     state: &mut State,
 ) -> Result<()> {
     let RecoveryPoint { chain_id, checkpoint_height, checkpoint_hash } = history.get_point();
-    let entry = history.read_entries_from(chain_id, checkpoint_height)?.next();
-    let block = entry.context("it has no checkpoint")??.checkpoint.get_pivot();
+    let block = read_last_block(history)?;
     ensure!(
         block.height < anchor.height || block == anchor,
         "it ends at block {} of height {}, but the current network starts after block {} of height {}",
@@ -237,7 +281,7 @@ pub(crate) fn move_to_recovered_network(
             ensure!(
                 config.accepted_skipped_block_count == Some(block_count),
                 "the database ends at checkpoint {height} and block {} of the halted network, and the new one starts after \
-                 block {}; complete it from the nodes of each network in between, or book the deposits of those blocks \
+                 block {}; complete it from the nodes or the --previous-history of each network in between, or book the deposits of those blocks \
                  and add --accept-skipped-blocks {block_count}",
                 block.height,
                 anchor.height

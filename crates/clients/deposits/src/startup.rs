@@ -17,7 +17,7 @@ use crate::{
     position::Position,
     recovery::{
         add_earlier_chains, add_unrecorded_network, check_previous_histories,
-        move_to_recovered_chain, move_to_recovered_network,
+        complete_halted_network, move_to_recovered_chain, move_to_recovered_network,
     },
     registry::clear_first_positions,
     row_audit::{check_last_rows, count_rows},
@@ -296,6 +296,8 @@ impl Startup<'_> {
             let start =
                 start.context("--previous-chain needs a network beside a Bitcoin-family chain")?;
             let cursor = self.get_start_cursor(1)?;
+            let last_height = complete_halted_network(config, self.histories, start.anchor, state)?
+                .unwrap_or(last_height);
             move_to_recovered_network(config, (last_height, start.anchor), cursor, store, state)?;
         }
         for (path, history) in config.previous_history_files.iter().zip(self.histories) {

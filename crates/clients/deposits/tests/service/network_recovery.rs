@@ -218,3 +218,28 @@ fn address_added_after_a_move_by_an_earlier_release_gets_its_deposits() {
         );
     }
 }
+
+#[test]
+fn backup_from_before_the_halt_is_completed_from_a_pinned_history() {
+    let (previous, database) =
+        (Setup::new(TestChain::create_sample(5)), TestDatabase::create_sqlite());
+    previous.run_until(&database, 2).unwrap();
+    let (file, urls) = (NamedTempFile::new().unwrap(), [SecretUrl::new(&previous.node.url)]);
+    pawl_deposits::export_history(&urls, &previous.chain.committees[0], 5, &file).unwrap();
+    let next = create_successor(&previous, 5, &[&[90]]);
+    let run_with_pin = |height: Option<u64>| {
+        let config = ServiceConfig {
+            previous_history_files: vec![file.path().into()],
+            pin_hash: height.map(|it| previous.chain.get_certificate(it).checkpoint_hash),
+            ..create_move_config([&previous, &next], &database, 5, 1)
+        };
+        run_with(config, |_| {})
+    };
+    [None, Some(4)]
+        .into_iter()
+        .for_each(|height| assert_error(run_with_pin(height), "start once with --pin"));
+    run_with_pin(Some(5)).unwrap();
+    assert_eq!(run_with_pin(None).unwrap(), []);
+    let expected = [previous.list_receipts(5), vec![create_receipt(90)]].concat();
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
