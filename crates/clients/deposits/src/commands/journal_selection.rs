@@ -1,6 +1,6 @@
 //! What an instance does with the journals on its host when it starts.
 
-use std::{cmp::Reverse, path::Path};
+use std::{cmp::Reverse, collections::HashMap, path::Path};
 
 use anyhow::Result;
 
@@ -184,6 +184,12 @@ pub(super) fn request_decisions(
     {
         predecessor_ids.extend(header.list_database_ids());
     }
+    // The commands after this id have the whole registry of a stopped database, also that of its former locations.
+    let succession_ids = HashMap::<_, _>::from_iter(
+        sources
+            .iter()
+            .filter_map(|(_, it)| Some((it.owner.database_id, it.succession.as_ref()?.after_id))),
+    );
     for (source, header) in sources {
         let (has_chain, ids) =
             (header.chain_id == state.cursor.chain_id, header.list_database_ids());
@@ -206,8 +212,11 @@ pub(super) fn request_decisions(
         if has_chain {
             copy_limit_entries(&source, journal)?;
         }
-        // The commands of a succession have the whole registry.
-        let after_id = header.succession.filter(|_| !has_chain).map_or(0, |it| it.after_id);
+        let after_id = succession_ids
+            .get(&header.owner.database_id)
+            .filter(|_| !has_chain)
+            .copied()
+            .unwrap_or(0);
         if !lacks_commands_after(store, &source, after_id)? {
             continue;
         }
