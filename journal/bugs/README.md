@@ -112,6 +112,7 @@ The [journal](../README.md) has the design decisions.
 - [K26: a final payment got error 1004 after a recovery](payment-from-before-a-recovery-was-unknown.md)
 - [N84: `profile check` accepted address versions in the wrong order](profile-check-accepted-the-wrong-order.md)
 - [N263: a repeated peg-in made valid withdrawals `failed`](repeated-peg-in-failed-valid-withdrawals.md)
+- [A large journal ended every start at a new URL (N286)](large-journal-blocked-a-moved-database.md)
 - [After a recovery, a new database ignored the former journal (N284)](new-database-ignored-the-journal-of-a-halted-chain.md)
 - [A replay of two roles of a descriptor ended every start (N260)](replay-of-two-descriptor-roles.md)
 - [A restore credited a held transfer (N280)](restore-credited-a-held-transfer.md)

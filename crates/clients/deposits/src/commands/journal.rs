@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
+    mem,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -23,6 +24,8 @@ use crate::{
 const EXTENSION: &str = "commands";
 /// A process that is suspended within a write must not stop the crediting of another that shares the file.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// An import takes one synced write for this many bytes of commands.
+const IMPORT_BATCH_BYTES: usize = 16 << 20;
 
 /// The only database that writes to a journal. It never changes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -368,9 +371,15 @@ impl Journal {
     fn import_commands(&mut self, source: &Self, after_id: i64) -> Result<()> {
         let (mut ids, own_ids) = (source.list_ids()?, self.list_ids()?);
         ids.retain(|id| *id > after_id && own_ids.binary_search(id).is_err());
-        for chunk in ids.chunks(super::log::PAGE_COMMAND_COUNT) {
-            let commands = chunk.iter().map(|id| Ok((*id, source.read_command(*id)?)));
-            self.add_commands(&commands.collect::<Result<Vec<_>>>()?)?;
+        let (mut commands, mut byte_count) = (Vec::new(), 0);
+        for &id in &ids {
+            let text = source.read_command(id)?;
+            byte_count += text.len();
+            commands.push((id, text));
+            if byte_count >= IMPORT_BATCH_BYTES || ids.last() == Some(&id) {
+                self.add_commands(&mem::take(&mut commands))?;
+                byte_count = 0;
+            }
         }
         Ok(())
     }

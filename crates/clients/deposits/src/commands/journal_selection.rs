@@ -75,6 +75,10 @@ pub(crate) fn open_instance_journal(
     };
     let owner = Owner { database_id: log.database_id, location_id, location };
     store.set_journal(Some(Journal::open_or_create(directory, &owner, chain_id, incarnation)?));
+    // An import takes a time that grows with its journal, and sends no statement.
+    if store.journal.as_ref().is_some_and(|it| it.is_new) {
+        store.call_database(|it| it.disable_idle_timeout())?;
+    }
     let journal = store.journal.as_mut().expect("it has just been set");
     if has_no_id && is_unused {
         journal.import_predecessor(chain_id, network_name)?;

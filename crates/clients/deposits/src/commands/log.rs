@@ -15,7 +15,7 @@ pub(crate) const COMMANDS_TABLE: &str = "pawl_commands";
 pub(crate) const COMMAND_COLUMNS: &str = "id bigint PRIMARY KEY, command text NOT NULL";
 
 /// A command has up to about 2 MB.
-pub(super) const PAGE_COMMAND_COUNT: usize = 32;
+const PAGE_COMMAND_COUNT: usize = 32;
 /// An id is the Unix time in nanoseconds plus a random number below this. So ids order the commands of
 /// diverged copies of a database, and differ between them also if a clock is set back.
 const ID_JITTER: i64 = 1 << 19;

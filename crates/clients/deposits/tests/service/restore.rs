@@ -945,3 +945,24 @@ fn role_from_before_the_first_upgrade_replaces_no_later_one() {
     setup.run_until(&database, 1).unwrap();
     assert_eq!(read_roles(&database)[0], "00 own");
 }
+
+/// The revision of a journal counts its synced writes.
+#[test]
+fn import_of_a_journal_takes_no_more_writes_for_many_small_commands() {
+    let [few, many] = [1, 70].map(|command_count| {
+        let (setup, database) =
+            (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+        setup.run_until(&database, 0).unwrap();
+        (0..command_count).for_each(|index| register_label(&database, 10 + index, "customer"));
+        let moved = copy_database(&database);
+        setup.run_until(&moved, 0).unwrap();
+        let records = read_state(&moved)["command_log"]["journals"].take();
+        let path = records.as_array().unwrap().last().unwrap()["path"].as_str().unwrap();
+        let query = "SELECT json_extract(value, '$.revision') FROM header";
+        rusqlite::Connection::open(path)
+            .unwrap()
+            .query_row(query, [], |row| row.get::<_, i64>(0))
+            .unwrap()
+    });
+    assert_eq!(few, many);
+}
