@@ -3,7 +3,7 @@
 ## The problem
 
 A registration, a role, a label and a decision existed only in the database. A restored database equals one that never had them, so the service could not tell, and `/ready` stayed 200 while deposits got no row.
-Everything else in the database can be read from the chain again. The invariants are at the top of `commands/mod.rs`.
+Everything else seemed to be readable from the chain again, which [files](bugs/restore-forgot-earlier-files.md) and [held transfers](bugs/restore-credited-a-held-transfer.md) are not. The invariants are at the top of `commands/mod.rs`.
 
 ## Options
 

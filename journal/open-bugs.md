@@ -10,7 +10,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 |---|---|
 | N27, K1 | Own coins from unlisted change or MWEB need `--wallet-url`. The chain does not identify them. |
 | K5 | The joined row equals a valid list. Nobody has tried to refute that argument. |
-| K8, K11, K12, K13, K14 | One form each, after a restore, an interruption or a snapshot. Of K14, only that a final-only node has no limit. [The reasons](crediting-open-defects.md) also cover K9, K23 and N131. |
+| K8, K13, K14 | One form each, after a restore, an interruption or a snapshot. Of K14, only that a final-only node has no limit. [The reasons](crediting-open-defects.md) also cover K9, K23 and N131. |
 | K33, K34, K35, K36 | Payments that pawl has never read, and the space of the outbox's clients. |
 | K106 | A payment that is `failed` before the public chain diverges, or on a node without a working border node. |
 | K26 | Payments from over 14 days before a recovery's anchor. |
