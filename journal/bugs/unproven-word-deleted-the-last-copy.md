@@ -38,4 +38,4 @@ An independent tester (a model) tried the fix on processes.
 **N170, a regression.** A checkpoint may repeat its parent's pivot block. If that was the genesis, a pruning node panicked, which two seeds showed too. If it was the block of the node's snapshot, whose header is a placeholder, no archive could pass, and the node never pruned. The challenge now starts above a repeated pivot block. Tests: `repeated_pivot_block_is_not_sampled`, and the seeds 88100125 and 88100157.
 
 **N171, a regression.** One archive that was listed at two addresses counted as two copies, because archives were keyed by address. Addresses at which one process has had a link or an answer now count as one. That is stored, since a restart changes a process's ids, and ends when both addresses have links to different processes.
-A reviewer (a model) showed that my first version, which compared only links that were open together, missed answers in sequence. Test: `archive_at_two_addresses_counts_as_one_copy`, which has neither that case nor a restart. Two gaps remain. An archive that restarts between its first answers at the two addresses counts twice (N225, which that reviewer showed on processes): a node without a key has no lasting id. By reading, an address that moves to a new archive counts with its old one until both are linked.
+A reviewer (a model) showed that my first version, which compared only links that were open together, missed answers in sequence. Test: `archive_at_two_addresses_counts_as_one_copy`, which has neither that case nor a restart. An archive that restarted between its first answers [counted twice](restarted-archive-counted-twice.md). By reading, an address that moves to a new archive counts with its old one until both are linked.

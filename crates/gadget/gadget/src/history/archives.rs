@@ -27,8 +27,6 @@ const ANSWER_LIFETIME: Duration = Duration::from_secs(600);
 const REDIAL_DELAY: Duration = Duration::from_secs(60);
 /// A search that takes less time is not reported.
 const REPORT_DELAY: Duration = Duration::from_secs(10);
-/// With this many copies, neither one faulty archive nor one lost disk loses a checkpoint.
-const REQUIRED_COPY_COUNT: usize = 2;
 
 const KNOWN_ARCHIVES_KEY: &[u8] = b"retention/v1/known_archives";
 const ALIASES_KEY: &[u8] = b"retention/v1/archive_aliases";
@@ -67,6 +65,8 @@ fn get_process_id(peer: &Peer) -> ProcessId {
 
 struct Answer {
     process_id: ProcessId,
+    /// The processes that had started before the challenge, which this one then answered.
+    earlier_process_ids: BTreeSet<ProcessId>,
     /// The checkpoints of this node's history that the peer keeps.
     heights: Option<RangeInclusive<u64>>,
     is_complete: bool,
@@ -79,6 +79,14 @@ impl Answer {
     fn find_last_height(&self, now: Duration, start_height: u64) -> Option<u64> {
         let heights = self.heights.as_ref().filter(|_| now < self.expires_at)?;
         heights.contains(&start_height).then_some(*heights.end())
+    }
+
+    /// Returns whether the two processes have run at the same time, and so have two data directories.
+    /// Otherwise one may be a restart of the other, which changes the ids of a node without a key.
+    fn is_concurrent_with(&self, other: &Self) -> bool {
+        self.process_id != other.process_id
+            && self.earlier_process_ids.contains(&other.process_id)
+            && other.earlier_process_ids.contains(&self.process_id)
     }
 }
 
@@ -139,36 +147,52 @@ impl<M: BorshSerialize + Clone> Archives<M> {
         archives.map(|(address, _)| self.resolve_alias(*address)).collect()
     }
 
-    fn is_confirmed_by(&self, now: Duration, address: SocketAddr, height: u64) -> bool {
-        self.answers.get(&address).and_then(|it| it.find_last_height(now, height)).is_some()
+    /// Yields the answers that confirm `start_height`, each with its address and its last height.
+    fn iter_confirmations(
+        &self,
+        now: Duration,
+        start_height: u64,
+    ) -> impl Iterator<Item = (SocketAddr, &Answer, u64)> {
+        self.answers.iter().filter_map(move |(address, answer)| {
+            Some((*address, answer, answer.find_last_height(now, start_height)?))
+        })
     }
 
-    /// Returns the last height that each process has confirmed, together with all from `start_height` on.
-    fn list_confirmations(&self, now: Duration, start_height: u64) -> BTreeMap<SocketAddr, u64> {
-        let mut confirmations = BTreeMap::new();
-        for (address, answer) in &self.answers {
-            if let Some(height) = answer.find_last_height(now, start_height) {
-                let last_height = confirmations.entry(self.resolve_alias(*address)).or_default();
-                *last_height = height.max(*last_height);
-            }
-        }
-        confirmations
+    /// Returns whether the peer at `address` has confirmed `height` since the start of each other process that has.
+    fn is_confirmed_by(&self, now: Duration, address: SocketAddr, height: u64) -> bool {
+        let answer = self.answers.get(&address);
+        answer.filter(|it| it.find_last_height(now, height).is_some()).is_some_and(|answer| {
+            self.iter_confirmations(now, height)
+                .all(|(_, other, _)| answer.earlier_process_ids.contains(&other.process_id))
+        })
     }
 
     /// Returns the first height from `start_height` on that too few peers have confirmed with all before it.
     pub fn find_confirmed_end(&self, now: Duration, start_height: u64) -> u64 {
-        let mut last_heights =
-            Vec::from_iter(self.list_confirmations(now, start_height).into_values());
-        last_heights.sort_unstable();
-        let copy_count = self.list_known_archives(start_height).len().clamp(1, REQUIRED_COPY_COUNT);
-        last_heights.iter().nth_back(copy_count - 1).map_or(start_height, |height| height + 1)
+        // With two copies, neither one faulty archive nor one lost disk loses a checkpoint.
+        let needs_second_copy = self.list_known_archives(start_height).len() > 1;
+        let has_second_copy = |&(address, answer, last_height): &(SocketAddr, &Answer, u64)| {
+            self.iter_confirmations(now, start_height).any(
+                |(other_address, other, other_height)| {
+                    other_height >= last_height
+                        && self.resolve_alias(other_address) != self.resolve_alias(address)
+                        && answer.is_concurrent_with(other)
+                },
+            )
+        };
+        self.iter_confirmations(now, start_height)
+            .filter(|it| !needs_second_copy || has_second_copy(it))
+            .map(|(_, _, last_height)| last_height + 1)
+            .max()
+            .unwrap_or(start_height)
     }
 
     /// Returns a known archive that has not confirmed `height`, if another peer has.
     pub fn find_missing_archive(&self, now: Duration, height: u64) -> Option<SocketAddr> {
-        let confirmations = self.list_confirmations(now, height);
+        let addresses = self.answers.keys().filter(|it| self.is_confirmed_by(now, **it, height));
+        let addresses = BTreeSet::from_iter(addresses.map(|it| self.resolve_alias(*it)));
         let mut archives = self.list_known_archives(height).into_iter();
-        archives.find(|it| !confirmations.contains_key(it)).filter(|_| !confirmations.is_empty())
+        archives.find(|it| !addresses.contains(it)).filter(|_| !addresses.is_empty())
     }
 
     /// Returns whether the bootstrap peer at `address` should be dialed.
@@ -259,14 +283,24 @@ impl<M: BorshSerialize + Clone> Archives<M> {
         });
         let (requested_at, expires_at) =
             (request.first_sent_at, request.first_sent_at + ANSWER_LIFETIME);
-        let mut answer =
-            Answer { process_id, heights: None, is_complete, requested_at, expires_at };
+        let create_answer = |heights, earlier_process_ids| Answer {
+            process_id,
+            earlier_process_ids,
+            heights,
+            is_complete,
+            requested_at,
+            expires_at,
+        };
+        let mut answer = create_answer(None, BTreeSet::new());
         // Without a challenge, a claim can only shorten what the peer has proven.
         if let Some(previous) = self.answers.get(&address)
             && let Some((proven, claimed)) = previous.heights.as_ref().zip(claimed_heights.as_ref())
         {
             let heights = *proven.start().max(claimed.start())..=*proven.end().min(claimed.end());
             (answer.heights, answer.expires_at) = (Some(heights), previous.expires_at);
+            if previous.process_id == process_id {
+                answer.earlier_process_ids = previous.earlier_process_ids.clone();
+            }
         }
         self.answers.insert(address, answer);
         if let Some(heights) = claimed_heights.filter(|it| it.contains(&request.blocked_height))
@@ -274,13 +308,10 @@ impl<M: BorshSerialize + Clone> Archives<M> {
                 self.challenger.create_challenge(&context.checkpoints, &heights)?
         {
             challenge.send_due_requests(context, connection);
-            let answer = Answer {
-                process_id,
-                heights: Some(heights),
-                is_complete,
-                requested_at,
-                expires_at,
-            };
+            let peers = context.peers.iter().filter(|(_, peer)| peer.is_bootstrap);
+            let process_ids = peers.map(|(_, peer)| get_process_id(peer));
+            let process_ids = process_ids.chain(self.answers.values().map(|it| it.process_id));
+            let answer = create_answer(Some(heights), process_ids.collect());
             self.claims.insert(connection, (answer, challenge));
         }
         Ok(())

@@ -14,6 +14,11 @@ fn set_default_retention(config: &mut EngineConfig) {
     config.bootstrap_addresses = vec![get_address(0), get_address(1)];
 }
 
+fn set_archives(config: &mut EngineConfig, indexes: &[usize]) {
+    set_default_retention(config);
+    config.bootstrap_addresses = indexes.iter().copied().map(get_address).collect();
+}
+
 fn run_terms(network: &mut Network, term_count: u64) {
     let height = network.get_status(0).checkpoint_height;
     run_to_height(network, height + term_count * TERM_LENGTH);
@@ -198,10 +203,6 @@ fn bootstrap_peer_confirms_only_the_same_history_and_only_if_it_serves_its_block
 
 #[test]
 fn one_of_two_archives_permits_no_deletion_until_the_other_returns_or_is_removed() {
-    fn set_archives(config: &mut EngineConfig, indexes: &[usize]) {
-        set_default_retention(config);
-        config.bootstrap_addresses = indexes.iter().copied().map(get_address).collect();
-    }
     let mut network = create_network(1, |config| set_archives(config, &[1, 2]));
     (1..=2).for_each(|_| network.add_node(|_| {}));
     run_terms(&mut network, 12);
@@ -254,6 +255,36 @@ fn archive_at_two_addresses_counts_as_one_copy() {
             assert!(status.first_retained_height <= second.checkpoint_height + 1, "{status:?}");
         }
     }
+}
+
+#[test]
+fn archive_that_restarts_between_two_addresses_counts_as_one_copy() {
+    let mut network = create_network(1, |config| set_archives(config, &[3]));
+    (1..=3).for_each(|_| network.add_node(|_| {}));
+    run_terms(&mut network, 12);
+    expect_pruning(&mut network, 0);
+    network.partition_index = 3;
+    run_terms(&mut network, 12);
+    let expected_height = network.get_status(0).first_retained_height;
+
+    // The archive at address 3 is down. The other one answers at address 0, restarts, and answers at address 2.
+    let mut copies = Network::new(0);
+    (copies.genesis, copies.now, copies.signer_count) = (network.genesis.clone(), network.now, 0);
+    let copy_store = |index: usize| MemoryStore::clone(&network.stores[index]);
+    copies.open_node(copy_store(1), |_| {}).unwrap();
+    copies.open_node(copy_store(0), |config| set_archives(config, &[0, 2, 3])).unwrap();
+    copies.run_for(20.0);
+    copies.kill_nodes(1);
+    copy_node(&mut copies, 0, |_| {});
+    copies.run_for(120.0);
+    let status = copies.get_status(1);
+    assert_eq!(status.first_retained_height, expected_height);
+    assert!(status.pruning_blocked_reason.is_some_and(|it| it.starts_with("the archive at")));
+
+    // The earlier answer at address 2 is renewed, and then counts beside the new one.
+    copies.open_node(copy_store(2), |_| {}).unwrap();
+    copies.run_for(120.0);
+    expect_pruning(&mut copies, 1);
 }
 
 #[test]
