@@ -15,7 +15,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K106 | A payment that is `failed` before the public chain diverges, or on a node without a working border node. |
 | K26 | Payments from over 14 days before a recovery's anchor. |
 | K109 | A miner or a saved mempool that has the original, and a replacement that this node has not acknowledged. |
-| K80 | A sole archive, and accepted gaps. |
+| K80 | A sole archive, and [what an accepted gap includes](bugs/gap-ended-crediting.md#what-remains). |
 | K72 | Members that are 0.8 s of round trip apart, which is worse than in fac1b692. Evictions are rarer, and continue. |
 | K50, K51, K61, K65 | [The CPU time of catching up](backlog-after-a-loss-of-quorum.md), a reason to hold finality back, honest splits that last the grace, and a conflict with P3. Only K61 has a fix. |
 | K57 | It has a test now. [A fix](bugs/load-above-the-capacity-of-checkpoints.md) needs another protocol version. |

@@ -22,7 +22,7 @@ With exactly two archives, pruning now waits while either is down, and `PawlPrun
 
 ## What remains
 
-A node that has only ever had one archive still relies on it to keep what it has shown. The same holds while the name of the second does not resolve. An accepted gap still skips what pruning nodes hold, and a deposit feed still fails at it.
+A node that has only ever had one archive still relies on it to keep what it has shown. The same holds while the name of the second does not resolve. An accepted gap still skips what pruning nodes hold.
 
 ## Tests
 

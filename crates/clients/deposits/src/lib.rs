@@ -35,6 +35,7 @@ mod export;
 mod export_source;
 mod failure;
 mod first_column;
+mod gap_check;
 mod held_keys;
 mod http_api;
 mod live_stream;

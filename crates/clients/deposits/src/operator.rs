@@ -424,16 +424,19 @@ impl Operator {
     /// Makes `end` the first checkpoint that the database covers. Returns how many unscanned ones it gives up.
     pub fn skip_checkpoints(&mut self, end: CheckpointName) -> Result<u64> {
         let skip = |_: &mut Store, state: &mut State| {
-            let (end, next_position) = (state.find_position(end)?, state.get_next_position());
+            let end = state.find_position(end)?;
+            let next_position = state.get_gap().map_or(state.get_next_position(), |gap| gap.end);
             ensure!(
                 end <= next_position,
-                "--below is {}, expected at most the checkpoint after the cursor, {}",
+                "--below is {}, expected at most the checkpoint after the cursor, or after a gap that the service has logged, {}",
                 end.height,
                 next_position.height
             );
             let count_unscanned =
                 |state: &State| count_checkpoints(state.unscanned.iter().cloned());
-            let previous_count = count_unscanned(state);
+            let gap_start = state.get_next_position().max(state.first_position);
+            let previous_count = count_unscanned(state)
+                + count_checkpoints((gap_start < end).then_some(gap_start..end));
             (state.first_position, state.unknown_start) = (state.first_position.max(end), None);
             state.unscanned.remove(Position::MIN..end);
             Ok(previous_count - count_unscanned(state))

@@ -281,6 +281,9 @@ impl Startup<'_> {
         if stored == trusted {
             store.require_no_conflict()?;
             self.apply_start_height(state)?;
+            if state.get_gap().is_some() {
+                self.advance_to_first_position(state)?;
+            }
         } else if let Some((recovery, history)) = recovery {
             move_to_recovered_chain(recovery, history, self.get_start_cursor(1)?, store, state)?;
         } else {
@@ -335,7 +338,11 @@ impl Startup<'_> {
                 );
             }
         }
-        // A newer record avoids the checkpoints below the start, which the nodes may have pruned.
+        self.advance_to_first_position(state)
+    }
+
+    /// A newer record avoids the checkpoints below the start, which the nodes may have pruned.
+    fn advance_to_first_position(&self, state: &mut State) -> Result<()> {
         if state.get_next_position() < state.first_position {
             let cursor = self.get_start_cursor(state.first_position.height)?;
             if cursor.checkpoint_height > state.cursor.checkpoint_height {

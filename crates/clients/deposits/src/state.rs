@@ -44,6 +44,9 @@ pub(crate) struct State {
     pub start_height: Option<u64>,
     /// No range spans two chains.
     pub unscanned: RangeSet<Position>,
+    /// The last positions after the cursor that every listed node said it had pruned. See [`State::get_gap`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Range<Position>>,
     /// Where the backfill has stopped, if its pass is incomplete.
     #[serde(default)]
     pub backfill_position: Option<Position>,
@@ -166,6 +169,7 @@ impl State {
             unknown_start: None,
             start_height: None,
             unscanned: RangeSet::new(),
+            gap: None,
             backfill_position: None,
             wildcard_ranges: RangeSet::new(),
             credits: TableSummary::default(),
@@ -200,6 +204,11 @@ impl State {
     /// Returns the position of the checkpoint after the cursor.
     pub fn get_next_position(&self) -> Position {
         Position::new(self.chain_index, self.cursor.checkpoint_height + 1)
+    }
+
+    /// Returns the gap before which the cursor has stopped.
+    pub fn get_gap(&self) -> Option<&Range<Position>> {
+        self.gap.as_ref().filter(|gap| gap.start == self.get_next_position())
     }
 
     /// Yields the id and the positions up to the cursor of each chain, oldest first.

@@ -22,6 +22,7 @@ use crate::{
     descriptor_registration::DescriptorRegistration,
     enforcing_node_check::EnforcingNodeCheck,
     failure::is_temporary_failure,
+    gap_check::GapCheck,
     http_api::start_api,
     live_stream::{LiveStream, get_first_block_height, receive_checkpoints},
     lookahead::admit_recipients,
@@ -58,6 +59,7 @@ struct Worker {
     enforcing_node_check: EnforcingNodeCheck,
     nodes: Nodes,
     network_proof: NetworkProof,
+    gap_check: GapCheck,
     store: Store,
     /// As of the last transaction. The backfill reads it too.
     state: watch::Sender<State>,
@@ -193,6 +195,7 @@ impl Worker {
             enforcing_node_check,
             nodes,
             network_proof: NetworkProof::default(),
+            gap_check: GapCheck::default(),
             store,
             state,
             row_audit,
@@ -230,6 +233,7 @@ impl Worker {
             self.check_for_conflict()?;
             self.row_audit.check_results()?;
             self.metrics.record_health(self.live.stream.get_health());
+            self.record_gap()?;
             // The files are read after the checkpoints arrive, which spares a backfill of those.
             self.register_files()?;
             let (mut groups, observation) = (Vec::new(), self.stock_node.get_observation()?);
@@ -302,6 +306,15 @@ impl Worker {
                 return Ok(());
             }
         }
+    }
+
+    fn record_gap(&mut self) -> Result<()> {
+        let health = self.live.stream.get_health();
+        let update =
+            self.gap_check.find_update(&self.state.borrow(), &health, &self.nodes, &self.runtime);
+        let Some(gap) = update else { return Ok(()) };
+        let (_, state) = self.store.update_state(|_, state| Ok(state.gap.replace(gap.clone())))?;
+        self.publish_state(state)
     }
 
     fn publish_state(&mut self, state: State) -> Result<()> {
@@ -625,6 +638,13 @@ impl Worker {
         {
             let health = self.enforcing_node_check.mark_disconnected_nodes(health);
             problems.push(format!("crediting has stalled: {health}"));
+        }
+        if let Some(gap) = self.state.borrow().get_gap() {
+            problems.push(format!(
+                "every node has pruned checkpoint {}; add a node that retains it, or give up the deposits of the gap \
+                 with `pawl deposits skip --below {}`, and restart with a recent --committee",
+                gap.start.height, gap.end.height
+            ));
         }
         if self.live.is_awaiting_origin(&self.state.borrow()) {
             problems.push("crediting has stalled: no node has proven the chain's genesis; a new database needs a node of release 0.4.0".into());

@@ -82,22 +82,6 @@ fn open_defect_crediting_continues_while_a_descriptor_is_added() {
     assert!(credits.last() != Some(&new_deposit), "a new deposit waits for the whole scan");
 }
 
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "the operator cannot move the feed past the gap")]
-fn open_defect_feed_continues_after_a_gap_that_the_operator_skips() {
-    let (setup, database) =
-        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
-    setup.run_until(&database, 1).unwrap();
-    setup.node.set_gap(4);
-    let result = open_operator(&database).skip_checkpoints(4.into());
-    assert!(result.is_ok(), "the operator cannot move the feed past the gap: {result:?}");
-    assert_eq!(
-        setup.run_until(&database, 9).unwrap(),
-        setup.list_receipts(9)[setup.list_receipts(3).len()..]
-    );
-}
-
 /// A proof from a record of version 1 has every checkpoint in between, and a node sends about 14,000 at most.
 /// The mock's limit is scaled to this chain. The control has the record of term 0, which needs no proof.
 #[test]

@@ -235,6 +235,26 @@ fn pruned_checkpoints_stay_unscanned_until_a_node_has_them_or_they_are_skipped(
 }
 
 #[test]
+fn feed_continues_after_a_gap_that_the_operator_skips() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.node.set_gap(4);
+    let skip_checkpoints = |end: u64| open_operator(&database).skip_checkpoints(end.into());
+    assert_error(skip_checkpoints(4), "expected at most");
+    let config = setup.create_config(&database, 9);
+    let stalled_service = thread::spawn(|| run_with(config, |_| {}));
+    pending::wait_until(|| !read_state(&database)["gap"].is_null());
+    assert_error(skip_checkpoints(5), "expected at most");
+    assert_eq!([4, 4].map(|end| skip_checkpoints(end).unwrap()), [2, 0]);
+    setup.run_until(&database, 9).unwrap();
+    stalled_service.join().unwrap().unwrap();
+    let mut expected = setup.list_receipts(9);
+    expected.drain(setup.list_receipts(1).len()..setup.list_receipts(3).len());
+    assert_eq!(database.read_credits(), expected);
+}
+
+#[test]
 fn unreachable_node_and_a_gap_delay_only_the_checkpoints_that_they_hide() {
     let (setup, database) = (create_setup(12, &[9]), TestDatabase::create_sqlite());
     setup.run_until(&database, 9).unwrap();

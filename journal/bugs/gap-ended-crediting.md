@@ -1,0 +1,17 @@
+# A gap in the history ended crediting for good (K80)
+
+This was a known limit. If no node had the checkpoint after the cursor, only a new database could credit again, because `skip` refused any height beyond the cursor.
+
+**Cause.** That refusal keeps a mistyped height from skipping future deposits, and `skip` calls no node, so it could not tell a gap from a mistake.
+
+**Fix.** The invariant: only the operator gives up checkpoints, and only those that have passed the cursor or that every listed node lacks. While all nodes fail the stream, the service asks them in the background what they retain, stores the gap, and logs the command. `skip` accepts heights up to its end. The next start moves the cursor there with a proof from the committee record, as for `--start-height`. A silent node prevents the record of a gap.
+
+Continuing without the operator, with the gap as unscanned, was rejected: credits would leave ledger order, and descriptors could miss used indexes, on the nodes' word alone.
+
+**Cost.** The database does not check that the history after the gap contains its old cursor; the node has checked that for its own (N8). As after any `skip`, no backfill or export reaches below it.
+
+**Test.** `feed_continues_after_a_gap_that_the_operator_skips`. It replaces the open defect's test, which ran `skip` before the service had seen the gap. That must still be refused, and the test now asserts it.
+
+## What remains
+
+An accepted gap still includes what pruning nodes hold. By reading, no fix fits wire version 4: a peer serves only its newest snapshot, so the node cannot execute the earlier blocks, and no message carries receipts.
