@@ -8,6 +8,6 @@ Found by an independent tester (a model). About half of 100 concurrent commands 
 
 **Cost.** Commands wait, up to their `--timeout`, behind one that an overloaded node defers.
 
-**Limit.** After 10 s behind a suspended holder, the waiting commands can still take one nonce, and all but one exit 1. Two nodes can each accept a transaction with one nonce, so `--wait=accepted` can succeed twice; that level promises only a node's disk.
+**Limit.** A suspended holder [needed a further fix](bugs/stalled-command-lost-its-nonce.md). Two nodes can each accept a transaction with one nonce, so `--wait=accepted` can succeed twice; that level promises only a node's disk.
 
 **Test.** `concurrent_payments_are_all_made_although_their_queue_outlasts_the_lock_timeout`.

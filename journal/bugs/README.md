@@ -194,7 +194,9 @@ The [journal](../README.md) has the design decisions.
 - [K25: a side block made a transaction from before the anchor `pending` for 14 days](side-block-made-a-paid-transaction-pending.md)
 - [A recovery waited for a signed block that its own node had (N153)](signed-block-on-a-side-branch.md)
 - [Before version 5, a returning node installed a snapshot without proof (K82)](snapshot-without-proof-before-version-5.md)
+- [A stake transaction without effect blocked later payments (N59, N137)](stake-transaction-blocked-payments.md)
 - [The signed export of a cancelled recovery proved a later one (N151)](stale-signed-guard-export.md)
+- [Commands behind a stalled one took its nonce (K18)](stalled-command-lost-its-nonce.md)
 - [Starting the standby stopped a recovered signer for good (N88)](standby-stopped-a-recovered-signer.md)
 - [A standby without a lease never replaced an isolated node (N89)](standby-without-a-lease.md)
 - [N64: a withdrawal whose copy was stripped was never delivered](stripped-copy-was-acknowledged.md)
@@ -405,6 +407,7 @@ The [journal](../README.md) has the design decisions.
 - [An unwritable salt directory merged two withdrawals](unwritable-salt-directory.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
 - [The upgrade made lost credits valid again (N28)](upgrade-revived-lost-credits.md)
 - [The verifiers ignored a forged receipt](verifier-ignored-forged-receipt.md)
+- [`--wait=accepted` sent to one node only (N139)](wait-accepted-sent-to-one-node.md)
 - [A waiting `--rescan` blocked every automatic rescan](waiting-rescan-blocked-automatic-rescans.md)
 - [A wallet's payment during an invalidation was never mined](wallet-payment-refused-during-invalidation.md) (replaced by [Only the wallet resubmits its payments](../wallet-resubmission.md))
 - [The wallet sent before it printed the nonce](wallet-sent-before-printing-nonce.md)

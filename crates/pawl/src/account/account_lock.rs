@@ -1,17 +1,19 @@
 //! Makes an account's concurrent commands without `--nonce` read their nonces one after another.
 //!
-//! The lock is the empty file with the highest of consecutive generation numbers. If its holder stalls, the
-//! waiting commands create the next one, and so still exclude each other.
+//! The lock is the file with the highest of consecutive generation numbers. If its holder stalls, the
+//! waiting commands create the next one, and so still exclude each other. The file has the holder's signed
+//! transaction, which they send for it, so that its nonce is neither taken again nor left unused.
 
 use std::{
     fs::{self, File, TryLockError},
-    io,
+    io::{self, Write},
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
-use pawl_certificate::{Address, Hash};
+use pawl_certificate::{Address, Hash, encode};
+use pawl_chain::Transaction;
 use tokio::time::{Instant, sleep};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -21,7 +23,15 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 /// no send would delay it by [`LOCK_TIMEOUT`] for each command before it.
 const MAX_STALL_COUNT: usize = 2;
 
-pub struct AccountLock(File);
+pub struct AccountLock {
+    file: File,
+    directory: PathBuf,
+    generation: u64,
+}
+
+fn get_path(directory: &Path, generation: u64) -> PathBuf {
+    directory.join(generation.to_string())
+}
 
 impl AccountLock {
     /// Returns `None` after [`MAX_STALL_COUNT`] stalls, or without a writable home directory.
@@ -33,7 +43,7 @@ impl AccountLock {
 
     async fn acquire_in_directory(directory: &Path) -> io::Result<Option<Self>> {
         fs::create_dir_all(directory)?;
-        let get_path = |generation: u64| directory.join(generation.to_string());
+        let get_path = |generation| get_path(directory, generation);
         let mut generation = 0;
         for _ in 0..MAX_STALL_COUNT {
             while get_path(generation + 1).exists() {
@@ -41,19 +51,47 @@ impl AccountLock {
             }
             let file =
                 File::options().append(true).create(true).mode(0o600).open(get_path(generation))?;
-            generation += 1;
-            if wait_for_lock(&file, &get_path(generation)).await? {
-                let lock = Self(file);
+            if wait_for_lock(&file, &get_path(generation + 1)).await? {
+                // A killed holder leaves its transaction.
+                file.set_len(0)?;
+                let lock = Self { file, directory: directory.into(), generation };
                 lock.record_progress();
                 return Ok(Some(lock));
             }
+            generation += 1;
         }
         Ok(None)
     }
 
     /// Restarts the timeout of the commands that wait for the lock. After a failure they only wait less.
     pub fn record_progress(&self) {
-        drop(self.0.set_modified(SystemTime::now()));
+        drop(self.file.set_modified(SystemTime::now()));
+    }
+
+    /// Returns whether another command has taken the lock, because this one stalled.
+    pub fn is_superseded(&self) -> bool {
+        get_path(&self.directory, self.generation + 1).exists()
+    }
+
+    /// Lets other commands send `transaction` if this one stalls. Its nonce must have been printed.
+    pub fn publish_transaction(&self, transaction: &Transaction) {
+        drop((&self.file).write_all(&encode(transaction)));
+    }
+
+    /// Returns the transactions of the earlier holders that are still running, oldest first.
+    pub fn list_stalled_transactions(&self) -> Vec<Transaction> {
+        let read_transaction = |generation| {
+            let mut file = File::open(get_path(&self.directory, generation)).ok()?;
+            let is_held = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+            is_held.then(|| borsh::from_reader(&mut file).ok())?
+        };
+        (0..self.generation).filter_map(read_transaction).collect()
+    }
+
+    /// Returns whether another command may have sent the published transaction.
+    pub fn release(self) -> bool {
+        drop(self.file.set_len(0));
+        self.is_superseded()
     }
 }
 

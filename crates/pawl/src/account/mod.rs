@@ -7,6 +7,7 @@ mod failure;
 mod key_file;
 mod node_poller;
 mod node_pool;
+mod nonce_selection;
 mod payment;
 mod signed_file;
 mod submission;

@@ -7,6 +7,7 @@ use pawl_api::{
     BlockSelector, ErrorCode::*, StateSelector, TransactionInfo, TransactionStatus, methods::*,
 };
 use pawl_certificate::{Bls, Committee, Hash, encode};
+use pawl_chain::{Action, Transaction};
 use pawl_client::{ClientError, StreamCursor};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -72,6 +73,10 @@ fn is_deferral(error: &ClientError) -> bool {
 
 fn is_refusal(error: &ClientError) -> bool {
     [InvalidParams, InvalidTransaction, DeclinedTransaction].iter().any(|it| error.has_code(*it))
+}
+
+pub fn create_send(transaction: &Transaction) -> SendTransaction {
+    SendTransaction { transaction: const_hex::encode_prefixed(encode(transaction)) }
 }
 
 /// Polls the node at `index`, and never returns.
@@ -140,7 +145,13 @@ impl<C: Transport> NodePoller<'_, C> {
                     _ if self.is_confirmed(&info).await.unwrap_or(false) => {
                         Ok(Report::Confirmed(info))
                     }
-                    status => Ok(Report::Unfinalized(status)),
+                    status => {
+                        if status == TransactionStatus::Pending {
+                            // The next poll repeats it after an error.
+                            drop(self.cancel_inapplicable_action(chain_id).await);
+                        }
+                        Ok(Report::Unfinalized(status))
+                    }
                 };
             }
             Err(error) if error.has_code(NotFound) || lacks_history(&error) => error,
@@ -165,6 +176,26 @@ impl<C: Transport> NodePoller<'_, C> {
         })
     }
 
+    /// Sends the cancellation of a pending stake transaction whose stake was unlocked, forfeited or taken
+    /// before it. It would never use its nonce, and so block the account's later transactions.
+    async fn cancel_inapplicable_action(&self, chain_id: Hash) -> Result<(), ClientError> {
+        let Some(payment) = self.tracker.subject.payment else { return Ok(()) };
+        let public_key = match &payment.action {
+            Action::LockStake { registration, .. } => registration.public_key,
+            Action::UnlockStake { public_key } => *public_key,
+            _ => return Ok(()),
+        };
+        let (address, block) = (payment.account_key.get_address(), Some(StateSelector::Latest));
+        let stake = self.call(GetStake { public_key, block }).await?;
+        if stake.is_some_and(|it| it.owner != address || it.is_forfeited || it.release_term.is_some())
+            // The account is read last, because the transaction itself may have unlocked the stake.
+            && self.call(GetAccount { address, block }).await?.next_nonce == payment.nonce
+        {
+            self.call(create_send(&payment.sign_transaction(Intent::Cancel, &chain_id))).await?;
+        }
+        Ok(())
+    }
+
     /// Returns whether the node has the payment's other transaction, whose finality decides the command.
     async fn awaits_counterpart(&self, chain_id: Hash) -> bool {
         let Tracker { subject, level, .. } = self.tracker;
@@ -185,9 +216,8 @@ impl<C: Transport> NodePoller<'_, C> {
         else {
             return;
         };
-        let transaction = const_hex::encode_prefixed(encode(transaction));
         self.unrefused_send_count.update(|count| count + 1);
-        let Err(error) = self.call(SendTransaction { transaction }).await else {
+        let Err(error) = self.call(create_send(transaction)).await else {
             (self.is_stored, self.send_error) = (true, None);
             return (self.publish_report)(self.index, Report::Accepted);
         };

@@ -3,9 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use pawl_api::{
-    RecoveryInfo, StateSelector, TransactionInfo, TransactionStatus, methods::GetRecovery,
-};
+use pawl_api::{RecoveryInfo, TransactionInfo, TransactionStatus, methods::GetRecovery};
 use pawl_audit::read_committee;
 use pawl_certificate::{Committee, Hash};
 use pawl_chain::{AccountKey, Action, Transaction};
@@ -19,6 +17,7 @@ use super::{
     failure::{Failure, FailureKind, NOT_SENT},
     node_poller::{Report, check_record_age},
     node_pool::{NodeOptions, NodePool},
+    nonce_selection::assign_nonce,
     payment::{IdempotencyKey, Intent, Payment},
     tracking::{Subject, Tracker, TrackingResult, WaitLevel},
 };
@@ -115,19 +114,18 @@ impl<'a> Sender<'a> {
         intent: Intent,
         options: &SendOptions,
     ) -> Result<()> {
-        let select_nonce = async {
-            if let Some(nonce) = options.nonce {
-                return Ok((nonce, None));
-            }
-            let address = account_key.get_address();
-            let lock = AccountLock::acquire(self.chain_id, address).await;
-            Ok((self.pool.get_account(address, StateSelector::Latest).await?.next_nonce, lock))
-        };
-        let (nonce, lock) = self.deadline.run_step(select_nonce).await.context(NOT_SENT)?;
         let idempotency_key = options
             .idempotency_key
             .clone()
             .unwrap_or_else(|| IdempotencyKey::create_default(&action));
+        let nonce = options.nonce.unwrap_or_default();
+        let (mut payment, mut lock) =
+            (Payment { account_key, nonce, idempotency_key, action }, None);
+        if options.nonce.is_none() {
+            let selection = assign_nonce(&self.pool, self.chain_id, &mut payment);
+            lock = self.deadline.run_step(selection).await.context(NOT_SENT)?;
+        }
+        let Payment { nonce, idempotency_key, action, .. } = &payment;
         let earlier_attempts = match (options.nonce, &options.idempotency_key) {
             (None, _) => EarlierAttempts::None,
             (Some(_), Some(_)) => EarlierAttempts::Known,
@@ -142,10 +140,9 @@ impl<'a> Sender<'a> {
             EarlierAttempts::Known => retry_advice += " and the same idempotency key",
             EarlierAttempts::Unknown => {}
         }
-        if let Action::UnlockStake { public_key } = &action {
+        if let Action::UnlockStake { public_key } = action {
             retry_advice += &format!(" and `--public-key {public_key}`");
         }
-        let payment = Payment { account_key, nonce, idempotency_key, action };
         let subject = Subject::from_payment(&payment, intent, &self.chain_id);
         self.send_subject(subject, earlier_attempts, &retry_advice, lock).await
     }
@@ -180,12 +177,13 @@ impl<'a> Sender<'a> {
     async fn send_subject(
         &self,
         subject: Subject<'_>,
-        earlier_attempts: EarlierAttempts,
+        mut earlier_attempts: EarlierAttempts,
         retry_advice: &str,
         mut lock: Option<AccountLock>,
     ) -> Result<()> {
         let hash = subject.hash;
-        let nonce = subject.transaction.as_ref().expect("the command sends one").get_body().nonce;
+        let transaction = subject.transaction.as_ref().expect("the command sends one");
+        let nonce = transaction.get_body().nonce;
         let (mut result, mut line) =
             (json!({ "nonce": nonce }), format!("Sending transaction {hash} with nonce {nonce}"));
         if let Some(Payment { idempotency_key, .. }) = subject.payment
@@ -198,6 +196,12 @@ impl<'a> Sender<'a> {
         if !STANDARD_ERROR.write_line_and_wait(line + ".", self.deadline.get_remaining_time()) {
             return Err(anyhow!("cannot write the nonce to standard error").context(NOT_SENT));
         }
+        lock.iter().for_each(|it| it.publish_transaction(transaction));
+        let mut release_lock = |lock: Option<AccountLock>| {
+            if lock.is_some_and(AccountLock::release) {
+                earlier_attempts = EarlierAttempts::Known;
+            }
+        };
         let mut printed_hash = None;
         // The transaction is sent, so a failure to print must not change the exit status.
         let mut print_result = |result: &serde_json::Value, hash: Hash| {
@@ -210,7 +214,7 @@ impl<'a> Sender<'a> {
         };
         let on_report = |report: &Report| match report {
             Report::Accepted => {
-                lock = None;
+                release_lock(lock.take());
                 // The hash is printed before the wait, so that an interrupted wait can be resumed.
                 if !self.node.json {
                     print_result(&result, hash);
@@ -222,9 +226,10 @@ impl<'a> Sender<'a> {
             }
             Report::Deferred(_) | Report::Unavailable { .. } => {}
             // The transaction either occupies its nonce or is refused, so the next command may read one.
-            _ => lock = None,
+            _ => release_lock(lock.take()),
         };
         let outcome = self.wait_for_outcome(subject, on_report).await;
+        release_lock(lock);
         let info = outcome.map_err(|failure| {
             describe_failure(failure, hash, nonce, earlier_attempts, retry_advice)
         })?;

@@ -157,11 +157,14 @@ impl<C: Transport> Tracker<'_, C> {
         let mut pollers = pin!(join_all(self.pool.iter_indexes().enumerate().map(run_poller)));
         let mut reports = Vec::from_iter(self.pool.iter_indexes().map(|_| None));
         let (mut contact_time, mut agreement_time) = (Instant::now(), Instant::now());
-        let mut progress = String::from("No node has answered.");
+        let (mut progress, mut is_accepted) = (String::from("No node has answered."), false);
         loop {
             let (index, report) = tokio::select! {
                 biased;
                 () = sleep_until(deadline.compute_end_time(contact_time)) => {
+                    if is_accepted {
+                        return Ok(None);
+                    }
                     return Err(Failure::new(FailureKind::Undecided, format!("the wait has timed out. {progress}")));
                 }
                 Some(entry) = receiver.next() => entry,
@@ -170,11 +173,19 @@ impl<C: Transport> Tracker<'_, C> {
             on_report(&report);
             let has_answered = !matches!(report, Report::Unavailable { has_answered: false, .. });
             match &report {
-                Report::Accepted if self.level == WaitLevel::Accepted => return Ok(None),
+                Report::Accepted if self.level == WaitLevel::Accepted => is_accepted = true,
                 Report::Final(intent, info) if self.committee.is_some() => {
                     return self.interpret_final(*intent, info);
                 }
-                _ => reports[index] = Some(report),
+                _ => {}
+            }
+            reports[index] = Some(report);
+            // A node's first report follows a send to it, or its failure to answer in time.
+            if is_accepted {
+                if reports.iter().all(Option::is_some) {
+                    return Ok(None);
+                }
+                continue;
             }
             let claim =
                 reports.iter().flatten().max_by_key(|it| rank_report(it)).expect("one is set");

@@ -6,10 +6,11 @@ use std::{
     os::{fd::OwnedFd, unix::net::UnixStream},
     process::{Output, Stdio},
     sync::{
-        Arc, Barrier,
+        Arc, Barrier, Condvar, Mutex,
         atomic::{AtomicUsize, Ordering},
     },
     thread,
+    time::Duration,
 };
 
 use pawl_certificate::Hash;
@@ -343,8 +344,11 @@ fn payment_that_an_isolated_node_has_accepted_reaches_the_next_node() {
         Some(serde_json::json!({ "result": { "transaction_hash": Hash::ZERO } }))
     };
     let isolated_url = start_proxy(&node, SEND, accept_transaction);
-    fixture.run_pawl(&format!("{},{} --timeout 60s", format_send(&isolated_url), node.rpc_url));
+    let command = format!("{},{} --timeout 60s", format_send(&isolated_url), node.rpc_url);
+    fixture.run_pawl(&command);
     assert_eq!(count_payments(&fixture, &node), 1);
+    let hash = fixture.run_pawl(&(command + " --wait=accepted"));
+    fixture.run_pawl(&format!("wallet track {} --rpc-url {}", hash.trim(), node.rpc_url));
 }
 
 #[test]
@@ -352,14 +356,15 @@ fn concurrent_payments_are_all_made_although_their_queue_outlasts_the_lock_timeo
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
-    check_slow_concurrent_payments(&fixture, &node, 14);
+    run_slow_concurrent_payments(&fixture, &node, 14);
+    assert_eq!(count_payments(&fixture, &node), 14);
 }
 
-/// Asserts that all of `payment_count` concurrent payments are made, each of whose sends takes 1 s.
-fn check_slow_concurrent_payments(fixture: &Fixture, node: &Node, payment_count: usize) {
+/// Asserts that all of `payment_count` concurrent payments succeed, each of whose sends takes 1 s.
+fn run_slow_concurrent_payments(fixture: &Fixture, node: &Node, payment_count: usize) {
     let create_command = |_| {
         let url = start_proxy(node, SEND, |forward| {
-            thread::sleep(std::time::Duration::from_secs(1));
+            thread::sleep(Duration::from_secs(1));
             Some(forward())
         });
         (format_send(&url), "home")
@@ -367,7 +372,6 @@ fn check_slow_concurrent_payments(fixture: &Fixture, node: &Node, payment_count:
     let outputs =
         run_concurrently(fixture, &Vec::from_iter((0..payment_count).map(create_command)));
     assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
-    assert_eq!(count_payments(fixture, node), payment_count);
 }
 
 /// Returns the response of a node that is still at checkpoint 0.
@@ -405,21 +409,48 @@ fn outcome_that_another_node_contradicts_is_undecided() {
     }
 }
 
-#[test]
-fn unlock_retry_succeeds_after_a_recovery() {
-    let fixture = Fixture::new();
+fn format_stake(node: &Node, arguments: &str) -> String {
+    format!("stake {arguments} --test-account 0 --rpc-url {}", node.rpc_url)
+}
+
+/// Returns a node on which the sender has locked stake with nonce 0.
+fn start_node_with_stake(fixture: &Fixture) -> Node<'_> {
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
     let owner = AccountKey::derive_test_key(0).get_address();
     let registration = create_registration(&BlsSecretKey::from_seed(&[2; 32]), &owner);
     let file = json!({ "owner": owner, "registration": registration });
     fixture.write_file("registration.json", &file.to_string());
-    let run_stake = |node: &Node, arguments: &str| {
-        fixture.run_pawl(&format!("stake {arguments} --test-account 0 --rpc-url {}", node.rpc_url))
-    };
-    run_stake(&node, "lock --amount 1000000");
-    let hash = run_stake(&node, "unlock");
-    assert_eq!(run_stake(&recover_chain(&fixture, node), "unlock --nonce 1"), hash);
+    fixture.run_pawl(&format_stake(&node, "lock --amount 1000000"));
+    node
+}
+
+#[test]
+fn unlock_retry_succeeds_after_a_recovery() {
+    let fixture = Fixture::new();
+    let node = start_node_with_stake(&fixture);
+    let hash = fixture.run_pawl(&format_stake(&node, "unlock"));
+    let node = recover_chain(&fixture, node);
+    assert_eq!(fixture.run_pawl(&format_stake(&node, "unlock --nonce 1")), hash);
+}
+
+#[test]
+fn stake_transaction_that_cannot_take_effect_blocks_no_payment() {
+    let fixture = Fixture::new();
+    drop(start_node_with_stake(&fixture));
+    fixture.edit_file("node.toml", "hash_rate = 20000", "hash_rate = 0");
+    let node = fixture.start_node();
+    wait_until("a lease", || node.get_status().is_current().then_some(()));
+    let unlock = format_stake(&node, "unlock --wait=accepted");
+    assert_eq!(fixture.run_pawl(&unlock), fixture.run_pawl(&unlock));
+    // The pending unlock overtakes this lock, as evidence can overtake any stake transaction.
+    let mut lock = fixture.spawn_pawl(&format_stake(&node, "lock --amount 5"));
+    wait_until("the pending lock", || lock.read_log().contains("is pending").then_some(()));
+    let hash = fixture.run_pawl(&(format_send(&node.rpc_url) + " --wait=accepted"));
+    fixture.edit_file("node.toml", "hash_rate = 0", "hash_rate = 20000");
+    node.process.send_signal("HUP");
+    assert_eq!(lock.wait_for_exit().code(), Some(5), "{}", lock.read_log());
+    fixture.run_pawl(&format!("wallet track {} --rpc-url {}", hash.trim(), node.rpc_url));
 }
 
 #[test]
@@ -427,9 +458,35 @@ fn payments_behind_a_suspended_one_take_their_nonces_in_turn() {
     let fixture = Fixture::new();
     let node = fixture.start_node();
     node.wait_for_checkpoint(1);
-    let suspended_payment = start_unaccepted_payment(&fixture, &node, 1012);
+    let mut suspended_payment = start_unaccepted_payment(&fixture, &node, 1012);
     suspended_payment.send_signal("STOP");
-    check_slow_concurrent_payments(&fixture, &node, 3);
+    run_slow_concurrent_payments(&fixture, &node, 3);
+    // The others have sent its transaction.
+    suspended_payment.send_signal("CONT");
+    assert!(suspended_payment.wait_for_exit().success());
+    assert_eq!(count_payments(&fixture, &node), 4);
+}
+
+#[test]
+fn command_that_stalls_before_it_prints_its_nonce_reads_another() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let (barrier, call_count) = (Arc::new(Barrier::new(2)), AtomicUsize::new(0));
+    let proxy_barrier = barrier.clone();
+    let url = start_proxy(&node, "pawl_getAccount", move |forward| {
+        let response = forward();
+        if call_count.fetch_add(1, Ordering::Relaxed) == 0 {
+            (0..2).for_each(|_| _ = proxy_barrier.wait());
+        }
+        Some(response)
+    });
+    let mut stalled_payment = fixture.spawn_pawl(&format_send(&url));
+    barrier.wait();
+    fixture.run_pawl(&(format_send(&node.rpc_url) + " --wait=accepted"));
+    barrier.wait();
+    assert!(stalled_payment.wait_for_exit().success(), "{}", stalled_payment.read_log());
+    assert_eq!(count_payments(&fixture, &node), 2);
 }
 
 #[test]
@@ -515,4 +572,32 @@ fn pruning_node_that_is_not_current_contradicts_nobody() {
     fixture.expect_failure(&format!("{command} --timeout 10s"), "the wait has timed out");
     crate::withdrawals::write_committee(&fixture, &node);
     assert_eq!(fixture.run_pawl(&format!("{command} --committee committee.json")), hash);
+}
+
+/// The send of each command stalls until the other command has also sent, or for 60 s.
+#[test]
+fn concurrent_payments_are_made_although_one_command_stalls() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node();
+    node.wait_for_checkpoint(1);
+    let shared_flags = Arc::new((Mutex::new([false; 2]), Condvar::new()));
+    let commands = [0, 1].map(|index| {
+        let shared_flags = shared_flags.clone();
+        let url =
+            start_proxy(&node, SEND, move |forward| {
+                let (has_sent, condition) = &*shared_flags;
+                let mut has_sent = has_sent.lock().unwrap();
+                has_sent[index] = true;
+                condition.notify_all();
+                drop(condition.wait_timeout_while(has_sent, Duration::from_secs(60), |it| {
+                    it.contains(&false)
+                }));
+                Some(forward())
+            });
+        (format_send(&url), "home")
+    });
+    let outputs = run_concurrently(&fixture, &commands);
+    assert_eq!(*shared_flags.0.lock().unwrap(), [true; 2], "{outputs:?}");
+    let count = count_payments(&fixture, &node);
+    assert_eq!(count, 2, "{count} of 2 concurrent payments are made: {outputs:?}");
 }
