@@ -11,8 +11,7 @@ impl Mempool {
     /// lacks its funds, so those are not shown.
     pub fn iter_ready_hashes(&self, skipped_count: usize) -> impl Iterator<Item = Hash> {
         let queues = self.pool.get_pending().iter_queues();
-        let entries =
-            queues.flat_map(|(_, queue)| queue.iter_entries().take(queue.count_ready_entries()));
+        let entries = queues.flat_map(|(_, queue)| queue.iter_ready_entries());
         entries.skip(skipped_count).map(|entry| entry.transaction.get_hash())
     }
 

@@ -219,6 +219,17 @@ impl SenderQueue {
         }
     }
 
+    /// Yields the ready entries (rule L14), of which [`Self::count_ready_entries`] can omit some.
+    pub fn iter_ready_entries(&self) -> impl Iterator<Item = &Entry> {
+        let (mut balance, mut follows_stake) = (self.account.balance.0, false);
+        let entries = self.entries.iter().take_while(|entry| entry.nonce < self.next_nonce);
+        entries.map_while(move |entry| {
+            let action = &entry.transaction.get_body().action;
+            balance = balance.checked_sub(action.get_debit().0)?;
+            (!std::mem::replace(&mut follows_stake, !action.is_transfer())).then_some(entry)
+        })
+    }
+
     /// Returns whether `body` is certain to take effect after the entries below its nonce.
     pub fn is_ready_with(&self, body: &TransactionBody) -> bool {
         let debit = if body.nonce < self.next_nonce { 0 } else { body.action.get_debit().0 };

@@ -1,9 +1,10 @@
 //! The listing of all unfinalized transfers.
 
 use pawl_api::{limits::*, unconfirmed::*, *};
-use pawl_certificate::Hash;
+use pawl_certificate::{Amount, Hash};
+use pawl_chain::Action;
 
-use crate::node::TestNode;
+use crate::node::{TestNode, get_sender};
 
 fn list_hashes(page: &UnconfirmedTransferPage) -> Vec<Hash> {
     page.transfers.iter().map(|transfer| transfer.transaction_hash).collect()
@@ -45,6 +46,25 @@ async fn transfer_is_listed_as_pending_then_as_mined_and_only_if_it_can_take_eff
     node.certify_checkpoint(node.create_checkpoint(&[transfer]));
     assert_eq!(client.call(GetUnfinalizedBlocks { height: None }).await.unwrap().blocks, []);
     assert!(get_mined().await.unwrap_err().has_code(ErrorCode::NotFound));
+}
+
+#[tokio::test]
+async fn ready_transfers_are_listed_although_a_later_one_needs_a_pending_transfer() {
+    let (node, sender) = (TestNode::start().await, get_sender());
+    let address = sender.get_address();
+    let Amount(balance) =
+        node.client.call(methods::GetAccount { address, block: None }).await.unwrap().balance;
+    // The second transfer funds the third, because both return to their sender.
+    let transfers = [(0, 1), (1, balance - 1), (2, 1)].map(|(nonce, amount)| {
+        let action =
+            Action::Transfer { recipient: address, amount: Amount(amount), memo: String::new() };
+        sender.sign_transaction(&node.chain_id, nonce, action)
+    });
+    for transfer in &transfers {
+        node.client.send_transaction(transfer).await.unwrap();
+    }
+    let page = node.client.call(GetPendingHashes { index: None }).await.unwrap();
+    assert_eq!(page.transaction_hashes, [0, 1].map(|index| transfers[index].get_hash()));
 }
 
 #[tokio::test]
