@@ -203,6 +203,7 @@ The [journal](../README.md) has the design decisions.
 - [N64: a withdrawal whose copy was stripped was never delivered](stripped-copy-was-acknowledged.md)
 - [A stock node without new blocks halted crediting silently (N119)](stuck-stock-node-raised-no-alert.md)
 - [After a conflict, a new database took the wrong registry, or none (N262)](successor-took-the-wrong-registry.md)
+- [The error that ended a subscription had no code (N134)](subscription-error-had-no-code.md)
 - [Three intermittent tests, and their causes](three-intermittent-tests.md)
 - [A peer without old handoffs cannot override a false lease (open)](false-lease-beside-a-snapshot-peer.md) (partly replaced by [Signed leases](../signed-leases.md))
 - [A fast node hid a recovery, or blocked crediting](fast-node-decides-for-deposits.md)

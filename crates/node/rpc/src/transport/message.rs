@@ -160,9 +160,9 @@ pub(super) fn parse_parameters<T: DeserializeOwned>(
 
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
-enum Outcome<T, E> {
+enum Outcome<T> {
     Result(T),
-    Error(E),
+    Error(RpcError),
 }
 
 #[derive(Serialize)]
@@ -170,7 +170,7 @@ pub(super) struct Response<T> {
     jsonrpc: &'static str,
     id: RequestId,
     #[serde(flatten)]
-    outcome: Outcome<T, RpcError>,
+    outcome: Outcome<T>,
 }
 
 impl<T> Response<T> {
@@ -187,7 +187,7 @@ pub(super) fn encode_error(id: RequestId, error: impl Into<RpcError>) -> Vec<u8>
 struct SubscriptionItem<T> {
     subscription: u64,
     #[serde(flatten)]
-    outcome: Outcome<T, String>,
+    outcome: Outcome<T>,
 }
 
 #[derive(Serialize)]
@@ -199,7 +199,7 @@ pub(super) struct Notification<T> {
 
 impl<T> Notification<T> {
     pub fn new(subscription: u64, item: Result<T, RpcError>) -> Self {
-        let outcome = item.map_or_else(|error| Outcome::Error(error.to_string()), Outcome::Result);
+        let outcome = item.map_or_else(Outcome::Error, Outcome::Result);
         Self {
             jsonrpc: VERSION,
             method: NOTIFICATION_NAME,

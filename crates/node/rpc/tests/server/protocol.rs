@@ -149,3 +149,19 @@ async fn response_of_a_batch_precedes_the_notifications_of_its_subscription() {
     let id = receive_json().await[0]["result"].as_u64().unwrap();
     assert_eq!(receive_json().await["params"]["subscription"], id);
 }
+
+#[tokio::test]
+async fn error_that_ends_a_subscription_has_its_code_and_data() {
+    let node = TestNode::start().await;
+    let checkpoint = node.finalize_transactions(&[]).checkpoint;
+    let (mut sender, mut receiver) = connect_websocket(&node).await.unwrap();
+    let call = create_call("pawl_subscribeCertificates", json!({}));
+    sender.send_text(call.to_string()).await.unwrap();
+    receiver.receive_data(&mut Vec::new()).await.unwrap();
+    node.certify_checkpoint(pawl_certificate::Checkpoint { round: 1, ..checkpoint });
+    let mut bytes = Vec::new();
+    receiver.receive_data(&mut bytes).await.unwrap();
+    let error = serde_json::from_slice::<Value>(&bytes).unwrap()["params"]["error"].take();
+    assert_eq!(error["code"], 1005, "{error}");
+    assert_eq!(error["data"]["checkpoint_height"], 1, "{error}");
+}
