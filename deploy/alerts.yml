@@ -84,11 +84,13 @@ groups:
         annotations:
           summary: "Most of the stake of {{ $labels.instance }} stops counting within 30 days, or all of it has stopped. Lock other coins for its key."
 
+      # A new member has signed nothing, so the alert does not start with a term. It continues across a handoff.
       - alert: PawlSignerNotSigning
         expr: >
           pawl_signer_seats > 0 and (pawl_checkpoint_height - pawl_signer_last_signed_height > 60
           or (pawl_checkpoint_height - pawl_signer_last_signed_height > 2) * pawl_block_interval_seconds > 600)
           unless ignoring (state, public_key) pawl_signer_state{state="standby"} == 1
+          unless (pawl_term_checkpoints <= 2 unless ignoring (alertname, alertstate, severity) ALERTS{alertname="PawlSignerNotSigning"})
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -60,6 +60,11 @@ fn add_status(registry: &mut Registry, status: &Status) {
         ("finalized_height", "Pivot height of the newest final block", status.finalized_height),
         ("tip_height", "Height of the pivot tip", status.tip_height),
         ("term", "Term of the next checkpoint", status.term),
+        (
+            "term_checkpoints",
+            "Checkpoints of that term",
+            status.checkpoint_height.saturating_sub(status.term * status.term_length),
+        ),
         ("peers", "Connected peers", status.peer_count as u64),
         ("unfinalized_blocks", "Blocks above the checkpoint", status.unfinalized_block_count),
         ("pending_transactions", "Mempool size", status.pending_transaction_count as u64),

@@ -38,6 +38,11 @@ const NODE_CASES: &[Case] = &[
     // With slow blocks, a term has fewer than 60 checkpoints.
     ("PawlSignerNotSigning", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 105x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 150x10"]),
     ("", 300, &["pawl_signer_seats 75x10", "pawl_checkpoint_height 102x10", "pawl_signer_last_signed_height 100x10", "pawl_block_interval_seconds 600x10"]),
+    // A new member waits for the first block of its term, and then misses three checkpoints.
+    ("", 600, &["pawl_signer_seats 75x20", "pawl_checkpoint_height 96x20", "pawl_term_checkpoints 0x20", "pawl_signer_last_signed_height 0x20", "pawl_block_interval_seconds 150x20"]),
+    ("PawlSignerNotSigning", 390, &["pawl_signer_seats 75x13", "pawl_checkpoint_height 96 97 98 99x10", "pawl_term_checkpoints 0 1 2 3x10", "pawl_signer_last_signed_height 0x13", "pawl_block_interval_seconds 150x13"]),
+    // A handoff does not end the alert.
+    ("PawlSignerNotSigning", 600, &["pawl_signer_seats 75x20", "pawl_checkpoint_height 119x4 120x15", "pawl_term_checkpoints 23x4 0x15", "pawl_signer_last_signed_height 0x20", "pawl_block_interval_seconds 150x20"]),
     ("PawlPruningBlocked", 900, &["pawl_pruning_blocked 1x30"]),
     ("", 900, &["pawl_pruning_blocked 1x20 0 1x9"]),
     ("PawlForkRefused", 30, &["pawl_forks_refused_total 0 1"]),
