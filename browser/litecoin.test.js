@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { callRpc, createNetwork, RECIPIENT, waitForStatus, waitUntilReady } from "./network.js";
+import { callRpc, createNetwork, RECIPIENT, waitForStatus, waitUntil, waitUntilReady } from "./network.js";
 import {
   checkFinalityLine,
   createAnswerRewriter,
@@ -17,17 +17,18 @@ import {
   MARKUP,
   openPage,
   outputDirectory,
+  runPawl,
   saveScreenshot,
   startPawl,
   TEST_OPTIONS,
 } from "./support.js";
 
 /** Returns a function that calls the Litecoin node beside `node`. */
-function createWorkChainClient(node) {
+function createWorkChainClient(node, path = "") {
   const { origin, username, password } = new URL(node.work_chain_rpc_url);
   return async (method, ...params) => {
     const headers = { authorization: `Basic ${btoa(`${username}:${password}`)}` };
-    const response = await fetch(origin, { method: "POST", headers, body: JSON.stringify({ method, params }) });
+    const response = await fetch(origin + path, { method: "POST", headers, body: JSON.stringify({ method, params }) });
     const { result, error } = await response.json();
     if (error) throw new Error(`${method}: ${error.message}`);
     return result;
@@ -62,6 +63,8 @@ test("the page finds a deposit and its address beside a Litecoin node", TEST_OPT
   await waitForText(result, "p", "it is not an address of litecoin-regtest");
   await submitLookup(page, address);
   await waitForText(result, "tr", new RegExp(`1\\.00000000 LTC.*${hash}`));
+  assert.match(await readLookup(page, `litecoin:${address}?amount=1.5`), new RegExp(hash));
+  assert.match(await readLookup(page, address.slice(0, 10)), /^Expected an address of litecoin-regtest/);
   await checkFinalityLine(page);
   assert.match(await readLookup(page, node.public_key), /Stake10\.00000000 LTC/);
   assert.deepEqual(problems, []);
@@ -101,6 +104,26 @@ test("the page claims only what it knows beside a Litecoin node", TEST_OPTIONS, 
     const text = await readLookup(page, hash);
     assert.match(text, /A payment into or inside MWEB has no receipt, and is never creditable/);
     assert.doesNotMatch(text, /amount1\.00000000 LTC/);
+  });
+
+  await context.test("gives the proof of each of 30 outputs", async () => {
+    const addresses = [];
+    while (addresses.length < 30) addresses.push(await callNode("getnewaddress", "", "bech32"));
+    const hash = await callNode("sendmany", "", Object.fromEntries(addresses.map((address) => [address, 0.01])));
+    const { vout } = await callNode("decoderawtransaction", (await callNode("gettransaction", hash)).hex);
+    const result = page.locator("#lookup-result");
+    await submitLookup(page, hash);
+    await waitForText(result, ".command", "pawl verify");
+    await result.getByText("Show more outputs").click();
+    await waitForText(result, "dl", /^Output25/);
+    assert.ok((await verifyDownloads(page)).split(hash).length > 30);
+    const [address] = vout[25].scriptPubKey.addresses;
+    const expected = new RegExp(`checkpoint [\\d,]+\\.Output25Amount[\\d.]+ LTCRecipient${address}Block`);
+    assert.match(await readLookup(page, `${hash}:25`), expected);
+    await submitLookup(page, address);
+    await result.getByText("Output 25").click();
+    await waitForText(page, "#lookup-result", expected);
+    assert.equal((await verifyDownloads(page)).split(hash).length - 1, 1);
   });
 
   await context.test("shows the address and the block of a matured coinbase", async () => {
@@ -157,6 +180,7 @@ test("the page claims only what it knows beside a Litecoin node", TEST_OPTIONS, 
     assert.match(await readLookup(page, deposit.transaction_hash), /^final.* LTCScript hash0x.*pawl verify/);
     process.kill(processId, "SIGCONT");
     await waitForText(page, "#finality", "advancing");
+    await waitForText(page, "#lookup-result dt", "Recipient");
   });
 
   await context.test("fits a phone's width", () => checkPhoneLayout(page));
@@ -221,5 +245,92 @@ test("the page names the final transaction that made a payment fail", TEST_OPTIO
   assert.match(text, new RegExp(`Conflicts with0x${conflictHash}, which is final`));
   assert.doesNotMatch(text, /Creditable/);
   await saveScreenshot(page, "litecoin-failure");
+  assert.deepEqual(problems, []);
+});
+
+test("the page describes payments from MWEB, stake locks and earlier events", TEST_OPTIONS, async (context) => {
+  const options = "--work-chain litecoin --nodes 1 --signers 1 --confirmation-delay 1s --block-rate 0";
+  const {
+    directory,
+    border_rpc_url: borderUrl,
+    nodes: [node],
+  } = await createNetwork(context, "litecoin-payments", options);
+  // A checkpoint then has all blocks of a burst, as after a pause.
+  node.editConfig((text) => text.replace("[signer]", '[signer]\ncheckpoint_interval = "8s"'));
+  const network = startPawl(context, "testnet", "up", directory);
+  await waitUntilReady(context, node.rpc_url);
+  const callNode = createWorkChainClient(node);
+  const minerAddress = await callNode("getnewaddress", "", "bech32");
+  const finalizeBlocks = async (count) => {
+    await callNode("generatetoaddress", count, minerAddress);
+    const height = await callNode("getblockcount");
+    await waitForStatus(context, node.rpc_url, (status) => status.finalized_height >= height);
+  };
+  const forkAddress = await callNode("getnewaddress", "", "legacy");
+  await finalizeBlocks(1);
+  const { page, problems } = await openPage(context, node.rpc_url);
+
+  await context.test("shows the address of a payment in the first of 70 blocks of a checkpoint", async () => {
+    const address = await callNode("getnewaddress", "", "bech32");
+    const hash = await callNode("sendtoaddress", address, 1);
+    await finalizeBlocks(70);
+    assert.match(await readLookup(page, hash), new RegExp(`^final.*LTCRecipient${address}`));
+  });
+
+  await context.test("says that a stake lock is not a deposit", async () => {
+    const keyOptions = ["--keystore-file", "staker.json", "--password-file", join(node.directory, "password.txt")];
+    await runPawl("key", "new", ...keyOptions);
+    await runPawl("key", "register", ...keyOptions, "--any-owner");
+    const lockOptions = `--rpc-url ${node.rpc_url} --work-chain-url ${node.work_chain_rpc_url} --wait=accepted --json`;
+    const output = await runPawl(
+      "stake",
+      "lock",
+      ...`${lockOptions} --amount 1000000000 --duration 180days`.split(" "),
+    );
+    const hash = JSON.parse(output).transaction_hash;
+    const expected = /Output0.*Not a deposit: this output locks stake/;
+    const pendingText = await readLookup(page, hash);
+    await finalizeBlocks(1);
+    for (const text of [pendingText, await readLookup(page, hash)]) {
+      assert.match(text, expected);
+      assert.doesNotMatch(text, /Creditable/);
+    }
+  });
+
+  await context.test("does not deny a payment from MWEB", async () => {
+    await callNode("createwallet", "mweb");
+    const callWallet = createWorkChainClient(node, "/wallet/mweb");
+    const [fundedName] = await callNode("listwallets");
+    const callFunded = createWorkChainClient(node, `/wallet/${fundedName}`);
+    await callFunded("sendtoaddress", await callWallet("getnewaddress", "", "mweb"), 2);
+    await finalizeBlocks(1);
+    const address = await callFunded("getnewaddress", "", "bech32");
+    const hash = await callWallet("sendtoaddress", address, 0.5);
+    const pendingText = await readLookup(page, hash);
+    await finalizeBlocks(1);
+    for (const text of [pendingText, await readLookup(page, hash)]) {
+      assert.match(text, /is credited under the hash of its block's integration transaction, so look up that address/);
+      assert.doesNotMatch(text, /Never|Not a deposit/);
+    }
+    assert.match(await readLookup(page, address), /final0\.50000000 LTC/);
+  });
+
+  await context.test("shows a refused fork after a restart", async (subtest) => {
+    const callBorder = createWorkChainClient({ work_chain_rpc_url: borderUrl });
+    const finalHash = await callNode("getbestblockhash");
+    await waitUntil(subtest, async () => (await callBorder("getbestblockhash")) === finalHash);
+    await callBorder("invalidateblock", finalHash);
+    await callBorder("generatetoaddress", 2, forkAddress);
+    await waitForText(page, "#forks", "Final deposits are unaffected");
+    // The border node returns to the certified chain, so that the node has no fork to refuse again.
+    await callBorder("invalidateblock", await callBorder("getblockhash", await callNode("getblockcount")));
+    await callBorder("reconsiderblock", finalHash);
+    await finalizeBlocks(3);
+    await network.stop();
+    startPawl(subtest, "testnet", "up", directory);
+    await waitUntilReady(subtest, node.rpc_url);
+    await page.reload();
+    await waitForText(page, "#forks", "Final deposits are unaffected");
+  });
   assert.deepEqual(problems, []);
 });

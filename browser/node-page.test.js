@@ -72,6 +72,24 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
     await saveScreenshot(page, "final-deposit");
   });
 
+  await context.test("does not deny a final transfer whose proof one answer lacks", async (subtest) => {
+    await rewriteAnswers(subtest, "pawl_getDepositProof", (json) =>
+      Object.assign(json, { result: undefined, error: { code: 1004, message: "" } }),
+    );
+    assert.match(await readLookup(page, finalHash), /CreditableUnknown/);
+    await page.unrouteAll({ behavior: "wait" });
+    await result.locator(".badge.final").waitFor();
+  });
+
+  await context.test("plots no wait from a miner's false timestamp", async (subtest) => {
+    await rewriteAnswers(subtest, "pawl_getDag", (json) =>
+      json.result?.blocks.forEach((block) => (block.timestamp_ms = 0)),
+    );
+    await page.reload();
+    const summary = await page.locator("#wait-summary", { hasText: "maximum" }).textContent();
+    assert.match(summary, /maximum [\d.]+ s$/);
+  });
+
   await context.test("refuses a malformed query, and drops the previous answer", async () => {
     await submitLookup(page, MARKUP);
     assert.match(await result.textContent(), /^Expected a transaction hash/);
@@ -164,6 +182,10 @@ test("the page of a node on a live network", TEST_OPTIONS, async (context) => {
       "not final: mined",
     );
     assert.equal(await result.locator("tr", { hasText: finalHash }).locator(".badge").textContent(), "final");
+  });
+
+  await context.test("in a pause, says that a signer's signatures are old", async () => {
+    assert.match(await readLookup(page, nodes[1].public_key), /certificates, but those are over [\d.]+ \w+ old/);
   });
 
   await context.test(

@@ -32,7 +32,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Wallet | K19, K20, N138 |
 | Litecoin | K27, K29, K37, K38, K39, K42, K46, K108 |
 | Finality | N103, K56, K58, K59, K60, K62, K74, K77, K117 |
-| Operations | K76, K78, K89, K105, N99 |
+| Operations | K76, K78, K89, K105 |
 | Promises and tests, which have no line in the README | K91, K92, K93, K94, K95, K96, K97, K98, K100, K118 |
 
 ## Probably gone, without a test of their own

@@ -119,6 +119,7 @@ The [journal](../README.md) has the design decisions.
 - [A restore forgot the addresses of earlier files and options (N261, N281)](restore-forgot-earlier-files.md)
 - [A gap in the history ended crediting for good (K80)](gap-ended-crediting.md)
 - [`PawlSignerNotSigning` fired for a healthy new member (N97)](new-member-raised-not-signing.md)
+- [The node's page misreported deposits and history (N99)](page-misreported-deposits.md)
 - [`pawl_getPendingHashes` omitted ready transfers (N98)](pending-hashes-omitted-ready-transfers.md)
 - [An archive that restarted between two addresses counted twice (N225)](restarted-archive-counted-twice.md)
 - [A node on a slow link was not current, and full members evicted without end (K72)](slow-links-ended-leases.md)

@@ -19,7 +19,6 @@ use pawl_gadget::{
     RequestId, StakeStatus, SyncTicket, Verdict,
 };
 use pawl_peers::{ConnectionId, Quota, UnknownBlock};
-use pawl_status::RefusedFork;
 use pawl_store::{Batch, Store, StoreReader, StoreResult, Table};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -109,11 +108,6 @@ impl DagBackend {
     /// Returns whether this node's own chain work queues for longer than normal (rule S11).
     pub fn is_saturated(&self) -> bool {
         self.mirror.load.is_saturated()
-    }
-
-    /// Returns the most recently refused forks, oldest first.
-    pub fn get_refused_forks(&self) -> &[RefusedFork] {
-        self.links.block_sync.get_refused_forks()
     }
 
     /// Admits and relays clients' transactions. A transaction that the node already has is accepted again.

@@ -155,6 +155,9 @@ pub struct PaymentOutput {
     /// In Base58Check or Bech32. Null if the script has no such form.
     pub address: Option<String>,
     pub unconfirmed_amount: Amount,
+    /// Whether its script is a stake lock. It gets a receipt all the same.
+    #[serde(default)]
+    pub is_stake: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

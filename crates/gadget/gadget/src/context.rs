@@ -4,7 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use pawl_peers::Peers;
 
-use crate::{CheckpointChain, Event, Job, Message, Output, Persistence, Verification};
+use crate::{
+    CheckpointChain, Event, Job, Message, Output, Persistence, RefusedForks, Verification,
+};
 
 /// `M` is the message type of the chain.
 pub struct Context<M> {
@@ -19,6 +21,7 @@ pub struct Context<M> {
     pub is_restoring: bool,
     pub peers: Peers<Message<M>>,
     pub persistence: Persistence,
+    pub refused_forks: RefusedForks,
     /// Events and jobs. They precede the frames of the same call.
     pub(crate) outputs: VecDeque<Output<M>>,
 }

@@ -10,7 +10,7 @@ use pawl_peers::{
     Quota, Reservation, SignedAddressRecord,
 };
 use pawl_signer::{GuardState, SignRequest, SignResponse, TakeoverPriority};
-use pawl_status::{ChangeState, Status};
+use pawl_status::{ChangeState, RefusedFork, Status};
 use pawl_store::StoreResult;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,8 +18,8 @@ use tracing::warn;
 
 use crate::{
     ChainBackend, ChainInput, CheckpointChain, Completion, Context, EngineError, GadgetConfig,
-    GadgetGenesis, Input, Job, MESSAGE_COST, Message, Output, Persistence, Priority, StakeAction,
-    Verdict, Verification, WritePosition,
+    GadgetGenesis, Input, Job, MESSAGE_COST, Message, Output, Persistence, Priority, RefusedForks,
+    StakeAction, Verdict, Verification, WritePosition,
     certificate_sync::CertificateSync,
     change_status::classify_change,
     clock::Clock,
@@ -131,6 +131,7 @@ impl<B: ChainBackend> Gadget<B> {
                 is_restoring: false,
                 peers: Peers::default(),
                 persistence,
+                refused_forks: RefusedForks::load(&**store)?,
                 outputs: VecDeque::new(),
             },
             backend,
@@ -255,6 +256,11 @@ impl<B: ChainBackend> Gadget<B> {
 
     pub fn get_checkpoints(&self) -> &CheckpointChain {
         &self.context.checkpoints
+    }
+
+    /// Returns the most recently refused forks, oldest first.
+    pub fn get_refused_forks(&self) -> &[RefusedFork] {
+        self.context.refused_forks.get_forks()
     }
 
     pub fn get_voter_timing(&self) -> Option<VoterTiming> {
@@ -635,6 +641,7 @@ impl<B: ChainBackend> Gadget<B> {
         self.fetch_required_block()?;
         self.history.handle_tick(&mut self.context, &mut self.links)?;
         let Self { context, backend, links, signing, .. } = self;
+        context.refused_forks.save_changes(&*context.checkpoints.store)?;
         self.certificate_sync.schedule_pass();
         backend.handle_input(context, ChainInput::Tick)?;
         if let Some((connection, tip)) = self.tip_queue.pop_due_tip(context.now) {

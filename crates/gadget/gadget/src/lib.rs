@@ -25,6 +25,7 @@ mod message;
 mod persistence;
 mod protocol;
 mod readiness;
+mod refused_forks;
 mod replica;
 mod signing;
 mod snapshot;
@@ -58,6 +59,7 @@ pub use message::{
 pub use pawl_peers::PAIRING_COST;
 pub use protocol::{ChainMessage, Protocol};
 pub use readiness::{Heartbeat, HeartbeatState, NotReadyReason};
+pub use refused_forks::RefusedForks;
 pub use replica::Replica;
 pub use snapshot::{Manifest, ManifestPage, SnapshotMessage, SnapshotRequest, SnapshotResponse};
 

@@ -127,7 +127,7 @@ impl Engine {
             mempool: self.get_mempool(),
             certificates: self.get_certificates(),
             election: self.get_election(),
-            refused_forks: self.get_backend().get_refused_forks(),
+            refused_forks: self.get_refused_forks(),
         }
     }
 

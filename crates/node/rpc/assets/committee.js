@@ -18,6 +18,8 @@ let records = [];
 /** For each recent checkpoint height, a map from each member's key to whether it is known to have signed. */
 const signatures = new Map();
 let fetchedHeight = 0;
+/** The age of the newest signatures if they say nothing about the present, and otherwise null. */
+let outdatedAgeMs = null;
 
 const findRecord = (height) => records.find((record) => record.first_height <= height && height <= record.last_height);
 
@@ -106,7 +108,9 @@ export function summarizeMember(publicKey) {
   const member = records[0]?.members.find((member) => member.public_key === publicKey);
   const results = [...signatures.values()].filter((entry) => entry.has(publicKey));
   const signedCount = results.filter((entry) => entry.get(publicKey)).length;
-  return member && `included in ${signedCount} of the last ${results.length} certificates`;
+  const summary = `included in ${signedCount} of the last ${results.length} certificates`;
+  const warning = `, but those are over ${formatDuration(outdatedAgeMs)} old and do not show whether it signs now`;
+  return member && summary + (outdatedAgeMs === null ? "" : warning);
 }
 
 function describeSigner(signer) {
@@ -120,6 +124,7 @@ function describeSigner(signer) {
 /** `isOutdated` means that the newest signatures say nothing about the present. */
 export async function updateCommittee(status, isOutdated) {
   getElement("committee").classList.toggle("outdated", isOutdated);
+  outdatedAgeMs = isOutdated ? status.checkpoint_age_ms : null;
   await fetchSignatures(status);
   const record = findRecord(status.checkpoint_height + 1);
   const heights = `checkpoints ${formatInteger(record.first_height)} to ${formatInteger(record.last_height)}`;

@@ -25,7 +25,11 @@ export function setChildren(id, ...children) {
 export const createParagraph = (...children) => createElement("p", {}, ...children);
 export const createNote = (...children) => createElement("p", { class: "muted" }, ...children);
 export const createCode = (text) => createElement("code", {}, text);
+export const createButton = (attributes, text) => createElement("button", attributes, text);
 export const createBadge = (className, text) => createElement("strong", { class: `badge ${className}` }, text);
+
+/** `list` is the key of the lookup's `limits` that the button raises. */
+export const createMoreButton = (list, text) => createParagraph(createButton({ "data-list": list }, text));
 
 /** On a narrow screen each row becomes a list, whose labels are the cells' `data-label`. */
 export function createTable(headings, rows) {

@@ -2,9 +2,10 @@
 import { formatAmount, network } from "./chain.js";
 import { describeCreditTime } from "./credit-time.js";
 import {
+  createButton,
   createCode,
-  createElement,
   createMemo,
+  createMoreButton,
   createNote,
   createParagraph,
   createTable,
@@ -24,15 +25,13 @@ export const createSearch = () => ({
   deposits: [],
   newestHeight: 0,
   next: null,
-  limits: { final: ROWS_PER_PAGE, unfinalized: ROWS_PER_PAGE },
+  limits: { final: ROWS_PER_PAGE, unfinalized: ROWS_PER_PAGE, outputs: ROWS_PER_PAGE },
 });
 
 /** `list` is the `data-list` of the button that asks for more rows. */
 export function extendSearch(search, list) {
   search.limits[list] += ROWS_PER_PAGE;
 }
-
-const createMoreButton = (list, text) => createParagraph(createElement("button", { "data-list": list }, text));
 
 const getNextPosition = (result) =>
   result.next_height === null ? null : { height: result.next_height, end_index: result.next_end_index };
@@ -69,16 +68,21 @@ async function describeCoverage(search, status) {
   return createNote(`${search.deposits.length ? "No older" : "No final"} deposit since ${start}.`);
 }
 
-/** Beside a Bitcoin-family chain, a memo is not written by the payer. */
+const createProofButton = ({ transaction_hash, output_index }) =>
+  output_index === undefined
+    ? "not yet"
+    : createButton({ "data-query": `${transaction_hash}:${output_index}` }, `Output ${output_index}`);
+
+/** Beside a Bitcoin-family chain, a memo is not written by the payer, and each output has its own proof. */
 function createTransferTable(amountHeading, transfers, times) {
   const createRow = (transfer, index) => [
     createStatusBadge(transfer.status ?? "final"),
     formatAmount(transfer.amount ?? transfer.unconfirmed_amount),
     times?.[index] ?? "not yet",
     createCode(transfer.transaction_hash),
-    ...(network ? [] : [createMemo(transfer.memo)]),
+    network ? createProofButton(transfer) : createMemo(transfer.memo),
   ];
-  const headings = ["Status", amountHeading, "Creditable since", "Transaction", ...(network ? [] : ["Memo"])];
+  const headings = ["Status", amountHeading, "Creditable since", "Transaction", network ? "Proof" : "Memo"];
   return transfers.length ? [createTable(headings, transfers.map(createRow))] : [];
 }
 

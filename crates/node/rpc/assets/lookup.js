@@ -24,13 +24,21 @@ const INVALID_PARAMETER_CODE = -32602;
 const KEY_DIGIT_COUNT = 96;
 /** Base58Check or Bech32. Only the node knows the formats of its chain. */
 const WORK_CHAIN_ADDRESS = /^(?!0x|[0-9a-f]*$)[0-9a-z]{26,130}$/i;
-const EXPECTATION = "Expected a transaction hash or an address (64 hexadecimal digits), or a signer's key (96).";
+/** The scheme and the parameters of a payment request (BIP 21). */
+const PAYMENT_URI = /^[a-z]+:(?:\/\/)?([^?]*)(?:\?.*)?$/i;
 const CONFLICT_TEXT = " The node has seen conflicting certificates. Credit nothing, whatever another node says.";
 /** What a paste from a log, a spreadsheet or a chat adds. */
 const STRAY_CHARACTERS = /[\s\p{Cf}\p{Pi}\p{Pf}"'`„<>()[\],;.]/gu;
 
 let lookup = null;
 let status = null;
+
+const describeExpectedQuery = () =>
+  createParagraph(
+    network
+      ? `Expected an address of ${network}, a transaction hash with an optional :OUTPUT, or a signer's key.`
+      : "Expected a transaction hash or an address (64 hexadecimal digits), or a signer's key (96).",
+  );
 
 async function describeSigner(public_key) {
   const stake =
@@ -76,17 +84,14 @@ async function describeHash(current) {
       createParagraph("This node has no transaction with this hash."),
       ...(await describeAddressOrError(current)),
     ];
-  if (transaction.status !== "final") return describeTransaction(status, transaction);
-  // The proofs are fetched once, and shown only while the node repeats its answer.
-  const key = JSON.stringify(transaction);
-  if (current.final?.key !== key) current.final = { key, content: await describeTransaction(status, transaction) };
-  return current.final.content;
+  return describeTransaction(status, transaction, current);
 }
 
 async function describeLookup(current) {
+  if (!current.address) return [describeExpectedQuery()];
   if (!status) throw new Error("the node does not answer");
   if (status.finality === "conflict") return [createParagraph(createBadge("", "unknown"), CONFLICT_TEXT)];
-  if (!current.hex) return network ? describeAddressOrError(current) : [createParagraph(EXPECTATION)];
+  if (!current.hex) return network ? describeAddressOrError(current) : [describeExpectedQuery()];
   return current.hex.length === KEY_DIGIT_COUNT + 2 ? describeSigner(current.hex) : describeHash(current);
 }
 
@@ -113,29 +118,33 @@ getElement("query").addEventListener("input", () => {
 });
 
 getElement("lookup-result").addEventListener("click", ({ target }) => {
-  if (!target.dataset.list) return;
-  extendSearch(lookup.search, target.dataset.list);
+  const { list, query } = target.dataset;
+  if (list) extendSearch(lookup.search, list);
+  else if (query) startLookup(query);
+  else return;
   updateLookup(status);
 });
 
-function startLookup() {
-  const text = getElement("query").value.replace(STRAY_CHARACTERS, "");
-  const digits = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{96})$/i.exec(text)?.[1];
+/** Returns a `hex` value with its `outputIndex`, an `address`, both, or neither. */
+function parseQuery(query) {
+  const text = query.replace(STRAY_CHARACTERS, "");
+  const [, digits, index] = /^(?:0x)?([0-9a-f]{64}|[0-9a-f]{96})(?::(\d{1,9}))?$/i.exec(text) ?? [];
   // The case of an address's letters is its checksum.
-  const subject = digits
-    ? { hex: `0x${digits.toLowerCase()}`, address: `0x${digits}` }
-    : WORK_CHAIN_ADDRESS.test(text) && { address: text };
-  lookup = subject ? { ...subject, search: createSearch() } : null;
-  setChildren("lookup-result", createParagraph(lookup ? "Looking up…" : EXPECTATION));
+  if (digits) return { hex: `0x${digits.toLowerCase()}`, address: `0x${digits}`, outputIndex: index && Number(index) };
+  const address = text.replace(PAYMENT_URI, "$1");
+  return WORK_CHAIN_ADDRESS.test(address) ? { address } : {};
+}
+
+function startLookup(query) {
+  getElement("query").value = query;
+  lookup = { ...parseQuery(query), search: createSearch() };
+  setChildren("lookup-result", lookup.address ? createParagraph("Looking up…") : describeExpectedQuery());
 }
 
 getElement("lookup").addEventListener("submit", (event) => {
   event.preventDefault();
-  startLookup();
+  startLookup(getElement("query").value);
   updateLookup(status);
 });
 
-if (resetState?.query) {
-  getElement("query").value = resetState.query;
-  startLookup();
-}
+if (resetState?.query) startLookup(resetState.query);

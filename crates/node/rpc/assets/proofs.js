@@ -3,7 +3,6 @@ import { createElement, createNote, createParagraph, formatInteger } from "./dom
 import { callRpc, findItem } from "./rpc.js";
 
 const NOT_FINAL_CODE = 1003;
-export const MAX_LISTED_OUTPUTS = 20;
 
 /** Returns a proof and the newest record that verifies it, because an old record may have expired. */
 export async function fetchProof(status, transaction_hash, term = status.term) {
@@ -17,17 +16,25 @@ export async function fetchProof(status, transaction_hash, term = status.term) {
   }
 }
 
-/** Returns the proofs of the first outputs of the transaction that `proof` is the first of, and whether it has more. */
-export async function fetchOutputProofs(proof, trusted_term) {
-  const { transaction_hash, output_index } = proof.receipt;
-  if (output_index === undefined) return { proofs: [proof], hasMore: false };
-  if (proof.recovery) return { proofs: [proof], hasMore: true };
-  const page = await callRpc("pawl_getReceipts", { height: proof.certificate.checkpoint.height, index: proof.index });
-  const receipts = page.filter((receipt) => receipt.transaction_hash === transaction_hash);
-  const fetchOutput = ({ output_index }) =>
-    callRpc("pawl_getDepositProof", { transaction_hash, output_index, trusted_term });
-  const proofs = await Promise.all(receipts.slice(0, MAX_LISTED_OUTPUTS).map(fetchOutput));
-  return { proofs, hasMore: receipts.length > proofs.length };
+/** Returns the receipts of the transaction that `proof` is the first of. */
+export async function fetchReceipts({ receipt, index, recovery, certificate: { checkpoint } }) {
+  if (receipt.output_index === undefined || recovery) return [receipt];
+  const receipts = [];
+  while (index + receipts.length < checkpoint.receipt_count) {
+    const page = await callRpc("pawl_getReceipts", { height: checkpoint.height, index: index + receipts.length });
+    receipts.push(...page.filter(({ transaction_hash }) => transaction_hash === receipt.transaction_hash));
+    if (page.at(-1)?.transaction_hash !== receipt.transaction_hash) break;
+  }
+  return receipts;
+}
+
+/** Returns the proof of each of `receipts`, which are of the same transaction as `proof`. */
+export function fetchOutputProofs(proof, receipts, trusted_term) {
+  const fetchOutput = ({ transaction_hash, output_index }) =>
+    output_index === proof.receipt.output_index
+      ? proof
+      : callRpc("pawl_getDepositProof", { transaction_hash, output_index, trusted_term });
+  return Promise.all(receipts.map(fetchOutput));
 }
 
 export function createDownloads(proofs, committee) {

@@ -7,14 +7,21 @@ const [AXIS_WIDTH, PLOT_TOP, PLOT_BOTTOM] = [50, 8, 190];
 
 /** Oldest first: the `excessMs` of a block that `isFinal`, or of the oldest one that waits in a pause. */
 const samples = [];
-let previousCheckpointHeight;
+/** The last status that was not `syncing`. */
+let previousStatus = null;
 /** How long the oldest unfinalized block had waited at the last status that was not `syncing`. */
 let unfinalizedWaitMs = null;
 
+/** Bounds, by the node's own times, how long a block that was not final at `status` has waited beyond the delay. */
+const computeMaxExcessMs = (status, timeMs) =>
+  Math.max(status.finality_lag_ms, status.checkpoint_age_ms) + timeMs - status.time_ms;
+
 function addSample(status, blocks) {
   if (status.finality === "syncing") return;
-  const isFinal = status.checkpoint_height > previousCheckpointHeight;
-  previousCheckpointHeight = status.checkpoint_height;
+  const isFinal = status.checkpoint_height > previousStatus?.checkpoint_height;
+  // A miner can write any timestamp.
+  const maxExcessMs = computeMaxExcessMs(isFinal ? previousStatus : status, status.time_ms);
+  previousStatus = status;
   const computeWaitMs = (height, endTimeMs) => {
     const pivot = blocks.find((block) => block.is_pivot && block.height === height);
     return pivot ? endTimeMs - pivot.timestamp_ms : null;
@@ -28,7 +35,7 @@ function addSample(status, blocks) {
   const waitsMs = (isFinal ? finalWaitsMs : [unfinalizedWaitMs]).filter((waitMs) => waitMs !== null);
   if (!waitsMs.length || (!isFinal && status.finality !== "paused")) return;
   const waitMs = Math.max(...waitsMs);
-  samples.push({ isFinal, excessMs: Math.max(0, waitMs - status.confirmation_delay_ms) });
+  samples.push({ isFinal, excessMs: Math.max(0, Math.min(waitMs - status.confirmation_delay_ms, maxExcessMs)) });
   if (samples.length > MAX_SAMPLE_COUNT) samples.shift();
 }
 

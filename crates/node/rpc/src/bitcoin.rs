@@ -50,7 +50,7 @@ impl ServedEngine for BitcoinGadget {
     }
 
     fn list_refused_forks(&self) -> Vec<RefusedFork> {
-        self.get_backend().get_refused_forks().to_vec()
+        self.get_refused_forks().to_vec()
     }
 }
 

@@ -9,7 +9,8 @@ use pawl_api::{
     *,
 };
 use pawl_bitcoin::{
-    BlockTransaction, COINBASE_MATURITY, FinalBlockReader, Network, RawTransaction, create_receipts,
+    BlockTransaction, COINBASE_MATURITY, FinalBlockReader, Network, RawTransaction,
+    create_receipts, find_created_lock,
 };
 use pawl_bitcoin_driver::CallError;
 use pawl_certificate::{Address, Hash, Receipt};
@@ -103,7 +104,14 @@ impl ContentReader {
             let output_index = output_index?;
             let script = &transaction.body.output[output_index as usize].script_pubkey;
             let address = self.network.format_address(script);
-            Some(PaymentOutput { output_index, recipient, address, unconfirmed_amount: amount })
+            let is_stake = output_index == 0 && find_created_lock(&transaction.body).is_some();
+            Some(PaymentOutput {
+                output_index,
+                recipient,
+                address,
+                unconfirmed_amount: amount,
+                is_stake,
+            })
         };
         let outputs = create_receipts(&transaction, Address::ZERO).filter_map(describe_output);
         Some(LinearTransactionContent {

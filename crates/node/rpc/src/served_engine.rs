@@ -40,7 +40,7 @@ impl ServedEngine for Engine {
     }
 
     fn list_refused_forks(&self) -> Vec<RefusedFork> {
-        self.get_backend().get_refused_forks().to_vec()
+        self.get_refused_forks().to_vec()
     }
 
     fn get_mempool_engine(&mut self) -> Option<&mut Engine> {

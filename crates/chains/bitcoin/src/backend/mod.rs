@@ -14,7 +14,7 @@ use pawl_gadget::{
     StakeStatus, SyncTicket,
 };
 use pawl_peers::{ConnectionId, Quota};
-use pawl_status::{OutboxEntry, RefusedFork};
+use pawl_status::OutboxEntry;
 use pawl_store::{Batch, StoreResult, Table};
 
 use crate::{
@@ -181,11 +181,6 @@ impl BitcoinBackend {
     /// Returns `None` until the enforcing node's mempool has been listed.
     pub fn get_mempool_view(&self) -> Option<crate::MempoolView<'_>> {
         self.get_node_tip(NodeRole::Enforcing).and(self.transactions.get_mempool_view())
-    }
-
-    /// Returns the most recently refused forks, oldest first.
-    pub fn get_refused_forks(&self) -> &[RefusedFork] {
-        self.relay.get_refused_forks()
     }
 
     pub fn get_stake(&self, key: &PublicKey) -> Option<&Stake> {

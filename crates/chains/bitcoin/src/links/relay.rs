@@ -10,23 +10,20 @@ use pawl_status::RefusedFork;
 use super::{BitcoinMessage, CompactRelay, message::MAX_PUSHED_BLOCK_BYTES};
 use crate::{Context, Network, RawBlock, Source, mirror::BlockTree};
 
-const MAX_REFUSED_FORKS: usize = 16;
 /// The number of each peer's newest blocks that are not sent back to it.
 const REMEMBERED_BLOCK_COUNT: usize = 8;
 
 pub(crate) struct BlockRelay {
     pub compact: CompactRelay,
     peer_blocks: BTreeMap<ConnectionId, VecDeque<Hash>>,
-    /// Oldest first.
-    refused_forks: Vec<RefusedFork>,
     /// The oldest seen block of the newest refused fork.
     refused_root: Option<Hash>,
 }
 
 impl BlockRelay {
     pub fn new(network: Network) -> Self {
-        let (peer_blocks, refused_forks, refused_root) = Default::default();
-        Self { compact: CompactRelay::new(network), peer_blocks, refused_forks, refused_root }
+        let (peer_blocks, refused_root) = Default::default();
+        Self { compact: CompactRelay::new(network), peer_blocks, refused_root }
     }
 
     pub fn record_peer_block(&mut self, connection: ConnectionId, hash: Hash) {
@@ -69,10 +66,6 @@ impl BlockRelay {
         });
     }
 
-    pub fn get_refused_forks(&self) -> &[RefusedFork] {
-        &self.refused_forks
-    }
-
     /// Records a chain from `root` to `tip` that conflicts with the base, if it is the longer one.
     pub fn record_refused_fork(
         &mut self,
@@ -83,9 +76,7 @@ impl BlockRelay {
     ) {
         let (own_tip_height, finalized_height) =
             (tree.get_tip().height, tree.get_checkpoint().height);
-        if tip.height <= own_tip_height
-            || self.refused_forks.iter().any(|it| it.tip_hash == tip.hash)
-        {
+        if tip.height <= own_tip_height || context.refused_forks.contains_tip(&tip.hash) {
             return;
         }
         let fork = RefusedFork {
@@ -96,14 +87,10 @@ impl BlockRelay {
             refused_at_ms: context.get_unix_time().as_millis() as u64,
         };
         // A fork that grows keeps one entry and one event.
-        if self.refused_root.replace(root) == Some(root) {
-            self.refused_forks.pop();
-        } else {
+        let is_extension = self.refused_root.replace(root) == Some(root);
+        if !is_extension {
             context.emit_event(Event::ForkRefused(fork.clone()));
         }
-        if self.refused_forks.len() == MAX_REFUSED_FORKS {
-            self.refused_forks.remove(0);
-        }
-        self.refused_forks.push(fork);
+        context.refused_forks.add_fork(fork, is_extension);
     }
 }

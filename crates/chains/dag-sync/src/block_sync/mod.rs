@@ -30,7 +30,6 @@ use offers::{OfferState, OfferTable};
 use pawl_certificate::{BlockId, Hash};
 use pawl_gadget::{HEDGE_DELAY, RequestId};
 use pawl_peers::ConnectionId;
-use pawl_status::RefusedFork;
 use pawl_store::StoreResult;
 use tracing::debug;
 use verifications::BodyVerdict;
@@ -98,10 +97,6 @@ impl BlockSync {
     /// Makes a pass over all links due.
     pub fn schedule_pass(&mut self) {
         self.is_every_link_due = true;
-    }
-
-    pub fn get_refused_forks(&self) -> &[RefusedFork] {
-        self.offers.get_refused_forks()
     }
 
     /// Returns the blocks that missing ones depend on, which must not be discarded.

@@ -26,7 +26,6 @@ const MAX_OFFERS: usize = 256;
 /// A pass examines this many of a peer's offers: the oldest half and the newest.
 const MAX_LISTED_OFFERS: usize = 8;
 const MAX_REFUSED_BLOCKS: usize = 8;
-const MAX_REPORTED_FORKS: usize = 16;
 /// A tip that was only named in a `Status` is fetched after this long, if no announcement has come.
 const STATUS_OFFER_DELAY: Duration = Duration::from_millis(300);
 /// What each dead block that a peer's offer brings adds to the wait for its next offer (rule S7).
@@ -66,15 +65,10 @@ pub(super) struct OfferTable {
     /// The blocks that each peer has and this node lacks, oldest first. No queue is empty.
     queues: BTreeMap<ConnectionId, VecDeque<Offer>>,
     histories: BTreeMap<ConnectionId, OfferHistory>,
-    refused_forks: Vec<RefusedFork>,
     shared_headers: SharedTable<Header>,
 }
 
 impl OfferTable {
-    pub fn get_refused_forks(&self) -> &[RefusedFork] {
-        &self.refused_forks
-    }
-
     /// Returns whether `connection` has offers that the next pass would list.
     pub fn has_offers(&self, connection: ConnectionId) -> bool {
         self.queues.contains_key(&connection)
@@ -305,11 +299,8 @@ impl OfferTable {
             finalized_height: mirror.dag.get_checkpoint().height,
             refused_at_ms: context.get_unix_time().as_millis() as u64,
         };
-        if !self.refused_forks.iter().any(|known| known.tip_hash == tip.hash) {
-            if self.refused_forks.len() == MAX_REPORTED_FORKS {
-                self.refused_forks.remove(0);
-            }
-            self.refused_forks.push(fork.clone());
+        if !context.refused_forks.contains_tip(&tip.hash) {
+            context.refused_forks.add_fork(fork.clone(), false);
         }
         context.emit_event(Event::ForkRefused(fork));
     }

@@ -56,7 +56,7 @@ fn fork_of_20000_blocks_reaches_no_enforcing_node() {
         assert!(get_status(&simulation, machine).finality_lag_ms < 3000);
     }
     assert!(simulation.count_disk_bytes(0) < 2 * stored_bytes);
-    let forks = simulation.get_gadget(0).unwrap().get_backend().get_refused_forks();
+    let forks = simulation.get_gadget(0).unwrap().get_refused_forks();
     assert!(forks.iter().any(|fork| fork.tip_height > 20_000), "{forks:?}");
     finish_run(simulation);
 }

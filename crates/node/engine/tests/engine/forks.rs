@@ -4,7 +4,7 @@ use pawl_certificate::BlockId;
 use pawl_chain::{Block, dag::BlockStatus};
 use pawl_engine::*;
 
-use crate::{network::*, raw_peers::create_headers};
+use crate::{history_gaps::copy_node, network::*, raw_peers::create_headers};
 
 const SECOND_LINK: ConnectionId = ConnectionId(999);
 
@@ -65,6 +65,19 @@ fn fork_below_the_checkpoint_is_refused_in_one_round_trip_without_bodies() {
         let refused = network.engines[1].query(network.now).unwrap().refused_forks.to_vec();
         assert_eq!(refused.last().map(|fork| fork.tip_height), Some(200));
     }
+}
+
+#[test]
+fn refused_fork_is_listed_after_a_restart() {
+    let mut network = create_network();
+    let fork = create_fork(&network, get_genesis_id(&network), 40);
+    network.send_message(1, create_announcement(&fork[39]));
+    network.answer_request(1, Response::NoCommonAncestor);
+    network.run_for(2.0);
+    let index = copy_node(&mut network, 1, |_| {});
+    let [expected, actual] = [1, index].map(|it| network.engines[it].get_refused_forks().to_vec());
+    assert_eq!(expected.len(), 1);
+    assert_eq!(actual, expected);
 }
 
 #[test]
