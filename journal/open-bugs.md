@@ -29,7 +29,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Area | Ids |
 |---|---|
 | Crediting | K6, K7, K9, K10, K21, K22, K23, N42, N45, N47, N48, N50, N51, N52, N131 |
-| Wallet | K19, K20, N138 |
+| Wallet | K19, K20 |
 | Litecoin | K27, K29, K37, K38, K39, K42, K46, K108 |
 | Finality | N103, K56, K58, K59, K60, K62, K74, K77, K117 |
 | Operations | K76, K78, K89, K105 |
@@ -48,4 +48,3 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Id | Script in `defects/` |
 |---|---|
 | N131 | `reconcile_false_wallet_balance` |
-| N138 | `snapshot_node_gives_wallet_no_proof` |

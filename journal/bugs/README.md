@@ -196,6 +196,7 @@ The [journal](../README.md) has the design decisions.
 - [N83: a sent coinbase never left the outbox](sent-coinbase-never-left-the-outbox.md)
 - [K25: a side block made a transaction from before the anchor `pending` for 14 days](side-block-made-a-paid-transaction-pending.md)
 - [A recovery waited for a signed block that its own node had (N153)](signed-block-on-a-side-branch.md)
+- [A node that started from a snapshot had no proof for an earlier record (N138)](snapshot-node-lacked-earlier-handoffs.md)
 - [Before version 5, a returning node installed a snapshot without proof (K82)](snapshot-without-proof-before-version-5.md)
 - [A stake transaction without effect blocked later payments (N59, N137)](stake-transaction-blocked-payments.md)
 - [The signed export of a cancelled recovery proved a later one (N151)](stale-signed-guard-export.md)

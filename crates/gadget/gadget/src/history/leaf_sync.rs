@@ -8,17 +8,15 @@ use pawl_peers::{ConnectionId, Quota};
 use pawl_store::StoreResult;
 use tracing::info;
 
-use super::{HistoryRequest, send_request};
-use crate::{Context, MESSAGE_COST, RETRANSMIT_DELAY};
+use super::{HistoryRequest, link_rotation::LinkRotation, send_request};
+use crate::{Context, MESSAGE_COST};
 
 /// The estimated time to read or to store the two rows of one leaf.
 pub(super) const LEAF_COST: Duration = Duration::from_micros(2);
 
 #[derive(Default)]
 pub(super) struct LeafSync {
-    /// The untrusted and the trusted link that were asked last. No number of the former delays the latter.
-    asked_links: [Option<ConnectionId>; 2],
-    request_at: Duration,
+    rotation: LinkRotation,
 }
 
 /// Returns the request for the missing leaves, if there are any.
@@ -31,23 +29,17 @@ fn create_request<M>(context: &Context<M>) -> StoreResult<Option<HistoryRequest>
 }
 
 impl LeafSync {
-    /// Asks the next links in turn, also while one delivers: it may be slow on purpose.
     pub fn handle_tick<M: BorshSerialize + Clone>(
         &mut self,
         context: &mut Context<M>,
     ) -> StoreResult<()> {
         let first_retained_height = context.checkpoints.certificates.get_first_retained_height();
-        if context.now < self.request_at || first_retained_height == 0 {
+        if !self.rotation.is_due(context.now) || first_retained_height == 0 {
             return Ok(());
         }
         let Some(request) = create_request(context)? else { return Ok(()) };
-        self.request_at = context.now + RETRANSMIT_DELAY;
-        for (is_trusted, asked_link) in [false, true].into_iter().zip(&mut self.asked_links) {
-            let links = context.peers.iter().filter(|(_, peer)| peer.is_trusted == is_trusted);
-            *asked_link = links.map(|(it, _)| it).min_by_key(|it| (Some(*it) <= *asked_link, *it));
-            if let Some(connection) = *asked_link {
-                send_request(context, connection, request.clone());
-            }
+        for connection in self.rotation.select_links(context) {
+            send_request(context, connection, request.clone());
         }
         Ok(())
     }

@@ -4,21 +4,24 @@
 mod archives;
 mod challenge;
 mod comparison;
+mod handoff_sync;
 mod leaf_sync;
+mod link_rotation;
 mod message;
 mod pruner;
 mod reasons;
 mod serve;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 pub(crate) use archives::Archives;
 use borsh::BorshSerialize;
 use challenge::Challenger;
 pub(crate) use comparison::{ComparisonState, Comparisons};
+use handoff_sync::{HANDOFF_REQUEST_ID, HandoffSync};
 use leaf_sync::{LEAF_COST, LeafSync};
 pub use message::{Ancestor, ArchivedRange, HistoryMessage, HistoryRequest, HistoryResponse};
-use pawl_certificate::{Certificate, Checkpoint};
+use pawl_certificate::{Certificate, Checkpoint, SignatureScheme};
 use pawl_finality::trusted_history::CheckpointId;
 use pawl_peers::{ConnectionId, LinkManager, Quota};
 use pawl_store::StoreResult;
@@ -43,6 +46,8 @@ pub(crate) struct History<M> {
     requires_archive: bool,
     comparisons: Comparisons,
     leaf_sync: LeafSync,
+    handoff_sync: HandoffSync,
+    scheme: Arc<dyn SignatureScheme>,
     trusted_checkpoint: Option<CheckpointId>,
     stall: Option<Stall>,
     /// The oldest checkpoint whose deletion waited for an archive at the last tick.
@@ -83,6 +88,8 @@ impl<M: BorshSerialize + Clone> History<M> {
             requires_archive: config.requires_archive,
             comparisons: Comparisons::new(config.scheme.clone()),
             leaf_sync: LeafSync::default(),
+            handoff_sync: HandoffSync::default(),
+            scheme: config.scheme.clone(),
             trusted_checkpoint: config.trusted_checkpoint,
             stall: None,
             blocked_height: None,
@@ -114,6 +121,7 @@ impl<M: BorshSerialize + Clone> History<M> {
     ) -> StoreResult<()> {
         self.comparisons.handle_tick(context);
         self.leaf_sync.handle_tick(context)?;
+        self.handoff_sync.handle_tick(context)?;
         let (Some(pruner), Some(restorer)) = (&self.pruner, &self.restorer) else { return Ok(()) };
         self.blocked_height =
             pruner.blocked_height.or(restorer.find_unconfirmed_height(context, &self.archives)?);
@@ -190,6 +198,9 @@ impl<M: BorshSerialize + Clone> History<M> {
                         Duration::ZERO,
                     ))
                 })
+            }
+            (SnapshotMessage::Response { id: HANDOFF_REQUEST_ID, response }, _) => {
+                self.handoff_sync.receive_response(context, &*self.scheme, connection, *response)
             }
             (SnapshotMessage::Response { id, response }, Some(sync)) => {
                 sync.handle_response(context, &mut self.comparisons, connection, id, *response)
@@ -268,7 +279,8 @@ impl<M: BorshSerialize + Clone> History<M> {
             return Err(EngineError::UntrustedHistory { trusted, own });
         }
         let Some(restorer) = &mut self.restorer else { return Ok(None) };
-        restorer.install_snapshot::<B>(context, &self.archives, self.stall)
+        let installation = restorer.install_snapshot::<B>(context, &self.archives, self.stall)?;
+        Ok(installation.inspect(|_| self.handoff_sync = HandoffSync::default()))
     }
 
     /// Runs a step of the pruner if `is_tick` or its deadline has passed.

@@ -588,6 +588,23 @@ fn history_that_contradicts_the_handoffs_of_a_pruned_peer_is_an_error() {
 }
 
 #[test]
+fn node_fetches_the_handoffs_before_its_trusted_checkpoint() {
+    let mut network = create_network(1, |_| {});
+    let trusted = get_newest_checkpoint(&network);
+    open_trusting_node(&mut network, MemoryStore::default(), trusted);
+    expect_node_to_follow(&mut network, 1);
+    assert!(network.get_status(1).first_retained_height > 72);
+    for height in (TERM_LENGTH..80).step_by(TERM_LENGTH as usize) {
+        let [expected, actual] = [0, 1].map(|index| {
+            let chain = network.engines[index].get_certificates();
+            let committee_hash = chain.get_committee(height).unwrap().map(|it| it.get_hash());
+            (chain.get_certificate(height).unwrap(), committee_hash)
+        });
+        assert_eq!(actual, expected, "height {height}");
+    }
+}
+
+#[test]
 fn snapshot_keeps_no_handoff_that_is_not_linked_to_the_trusted_checkpoint() {
     let mut network = create_network_with_evidence_terms(3, set_retention);
     delete_pruned_certificates(&mut network);
