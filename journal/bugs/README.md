@@ -44,6 +44,7 @@ The [journal](../README.md) has the design decisions.
 - [A cancelled payment became final in place of its replacement](cancelled-payment-displaced-its-replacement.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [Retention paid a cancelled payment in place of its replacement](cancelled-payment-paid.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A 2 s hang of `pawl signer` halted finality (N86)](cancelled-request-refused-for-good.md)
+- [`certified_at` preceded the payment by a whole pause (N45)](certified-time-preceded-the-payment.md)
 - [The checkpoint age kept the error of a corrected clock](checkpoint-age-after-clock-correction.md)
 - [A restart reset the checkpoint age on a version 1 chain](checkpoint-age-reset-by-restart.md)
 - [A checkpoint was executed before an announced tip was read](checkpoint-executed-before-an-announced-tip-was-read.md) (partly replaced by [Pools mine through a gateway](../mining-gateway.md))

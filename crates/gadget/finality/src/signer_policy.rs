@@ -72,10 +72,12 @@ pub fn format_time(time_ms: u64) -> impl Display {
 
 impl SignerPolicy {
     /// Adds the time and an approved change to a result of [`HeightContext::create_checkpoint`].
+    /// `may_disagree` is false after so many failed rounds that the signers' clocks may be the cause.
     pub fn complete_checkpoint(
         &self,
         context: &HeightContext,
         mut checkpoint: Checkpoint,
+        may_disagree: bool,
         now: Duration,
     ) -> Checkpoint {
         let change =
@@ -86,7 +88,11 @@ impl SignerPolicy {
         } else {
             let clock_ms = self.read_clock_ms(now);
             let age_ms = clock_ms.saturating_sub(checkpoint.time_ms);
-            if checkpoint.round == 0 || context.successor.is_some() && age_ms > MAX_TIME_LAG_MS / 2
+            // Every block of the checkpoint has waited for the delay, so a more recent time follows its transfers.
+            let may_precede_transfers = age_ms > context.parameters.confirmation_delay_ms;
+            if checkpoint.round == 0
+                || may_disagree && may_precede_transfers
+                || context.successor.is_some() && age_ms > MAX_TIME_LAG_MS / 2
             {
                 checkpoint.time_ms += age_ms;
             }

@@ -20,7 +20,7 @@ const MAX_DEFENDED_ROUND_CHANGES: u32 = 5;
 /// One round in this many prefers the proposer's own eligible block to a repeated pivot.
 const OWN_BLOCK_PERIOD: u32 = 8;
 /// Rule B17. A stake update is proposed once the other signers have had this long to receive its
-/// proof, and not after more round changes than this.
+/// proof, and not after more round changes than this. That limit also applies to the clock in rule U1.
 const PROOF_RELAY_TIME: Duration = Duration::from_secs(2);
 const MAX_UPDATING_ROUND_CHANGES: u32 = 2;
 /// Upper bound on the `stake_updates` of a checkpoint.
@@ -111,11 +111,12 @@ impl Proposer {
         };
         self.executing_pivot = None;
         let checkpoint = view.context.create_checkpoint(pivot, execution, round, vrf_proof);
-        let checkpoint = view.policy.complete_checkpoint(view.context, checkpoint, view.now);
+        let may_disagree = pacemaker.get_round_change_count() <= MAX_UPDATING_ROUND_CHANGES;
+        let checkpoint =
+            view.policy.complete_checkpoint(view.context, checkpoint, may_disagree, view.now);
         let (defense, defense_end_ms) =
             view.context.compute_defense_fields(required_block, checkpoint.time_ms);
         let mut stake_updates = chain.list_stake_updates(PROOF_RELAY_TIME);
-        let may_disagree = pacemaker.get_round_change_count() <= MAX_UPDATING_ROUND_CHANGES;
         stake_updates.truncate(if may_disagree { MAX_STAKE_UPDATES } else { 0 });
         Ok(Some(Checkpoint {
             stake_updates,

@@ -35,7 +35,7 @@ fn propose_checkpoint(election: &Election, policy: &SignerPolicy, round: u32) ->
     let execution = ExecutionResult { block_count: 0, receipt_count: 0, receipts_root: Hash::ZERO };
     let checkpoint =
         context.create_checkpoint(context.parent.get_pivot(), execution, round, Signature::ZERO);
-    policy.complete_checkpoint(context, checkpoint, Duration::ZERO)
+    policy.complete_checkpoint(context, checkpoint, round <= 2, Duration::ZERO)
 }
 
 fn is_accepted(election: &Election, policy: &SignerPolicy, checkpoint: &Checkpoint) -> bool {
@@ -74,7 +74,7 @@ fn time_is_bounded_by_the_parent_and_the_clock_and_cannot_be_frozen() {
     assert!(accepts_time(&election, 0, GENESIS_MS));
     assert!(!accepts_time(&election, clock_ms, GENESIS_MS + 1));
     assert_eq!(
-        [0, 1].map(|round| propose_checkpoint(&election, &policy, round).time_ms),
+        [0, 3].map(|round| propose_checkpoint(&election, &policy, round).time_ms),
         [clock_ms, GENESIS_MS]
     );
 
@@ -84,6 +84,28 @@ fn time_is_bounded_by_the_parent_and_the_clock_and_cannot_be_frozen() {
         [false, false, true, true, false]
     );
     assert_eq!(propose_checkpoint(&election, &policy, 9).time_ms, clock_ms);
+}
+
+#[test]
+fn failed_round_repeats_no_time_that_may_precede_a_transfer() {
+    let (election, delay_ms) = (open_election(2), PARAMETERS.confirmation_delay_ms);
+    for (age_ms, expected_ms) in [(delay_ms, 0), (delay_ms + 1, delay_ms + 1)] {
+        let checkpoint = propose_checkpoint(&election, &create_policy(GENESIS_MS + age_ms, &[]), 1);
+        assert_eq!(checkpoint.time_ms, GENESIS_MS + expected_ms);
+    }
+}
+
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a time from before the pause is accepted")]
+fn open_defect_repeated_time_from_before_a_pause_is_refused() {
+    let (election, policy) = (open_election(2), create_policy(GENESIS_MS + DAY_MS / 2, &[]));
+    let checkpoint =
+        Checkpoint { time_ms: GENESIS_MS, ..propose_checkpoint(&election, &policy, 0) };
+    assert!(
+        !is_accepted(&election, &policy, &checkpoint),
+        "a time from before the pause is accepted"
+    );
 }
 
 #[test]
