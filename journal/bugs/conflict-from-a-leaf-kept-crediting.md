@@ -8,6 +8,9 @@
 
 **Rejected.** Exporting the leaf and its path: it needs a new stored format in the node, and a second verifier in each client. Stopping on the node's word: one node could then halt an exchange.
 
-**Cost.** A node that repeats a false claim adds up to one download of a term's certificates a second, and delays deliveries by that download. **What remains:** if a peer hides the conflict, the node finds it in a snapshot, and its evidence has that snapshot's certificate. If the other history has elected another committee by then, no client can verify it, and it is only logged.
+**Cost.** A node that repeats a false claim adds up to one download of a term's certificates a second, and delays deliveries by that download.
+
+**From a snapshot (K13).** If a peer hid the conflict, the node found it in a snapshot, and its evidence had that snapshot's certificate, whose committee no client knew. The node has verified and stored every handoff from its own committee to the snapshot, so it now exports the first, which the rule above decides.
+A node of release 0.4.0 still exports the snapshot's. The open test, which gave a client such evidence, is replaced by the last assertions of `peer_that_hides_the_conflict_gets_no_snapshot_installed`.
 
 **Test.** `certificate_that_no_node_links_to_the_cursor_suspends_the_stream_until_it_is_decided` and `conflict_from_a_leaf_stops_a_stream_that_has_passed_its_certificate`.

@@ -203,7 +203,7 @@ async fn a_certified_fork_stops_the_stream() {
 }
 
 /// Returns a stream after `height` whose last of four nodes serves only `evidence`, and the nodes.
-pub async fn start_with_evidence(
+async fn start_with_evidence(
     chain: &TestChain,
     height: u64,
     evidence: Option<ConflictEvidence>,

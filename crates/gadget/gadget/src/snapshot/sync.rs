@@ -383,8 +383,16 @@ impl<M: BorshSerialize + Clone> SnapshotSync<M> {
             download.proven_height = download.proven_height.max(height);
             return Ok(());
         }
-        let other = download.manifest.root_certificate.clone();
-        comparisons.record_conflict(context, height, other, record)?;
+        // A client may know no later committee of the other history, so the evidence is the handoff from which
+        // `trust` has reached the snapshot.
+        let chain = &context.checkpoints.certificates;
+        let handoff_height = chain.find_term_end(chain.get_newest().height + 1);
+        let (other, record) =
+            match (chain.get_certificate(handoff_height)?, chain.get_committee(handoff_height)?) {
+                (Some(handoff), Some(committee)) => (handoff, committee.get_record().clone()),
+                _ => (download.manifest.root_certificate.clone(), record.clone()),
+            };
+        comparisons.record_conflict(context, height, other, &record)?;
         // Rule C11 may ignore the conflict. The node then looks for a snapshot of its own history.
         (self.download, self.manifest_height) = (None, 0);
         self.trust = Trust::new(self.trust.checkpoint, &context.checkpoints)?;

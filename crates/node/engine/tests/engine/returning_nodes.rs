@@ -143,6 +143,10 @@ fn peer_that_hides_the_conflict_gets_no_snapshot_installed() {
         (status.finality, status.checkpoint_height),
         (FinalityState::Conflict, own.checkpoint.height)
     );
+    // A client of this history can verify the evidence, whichever committees the other has elected since.
+    let conflict = network.engines[index].get_certificates().get_conflict().unwrap();
+    assert_eq!(conflict.other.checkpoint.committee_hash, own.checkpoint.next_committee_hash);
+    assert_eq!(conflict.committee.last_height, conflict.other.checkpoint.height);
 }
 
 /// Leaves `store` as after pruning by a release without rule N11, which had no row for the range of leaves.
