@@ -4,7 +4,7 @@ use std::{sync::OnceLock, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pawl_api::{CheckpointEntry, limits::MAX_PAGE_CHECKPOINTS, methods::GetHistoryProof};
-use pawl_certificate::{Bls, Committee};
+use pawl_certificate::{Bls, Committee, CommitteeRecord};
 
 use tokio::time::sleep;
 
@@ -15,6 +15,20 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Returns the position before the checkpoint at `height`, which precedes the trusted `anchor`.
 /// Waits, without a time limit, until one of `clients` proves it.
 pub async fn fetch_earlier_cursor(
+    clients: &[Client],
+    mut anchor: StreamCursor,
+    height: u64,
+) -> StreamCursor {
+    loop {
+        anchor = fetch_nearer_cursor(clients, anchor, height).await;
+        if anchor.checkpoint_height + 1 == height {
+            return anchor;
+        }
+    }
+}
+
+/// Takes one step of [`fetch_earlier_cursor`]. Returns its result, or the anchor of the next step.
+pub async fn fetch_nearer_cursor(
     clients: &[Client],
     anchor: StreamCursor,
     height: u64,
@@ -134,7 +148,17 @@ impl Anchor {
         Ok(proof.verify(scheme, trusted, certificate)?)
     }
 
+    /// Returns the position before `height`, or before a later checkpoint if one proof would span several terms.
     async fn fetch_cursor(&self, client: &Client, height: u64) -> anyhow::Result<StreamCursor> {
+        let height = match *self.fetch_committee(client).await?.get_record() {
+            // A record of version 1 has no accumulator, so its proof has every checkpoint in between.
+            CommitteeRecord { version: 1, first_height, last_height, .. }
+                if height + (last_height + 1 - first_height) < first_height =>
+            {
+                first_height - 1
+            }
+            _ => height,
+        };
         let certificate = client.get_certificate(height).await?;
         let checkpoint = certificate.checkpoint.clone();
         anyhow::ensure!(checkpoint.height == height, "it sent checkpoint {}", checkpoint.height);

@@ -11,7 +11,7 @@ mod recovery;
 mod secret_url;
 mod stream;
 
-pub use anchor::{fetch_earlier_cursor, fetch_successor_cursor};
+pub use anchor::{fetch_earlier_cursor, fetch_nearer_cursor, fetch_successor_cursor};
 pub use chain_origin::{ChainOrigin, fetch_chain_origin, fetch_preimage_prefix};
 pub use client::{Client, ClientError, Notifications};
 pub use cursor::{CursorTrust, StreamCursor};

@@ -12,7 +12,7 @@ use pawl_bitcoin_types::Network;
 use pawl_certificate::{Bls, Certificate, Committee, HandoffProof, Hash};
 use pawl_client::{
     ChainOrigin, Client, ClientError, SecretUrl, StreamCursor, StreamError, fetch_chain_origin,
-    fetch_earlier_cursor,
+    fetch_earlier_cursor, fetch_nearer_cursor,
 };
 use tokio::{
     runtime::Handle,
@@ -173,7 +173,7 @@ impl Nodes {
         }
     }
 
-    /// As [`Self::fetch_earlier_cursor`], with a timeout, since the nodes may prune `height` meanwhile.
+    /// As [`Self::fetch_earlier_cursor`], with a timeout for each step, since the nodes may prune `height` meanwhile.
     pub async fn try_earlier_cursor(
         &self,
         anchor: StreamCursor,
@@ -182,9 +182,14 @@ impl Nodes {
         let fetch = async {
             // After a handoff, a proof for the anchor's own record may need the next checkpoint.
             let anchor = self.fetch_parent_cursor(anchor).await.unwrap_or(anchor);
-            fetch_earlier_cursor(&self.clients, anchor, height).await
+            fetch_nearer_cursor(&self.clients, anchor, height).await
         };
-        timeout(FIRST_ANSWER_TIMEOUT, fetch).await.ok()
+        let mut cursor = timeout(FIRST_ANSWER_TIMEOUT, fetch).await.ok()?;
+        while cursor.checkpoint_height + 1 != height {
+            let fetch = fetch_nearer_cursor(&self.clients, cursor, height);
+            cursor = timeout(FIRST_ANSWER_TIMEOUT, fetch).await.ok()?;
+        }
+        Some(cursor)
     }
 
     /// Waits for a proof of the position before `height`, from the trusted `anchor` after it.

@@ -269,3 +269,29 @@ fn credits_that_an_earlier_release_has_accepted_as_lost_are_invalid() {
     let keys = Vec::from_iter(receipts.iter().map(get_transfer_key));
     assert_eq!(open_operator(&database).compare_keys(&keys, None).unwrap(), []);
 }
+
+/// A proof from a record of version 1 has every checkpoint in between, and a node sends about 14,000 at most.
+/// The mock's limit is scaled to this chain. The control has the record of term 0, which needs no proof.
+#[test]
+fn rescan_starts_on_a_long_chain_of_version_1() {
+    for trusted_term in [0, 1, 9] {
+        let (setup, database) =
+            (Setup::new(TestChain::create_sample(30)), TestDatabase::create_sqlite());
+        setup.run_until(&database, 30).unwrap();
+        delete_credit(&database, 10);
+        setup.node.set_max_proof_length(14);
+        let config = ServiceConfig {
+            initial_cursor: pawl_client::StreamCursor::from_committee(
+                &setup.chain.committees[trusted_term],
+            ),
+            rescan: Some(RescanRequest::Complete),
+            ..setup.create_config(&database, 30)
+        };
+        let (sender, result) = mpsc::channel();
+        thread::spawn(move || sender.send(run_with(config, |_| {})));
+        let Ok(result) = result.recv_timeout(std::time::Duration::from_secs(120)) else {
+            panic!("the rescan has not started; trusted_term is {trusted_term}");
+        };
+        assert_eq!(result.unwrap(), [create_receipt(10)]);
+    }
+}

@@ -1,9 +1,6 @@
 //! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
 
-use std::time::Duration;
-
 use pawl_audit::verify_bundle;
-use pawl_client::StreamCursor;
 use pawl_deposits::read_address_list;
 use serde_json::Value;
 
@@ -80,30 +77,4 @@ fn open_defect_crediting_continues_while_a_descriptor_is_added() {
     let credits = run_with(config, |_| {}).unwrap();
     assert_eq!(credits.len() as u64, SCANNED_HEIGHT + 1);
     assert!(credits.last() != Some(&new_deposit), "a new deposit waits for the whole scan");
-}
-
-/// A proof from a record of version 1 has every checkpoint in between, and a node sends about 14,000 at most.
-/// The mock's limit is scaled to this chain. The control has the record of term 0, which needs no proof.
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "the rescan has not started; trusted_term is 1")]
-fn open_defect_rescan_starts_on_a_long_chain_of_version_1() {
-    for (trusted_term, timeout_s) in [(0, 120), (1, 10)] {
-        let (setup, database) =
-            (Setup::new(TestChain::create_sample(30)), TestDatabase::create_sqlite());
-        setup.run_until(&database, 30).unwrap();
-        delete_credit(&database, 10);
-        setup.node.set_max_proof_length(14);
-        let config = ServiceConfig {
-            initial_cursor: StreamCursor::from_committee(&setup.chain.committees[trusted_term]),
-            rescan: Some(RescanRequest::Complete),
-            ..setup.create_config(&database, 30)
-        };
-        let (sender, result) = mpsc::channel();
-        thread::spawn(move || sender.send(run_with(config, |_| {})));
-        let Ok(result) = result.recv_timeout(Duration::from_secs(timeout_s)) else {
-            panic!("the rescan has not started; trusted_term is {trusted_term}");
-        };
-        assert_eq!(result.unwrap(), [create_receipt(10)]);
-    }
 }
