@@ -124,6 +124,7 @@ The [journal](../README.md) has the design decisions.
 - [`pawl_getPendingHashes` omitted ready transfers (N98)](pending-hashes-omitted-ready-transfers.md)
 - [An archive that restarted between two addresses counted twice (N225)](restarted-archive-counted-twice.md)
 - [A rescan never started on a long chain of version 1 (N42)](rescan-stalled-on-version-1.md)
+- [In a pause, `resolve` refused a confirmed transfer (N47)](resolve-refused-in-a-pause.md)
 - [A node on a slow link was not current, and full members evicted without end (K72)](slow-links-ended-leases.md)
 - [A corrected clock blocked the search for a snapshot (N135)](corrected-clock-blocked-the-snapshot.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)

@@ -205,6 +205,14 @@ impl CreditLimit {
         Ok(())
     }
 
+    /// Stores what the stock node has shown, and returns whether that has confirmed a counted checkpoint.
+    pub fn apply_confirmations(&mut self, observed: ConfirmedPrefix) -> bool {
+        let Self::Limited(exposure) = self else { return false };
+        let count = exposure.iter_pivots().count();
+        exposure.extend_confirmed(observed);
+        exposure.iter_pivots().count() < count
+    }
+
     pub fn get_exposure(&self) -> Option<&Exposure> {
         match self {
             Self::Limited(exposure) => Some(exposure),

@@ -243,6 +243,7 @@ impl Worker {
             }
             delivery.take_if(|(batch, _commit_signal)| batch.transfers.is_empty());
             groups.extend(self.commit_live_checkpoints(observation.confirmed)?);
+            self.store_confirmations(observation.confirmed)?;
             self.update_limit(delivery.as_ref(), observation);
             let has_answers = self.ask_wallets(delivery.is_none());
             // Other instances and commands change the state too, and between blocks only this read reveals a
@@ -515,6 +516,18 @@ impl Worker {
         }
         let ask = || self.runtime.block_on(self.wallet_check.run_queries());
         self.watchdog.run_operation("--wallet-url", Duration::MAX, ask)
+    }
+
+    /// `resolve` reads them from the state, also while no checkpoint arrives.
+    fn store_confirmations(&mut self, confirmed: ConfirmedPrefix) -> Result<()> {
+        let mut limit = self.state.borrow().credit_limit.clone();
+        if !limit.apply_confirmations(confirmed) {
+            return Ok(());
+        }
+        let (_, state) = self
+            .store
+            .update_state(|_, state| Ok(state.credit_limit.apply_confirmations(confirmed)))?;
+        self.publish_state(state)
     }
 
     /// Has the stock node asked about each checkpoint that counts against the limit or waits for it.

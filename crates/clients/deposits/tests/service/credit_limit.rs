@@ -451,3 +451,20 @@ fn open_defect_copy_does_not_use_the_limit_of_the_original() {
         "the credits of a copy hold a deposit"
     );
 }
+
+#[test]
+fn transfer_is_resolved_after_its_confirmation_although_finality_pauses() {
+    let ((setup, [transfer, _]), database) =
+        (roles::create_transfers([(0, 1), (9, 9)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    let create_config = |height| add_limit(setup.create_config(&database, height), &node, 1500);
+    run_with(create_config(1), |_| {}).unwrap();
+    setup.node.set_final_height(1);
+    let service = http_api::Service::start(create_config(2));
+    let resolve = || open_operator(&database).resolve_transfer(get_transfer_key(&transfer), true);
+    assert_error(resolve(), "has yet to confirm");
+    node.confirm_all_blocks();
+    pending::wait_until(|| resolve().is_ok());
+    setup.node.set_final_height(2);
+    service.wait_for_exit().unwrap();
+}
