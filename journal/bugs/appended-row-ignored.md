@@ -33,3 +33,6 @@ The warning and the check against the last version left a silent loss whenever t
 `address_in_a_comment_or_another_column_is_skipped` lost its five ambiguous lists, and `row_that_was_appended_without_a_line_break_is_an_error_in_a_new_file` has them for every type of address.
 
 **K5 stays open** for a line that ends in white space, a marker or an empty column, or that lacks its last columns, and for a hexadecimal address without `0x`. The file then equals, byte for byte, a valid list with a second address in a comment or a named column, such as one for refunds. Only refusing every such list would close it.
+
+**That argument was too wide.** A row with all its columns makes the joined line longer than the header, also after an empty last column, which is the form that an exporter produces. Its address is then at a known distance from the line's end, and is now an error there.
+The cost: a list whose rows have a trailing separator that the header lacks is refused if that column has another address. A row that is too short, and one after a comment's white space, still equal lists that the manual allows.

@@ -52,10 +52,17 @@ pub(crate) fn check_joined_row(
             "an address directly follows other text; insert a line break before it if it starts a row, or a space to skip it"
         );
         // An appended row shares its first field with the line, which has at least its own address.
-        let is_extra_field =
-            index >= column_count && address_index > 0 && index > 2 * address_index;
+        let may_be_appended = record.len() > column_count
+            && index > 2 * address_index
+            && parse_field(field).is_some_and(is_other);
+        // If it has every column, it ends with the record, also where its address fills an empty column of the line.
+        let ends_record = index + column_count == record.len() + address_index;
         ensure!(
-            !is_extra_field || !parse_field(field).is_some_and(is_other),
+            !(ends_record && index < column_count && may_be_appended),
+            "an address may start a row that was appended to this line; insert a line break before it, or name every column in the header to skip it"
+        );
+        ensure!(
+            !(index >= column_count && (address_index > 0 || ends_record) && may_be_appended),
             "an address follows the last column; insert a line break before its row, or name its column in a header to skip it"
         );
     }

@@ -305,7 +305,7 @@ fn address_in_a_comment_or_another_column_is_skipped() {
         format!("{first} # replaces\u{a0}{other}\n{second}\n#{other}\n"),
         format!("address,note\n{first},\u{5730}\u{5740} {other}\n{second},pay:{other}\n"),
         format!("address,link\n{first},?q=address%3A{first}\n{second},user{second}\n"),
-        format!("address,refund\n{first},{other},\n{second},\n"),
+        format!("address,refund,\n{first},{other},\n{second},\n"),
         format!("id,address\n1,{first},{other}\n2,{second}\n"),
         format!("id,address,name,refund\n1,{first},Alice,{other}\n2,{second},Bert\n"),
     ] {
@@ -351,6 +351,9 @@ fn row_that_was_appended_without_a_line_break_is_an_error_in_a_new_file() {
             ("id,address,name\n1,$,Alice", "2,$,Bert\n"),
             ("id,address,name\n1,$,Alice", "2,$\n"),
             ("address,name\n$,Alice", "$,Bert\n"),
+            ("address,name\n$,", "$,Bert\n"),
+            ("address,name\n$,", "$,\n"),
+            ("address,name,email\n$,Alice,", "$,Bert,\n"),
             ("address,name\n$,\u{674e}", "$\n"),
             ("address,name\n$,Alice\n# note", "$,Bert\n"),
             ("address\n$ # Crypto Ltd.", "$ # Bert\n"),
