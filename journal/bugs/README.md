@@ -16,6 +16,7 @@ The [journal](../README.md) has the design decisions.
 - [A Base58 address without a digit was not read](address-without-digit.md)
 - [Alerts fired on healthy networks](alerts-on-healthy-networks.md)
 - [A row that starts with `#` was watched or skipped silently](ambiguous-hash-rows.md)
+- [One ambiguous row blocked all new addresses of its file (K7)](ambiguous-row-blocked-the-file.md)
 - [An ancestor's conflict displaced an acknowledged payment](ancestors-conflict-displaced-an-acknowledged-payment.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [An announced replacement skips the mempool save](announced-replacement-skips-the-mempool-save.md) (replaced by [An outbox that only finality empties](../outbox.md))
 - [A connection renewal lost MWEB payments](announcements-lost-at-connection-renewal.md)

@@ -23,6 +23,7 @@ use sha2::{Digest, Sha256};
 use crate::{
     ListedAddress, Role,
     commands::{Command, append_command},
+    first_column::AmbiguousRow,
     network_check::{UnconfirmedNetwork, confirm_network},
     nodes::Nodes,
     position::Position,
@@ -57,6 +58,9 @@ pub(crate) struct FileRecord {
     /// During the registration, the number of those addresses that have been staged.
     #[serde(default)]
     staged_count: usize,
+    /// Whether the rows with a leading `#` are left out. No later read starts from such a record.
+    #[serde(default)]
+    has_omitted_rows: bool,
 }
 
 /// The rows of a file that follow the contents of `base`.
@@ -64,6 +68,8 @@ struct Additions {
     record: FileRecord,
     base: Option<FileRecord>,
     addresses: Vec<ListedAddress>,
+    /// Why `record` has omitted rows.
+    row_error: Option<anyhow::Error>,
 }
 
 /// Includes the status change time, which a copy cannot preserve as it can the modification time.
@@ -108,11 +114,15 @@ pub(crate) struct AddressFile {
     later_rows: LaterRows,
     /// The failure of the last completed read.
     error: Option<anyhow::Error>,
+    /// Why that read has omitted some rows.
+    row_error: Option<anyhow::Error>,
 }
 
 /// Parses the part of `bytes` that none of `records` covers.
 fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Result<Additions> {
-    records.retain(|it| it.role == role && it.progress.is_none() && it.length <= bytes.len());
+    records.retain(|it| {
+        it.role == role && it.progress.is_none() && !it.has_omitted_rows && it.length <= bytes.len()
+    });
     records.sort_by_key(|it| it.length);
     let (mut hasher, mut hashed_length, mut base) = (Sha256::new(), 0, None);
     let mut hash_prefix = |length| {
@@ -123,13 +133,24 @@ fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Re
         base = Some(record).filter(|it| it.digest == hash_prefix(it.length)).or(base);
     }
     if let Some(record) = base.filter(|it| it.length == bytes.len()) {
-        return Ok(Additions { record, base, addresses: Vec::new() });
+        return Ok(Additions { record, base, addresses: Vec::new(), row_error: None });
     }
     let last_row = base.and_then(|it| it.last_row);
     let mut layout = if last_row.is_some() { last_row } else { Layout::detect(bytes)? };
     let first_layout = layout.unwrap_or_default();
-    let addresses = layout.as_mut().map(|it| it.read_addresses(bytes, role)).transpose()?;
-    let mut addresses = addresses.unwrap_or_default();
+    let addresses = layout.as_mut().map(|it| it.read_addresses(bytes, role)).transpose();
+    let (mut addresses, row_error) = match addresses {
+        // An omitted own address could be registered as a deposit address.
+        Err(error) if role == Role::Deposit && error.is::<AmbiguousRow>() => {
+            let mut layout = first_layout;
+            layout.should_omit_marked_rows = true;
+            match layout.read_addresses(bytes, role) {
+                Ok(addresses) if !addresses.is_empty() => (addresses, Some(error)),
+                _ => return Err(error),
+            }
+        }
+        result => (result?.unwrap_or_default(), None),
+    };
     first_layout.check_appended_text(bytes, base.map_or(0, |it| it.length), &addresses)?;
     ensure!(
         !addresses.is_empty()
@@ -140,8 +161,17 @@ fn parse_additions(role: Role, bytes: &[u8], mut records: Vec<FileRecord>) -> Re
     let last_row = layout.filter(|_| last_row.is_some() || addresses.len() > 1);
     sort_addresses(&mut addresses);
     let (length, digest) = (bytes.len(), hash_prefix(bytes.len()));
-    let record = FileRecord { role, length, digest, last_row, progress: None, staged_count: 0 };
-    Ok(Additions { record, base, addresses })
+    let has_omitted_rows = row_error.is_some();
+    let record = FileRecord {
+        role,
+        length,
+        digest,
+        last_row,
+        progress: None,
+        staged_count: 0,
+        has_omitted_rows,
+    };
+    Ok(Additions { record, base, addresses, row_error })
 }
 
 /// Returns whether `state` has the record of any file with `role`.
@@ -227,9 +257,15 @@ impl Additions {
 
     /// Replaces the record of this registration in `state`.
     fn store_record(&self, state: &mut State, record: FileRecord) {
-        let (records, superseded) =
-            (&mut state.file_records, self.base.filter(|_| record.progress.is_none()));
-        records.retain(|it| !self.is_partial_record(it) && Some(*it) != superseded);
+        let is_superseded = |it: &FileRecord| {
+            record.progress.is_none()
+                && match it.has_omitted_rows {
+                    true => it.role == record.role && it.length < record.length,
+                    false => Some(*it) == self.base && !record.has_omitted_rows,
+                }
+        };
+        let records = &mut state.file_records;
+        records.retain(|it| !self.is_partial_record(it) && !is_superseded(it));
         records.push(record);
         records.drain(..records.len().saturating_sub(MAX_RECORD_COUNT));
     }
@@ -286,12 +322,18 @@ impl AddressFile {
             unchanged_record: None,
             later_rows: LaterRows::default(),
             error: None,
+            row_error: None,
         })
     }
 
     /// Returns why the file's newest contents are not registered, if the last read failed.
     pub fn get_error(&self) -> Option<&anyhow::Error> {
         self.error.as_ref()
+    }
+
+    /// Returns why some or all of the file's newest rows are not registered.
+    pub fn get_problem(&self) -> Option<&anyhow::Error> {
+        self.error.as_ref().or(self.row_error.as_ref())
     }
 
     /// Returns whether [`Self::advance_registration`] has more to do.
@@ -399,21 +441,28 @@ impl AddressFile {
     }
 
     fn finish_read(&mut self, result: Result<Additions>, state: &State) -> Status {
-        let previous_text = self.error.take().map(|error| format!("{error:#}"));
-        match result.with_context(|| format!("cannot read addresses from {}", self.path.display()))
+        let previous_text = self.get_problem().map(|error| format!("{error:#}"));
+        let (status, error, row_error) = match result {
+            Ok(Additions { record, row_error, .. }) if state.file_records.contains(&record) => {
+                (Status::Registered(record), None, row_error)
+            }
+            Ok(mut additions) => {
+                let row_error = additions.row_error.take();
+                (Status::Registering(additions.into()), None, row_error)
+            }
+            Err(error) => (Status::Invalid(Instant::now()), Some(error), None),
+        };
+        let context = format!("cannot read addresses from {}", self.path.display());
+        [self.error, self.row_error] =
+            [error, row_error].map(|it| it.map(|error| error.context(context.clone())));
+        if let Some(error) =
+            self.get_problem().filter(|it| previous_text != Some(format!("{it:#}")))
         {
-            Ok(Additions { record, .. }) if state.file_records.contains(&record) => {
-                Status::Registered(record)
-            }
-            Ok(additions) => Status::Registering(additions.into()),
-            Err(error) => {
-                if previous_text != Some(format!("{error:#}")) {
-                    tracing::warn!("the new addresses of a file are not registered: {error:#}");
-                }
-                self.error = Some(error);
-                Status::Invalid(Instant::now())
-            }
+            let subject =
+                if self.error.is_some() { "new addresses" } else { "new rows with a leading `#`" };
+            tracing::warn!("the {subject} of a file are not registered: {error:#}");
         }
+        status
     }
 
     fn advance_status(

@@ -1,9 +1,9 @@
 //! Decides whether a row with a leading `#` and an address in a later column is data.
 //!
 //! Exports do not quote such a value, and people comment out rows with the same character. The row is
-//! never skipped: it is data if its `#` reads as a number sign, and otherwise an error.
+//! never skipped silently: it is data if its `#` reads as a number sign, and otherwise an error.
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Error, Result};
 
 /// The forms of the first values of the rows that were read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -24,11 +24,16 @@ fn is_number(text: &str) -> bool {
     text.starts_with(char::is_numeric) && text.chars().all(char::is_alphanumeric)
 }
 
+/// Has the line number of a row whose `#` has two readings. It puts no other row in doubt.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "line {0}: a leading `#` may mark a comment or be part of a value; delete the row to skip its address, or put its \
+     first value in double quotes to read it"
+)]
+pub(crate) struct AmbiguousRow(u64);
+
 pub(crate) fn create_ambiguity_error(line_number: u64) -> Error {
-    anyhow!(
-        "line {line_number}: a leading `#` may mark a comment or be part of a value; delete the row to skip its \
-         address, or put its first value in double quotes to read it"
-    )
+    AmbiguousRow(line_number).into()
 }
 
 impl FirstColumn {

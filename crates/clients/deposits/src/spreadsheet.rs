@@ -182,6 +182,9 @@ pub(crate) struct Layout {
     offset: usize,
     line_number: u64,
     first_column: FirstColumn,
+    /// Whether each row with a leading `#` is left out, because the caller reports an ambiguous one.
+    #[serde(skip)]
+    pub should_omit_marked_rows: bool,
 }
 
 fn create_reader(bytes: &[u8], delimiter: Option<u8>) -> csv::Reader<&[u8]> {
@@ -336,7 +339,7 @@ impl Layout {
             check_joined_row(&record, self.column_count, self.address_index)
                 .with_context(|| format!("line {line_number}"))?;
         }
-        self.first_column.require_no_ambiguity()
+        if self.should_omit_marked_rows { Ok(()) } else { self.first_column.require_no_ambiguity() }
     }
 
     /// Returns whether `record` has an address that a leading `#` does not comment out.
@@ -348,6 +351,9 @@ impl Layout {
     /// its first value.
     fn is_data_row(&mut self, record: &ByteRecord, is_quoted: bool) -> Result<bool> {
         let has_marker = !is_quoted && is_comment(&record[0]);
+        if has_marker && self.should_omit_marked_rows {
+            return Ok(false);
+        }
         let address = remove_comment(record.get(self.address_index).unwrap_or_default());
         if self.address_index == 0 || !resembles_address(address) {
             if has_marker && self.has_address_in_later_column(record) {

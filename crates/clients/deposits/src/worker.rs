@@ -585,7 +585,7 @@ impl Worker {
     fn record_metrics(&self) {
         let unavailable_ranges = self.backfill.list_unavailable(&self.state.borrow());
         self.metrics.lock_values().unavailable_count = count_checkpoints(unavailable_ranges);
-        let errors = self.files.iter().filter_map(AddressFile::get_error);
+        let errors = self.files.iter().filter_map(AddressFile::get_problem);
         self.metrics.lock_values().invalid_file_count = errors.count() as u64;
         self.metrics.lock_values().suspension_reason = self.describe_suspension();
         if self.live.pending.is_empty() {
@@ -611,7 +611,7 @@ impl Worker {
                 state.name_position(range.end)
             )
         });
-        let errors = self.files.iter().filter_map(AddressFile::get_error);
+        let errors = self.files.iter().filter_map(AddressFile::get_problem);
         let webhook = self.metrics.lock_values().webhook.filter(|it| it.failure_count > 0);
         let webhook =
             webhook.map(|_| "the webhook's receiver has not acknowledged every credit".into());

@@ -6,7 +6,6 @@ use serde_json::Value;
 
 use crate::{
     descriptors::{CUSTOMER, create_payment},
-    roles::create_transfers,
     *,
 };
 
@@ -40,23 +39,6 @@ fn open_defect_commented_row_with_a_number_is_not_watched() {
     fs::write(&file, format!("name,address\n#1001,{commented}\nAlice,{other}\n")).unwrap();
     let listed = read_address_list(file.path()).unwrap_or_default();
     assert!(!listed.iter().any(|it| it.0 == commented), "the address of a commented row is listed");
-}
-
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "the address of a valid row gets no credit")]
-fn open_defect_commented_row_blocks_no_other_address() {
-    let ((setup, receipts), database) = (create_transfers([(9, 6)]), TestDatabase::create_sqlite());
-    setup.run_until(&database, 0).unwrap();
-    let [commented, added] = [5, 6].map(|byte| Address([byte; 32]));
-    fs::write(&setup.address_file, format!("name,address\nAlice,{added}\n#tag,{commented}\n"))
-        .unwrap();
-    let result = setup.run_until(&database, 1);
-    assert_eq!(
-        database.read_credits(),
-        receipts,
-        "the address of a valid row gets no credit: {result:?}"
-    );
 }
 
 /// The scan for the descriptor takes one commit for each of 30 terms.

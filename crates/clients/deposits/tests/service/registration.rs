@@ -282,6 +282,8 @@ fn invalid_file_stops_no_crediting(database: TestDatabase) {
     let mut expected = setup.list_receipts(9);
     expected.retain(|receipt| receipt.recipient != second);
     assert_eq!(database.read_credits(), expected);
+    // A first file that cannot be read at all is a wrong setting.
+    write_text(&format!("name,address\nAlice,{first}\nBert,0x0303\n"));
     assert_error(setup.run_until(&TestDatabase::create_sqlite(), 99), "line 3");
     write_text(&invalid_text.replace("#tag", "\"#tag\""));
     setup.run_until(&database, 9).unwrap();
@@ -540,4 +542,40 @@ fn start_height_and_its_rescan_need_no_checkpoint_of_an_earlier_term() {
     let config = ServiceConfig { start_height: Some(8), ..setup.create_config(&database, 9) };
     assert_eq!(run_with(config, |_| {}).unwrap(), [create_receipt(90)]);
     assert_eq!(setup.run_rescan(&database, 9).unwrap(), []);
+}
+
+#[test]
+fn ambiguous_row_blocks_no_other_address_and_is_reported_until_it_is_corrected() {
+    let ((setup, receipts), database) =
+        (roles::create_transfers([(9, 6), (9, 5), (9, 7)]), TestDatabase::create_sqlite());
+    let [marked, first, appended] = [5, 6, 7].map(|byte| Address([byte; 32]));
+    let mut text = format!("name,address\nAlice,{first}\n#tag,{marked}\n");
+    for (row, expected) in [
+        (String::new(), vec![0]),
+        (String::new(), vec![0]),
+        (format!("Bert,{appended}\n"), vec![0, 2]),
+    ] {
+        text += &row;
+        fs::write(&setup.address_file, &text).unwrap();
+        assert_error(setup.run_until(&database, 3), "line 3: a leading `#`");
+        assert_eq!(
+            database.read_credits(),
+            Vec::from_iter(expected.into_iter().map(|it: usize| receipts[it].clone()))
+        );
+    }
+    fs::write(&setup.address_file, text.replace("#tag", "\"#tag\"")).unwrap();
+    assert_eq!(setup.run_until(&database, 3).unwrap(), receipts[1..2]);
+}
+
+#[test]
+fn plain_row_is_registered_although_it_puts_the_earlier_rows_in_doubt() {
+    let ((setup, receipts), database) =
+        (roles::create_transfers([(9, 7)]), TestDatabase::create_sqlite());
+    let [first, second, appended] = [5, 6, 7].map(|byte| Address([byte; 32]));
+    let text = format!("id,address\n#1,{first}\n#2,{second}\n");
+    fs::write(&setup.address_file, &text).unwrap();
+    setup.run_until(&database, 0).unwrap();
+    fs::write(&setup.address_file, format!("{text}3,{appended}\n")).unwrap();
+    assert_error(setup.run_until(&database, 1), "line 2: a leading `#`");
+    assert_eq!(database.read_credits(), receipts);
 }
