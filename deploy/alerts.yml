@@ -156,6 +156,7 @@ groups:
             pawl_deposits_checkpoint_age_seconds > 120
             or (pawl_deposits_checkpoint_age_seconds and up offset 2m unless changes(pawl_deposits_checkpoint_height[2m]) > 0)
           ) unless max_over_time(pawl_deposits_awaiting_block[80s]) == 1
+          unless max_over_time(pawl_deposits_awaiting_activation[80s]) == 1
           unless max_over_time(pawl_deposits_limit_reached[80s]) == 1
         labels: { severity: critical }
         annotations:

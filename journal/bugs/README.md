@@ -205,6 +205,7 @@ The [journal](../README.md) has the design decisions.
 - [A stake transaction without effect blocked later payments (N59, N137)](stake-transaction-blocked-payments.md)
 - [The signed export of a cancelled recovery proved a later one (N151)](stale-signed-guard-export.md)
 - [Commands behind a stalled one took its nonce (K18)](stalled-command-lost-its-nonce.md)
+- [`PawlDepositsStalled` fired until the activation (N48)](stall-alert-before-the-activation.md)
 - [Starting the standby stopped a recovered signer for good (N88)](standby-stopped-a-recovered-signer.md)
 - [A standby without a lease never replaced an isolated node (N89)](standby-without-a-lease.md)
 - [N64: a withdrawal whose copy was stripped was never delivered](stripped-copy-was-acknowledged.md)

@@ -34,6 +34,8 @@ pub(crate) struct Values {
     node_heights: Vec<u64>,
     /// The time of the last check of the nodes' answers, if most had nothing to credit.
     idle_time: Option<Instant>,
+    /// Whether the nodes report that no checkpoint exists, which can last for days.
+    pub is_before_activation: bool,
     /// The unscanned checkpoints that neither a node nor a file has.
     pub unavailable_count: u64,
     pub invalid_file_count: u64,
@@ -132,15 +134,26 @@ impl Metrics {
         values.idle_time = (idle_answers.len() > other_answers.len()).then(Instant::now);
     }
 
+    fn has_idle_nodes(&self, values: &Values) -> bool {
+        let max_age = self.stall_timeout.min(MAX_IDLE_REPORT_AGE);
+        values.idle_time.is_some_and(|it| it.elapsed() < max_age)
+    }
+
     /// Returns whether only the time between blocks delays the next checkpoint.
     pub fn is_awaiting_block(&self) -> bool {
         let values = self.lock_values();
         let interval_ms = values.state.as_ref().map_or(0, |it| it.block_interval_ms);
         let commit_age = values.last_checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
         commit_age < Duration::from_millis(interval_ms.saturating_mul(MAX_IDLE_INTERVAL_COUNT))
-            && values
-                .idle_time
-                .is_some_and(|it| it.elapsed() < self.stall_timeout.min(MAX_IDLE_REPORT_AGE))
+            && self.has_idle_nodes(&values)
+    }
+
+    /// Returns whether only the activation delays the first checkpoint.
+    pub fn is_awaiting_activation(&self) -> bool {
+        let values = self.lock_values();
+        values.is_before_activation
+            && values.state.as_ref().is_some_and(|it| it.cursor.checkpoint_height == 0)
+            && self.has_idle_nodes(&values)
     }
 
     /// Returns why new deposits are not being credited promptly.
@@ -157,6 +170,9 @@ impl Metrics {
         if self.is_awaiting_block() {
             return Ok(());
         }
+        if self.is_awaiting_activation() {
+            return Err("the network is not activated yet".into());
+        }
         let values = self.lock_values();
         let (commit_time, _) = values.last_checkpoint.ok_or("no checkpoint since the start")?;
         if commit_time.elapsed() >= self.stall_timeout {
@@ -169,7 +185,8 @@ impl Metrics {
     }
 
     pub fn render_text(&self) -> String {
-        let is_awaiting_block = self.is_awaiting_block();
+        let (is_awaiting_block, is_awaiting_activation) =
+            (self.is_awaiting_block(), self.is_awaiting_activation());
         let (is_ready, values) = (self.check_readiness().is_ok(), self.lock_values());
         let (state, checkpoint) = (values.state.as_ref(), values.last_checkpoint);
         let commit_age = checkpoint.map_or(self.start_time, |(time, _)| time).elapsed();
@@ -183,6 +200,11 @@ impl Metrics {
                 "awaiting_block",
                 "1 while the nodes have no eligible block",
                 Some(is_awaiting_block.into()),
+            ),
+            (
+                "awaiting_activation",
+                "1 while the nodes only wait for the activation",
+                Some(is_awaiting_activation.into()),
             ),
             (
                 "checkpoint_height",

@@ -588,6 +588,8 @@ impl Worker {
         let errors = self.files.iter().filter_map(AddressFile::get_problem);
         self.metrics.lock_values().invalid_file_count = errors.count() as u64;
         self.metrics.lock_values().suspension_reason = self.describe_suspension();
+        self.metrics.lock_values().is_before_activation =
+            self.enforcing_node_check.is_awaiting_activation();
         if self.live.pending.is_empty() {
             let health =
                 self.enforcing_node_check.mark_disconnected_nodes(self.live.stream.get_health());
@@ -648,6 +650,7 @@ impl Worker {
             && self.live.pending.is_empty()
             && !self.has_reached_end()
             && !self.metrics.is_awaiting_block()
+            && !self.metrics.is_awaiting_activation()
         {
             let health = self.enforcing_node_check.mark_disconnected_nodes(health);
             problems.push(format!("crediting has stalled: {health}"));

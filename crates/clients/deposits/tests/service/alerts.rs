@@ -59,6 +59,8 @@ const NODE_CASES: &[Case] = &[
 const SERVICE_CASES: &[Case] = &[
     ("PawlDepositsDown", 60, &["up 0x2"]),
     ("PawlDepositsStalled", 150, &["pawl_deposits_checkpoint_age_seconds 0+30x5", "pawl_deposits_awaiting_block 1 0x4"]),
+    ("", 900, &["pawl_deposits_checkpoint_age_seconds 0+30x30", "pawl_deposits_awaiting_activation 1x30"]),
+    ("PawlDepositsStalled", 900, &["pawl_deposits_checkpoint_age_seconds 0+30x30", "pawl_deposits_awaiting_activation 1x27 0x2"]),
     // Restarts reset the age.
     ("PawlDepositsStalled", 150, &["up 1x5", "pawl_deposits_checkpoint_height 7x5", "pawl_deposits_checkpoint_age_seconds 0 30 60 28 58 26"]),
     ("", 900, &["up 1x30", "pawl_deposits_checkpoint_height 7x30", "pawl_deposits_checkpoint_age_seconds 0+30x30", "pawl_deposits_awaiting_block 1x29 0"]),

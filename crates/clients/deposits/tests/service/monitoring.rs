@@ -141,3 +141,21 @@ fn instance_whose_nodes_have_pruned_its_position_continues_at_the_stored_cursor(
     service.join().unwrap().unwrap();
     assert_eq!(database.read_credits(), setup.list_receipts(9));
 }
+
+#[test]
+fn service_is_not_stalled_before_the_activation() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.node.set_final_height(0);
+    setup.node.set_network("litecoin");
+    let (address, service) = start_service(setup.create_config(&database, 1), "127.0.26.5");
+    let wait_for_value = |value| {
+        let line = format!("\npawl_deposits_awaiting_activation {value}");
+        wait_for_metrics(&address, |text| text.contains(&line));
+    };
+    wait_for_value(1);
+    setup.node.set_enforcing_height(None);
+    wait_for_value(0);
+    setup.node.set_final_height(1);
+    service.join().unwrap().unwrap();
+}
