@@ -53,6 +53,7 @@ The [journal](../README.md) has the design decisions.
 - [A `combo()` descriptor lost a deposit to the next index (N110)](combo-descriptor-lost-a-deposit.md)
 - [Commands behind a stalled one took one nonce](commands-behind-a-stalled-payment.md)
 - [A row that was commented out was read](commented-csv-row.md)
+- [A commented row with a number was watched (K6)](commented-number-was-watched.md)
 - [K24: on a new data directory, a payment with a final conflict never failed](conflict-before-a-lost-disk-never-failed.md)
 - [A recent record hid an earlier conflict](conflict-before-trusted-record.md)
 - [Crediting continued beside a conflict that a leaf had shown (N31, K13)](conflict-from-a-leaf-kept-crediting.md)

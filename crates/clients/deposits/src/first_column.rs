@@ -1,27 +1,17 @@
 //! Decides whether a row with a leading `#` and an address in a later column is data.
 //!
-//! Exports do not quote such a value, and people comment out rows with the same character. The row is
-//! never skipped silently: it is data if its `#` reads as a number sign, and otherwise an error.
+//! Exports do not quote such a value, and people comment out rows with the same character. The row is never
+//! skipped silently: it is data in a column of ids that all have a number sign, and otherwise an error.
 
-use anyhow::{Error, Result};
+use anyhow::Result;
 
 /// The forms of the first values of the rows that were read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+#[serde(default)]
 pub(crate) struct FirstColumn {
-    /// Whether a value has started with a digit.
-    has_numeric_value: bool,
-    /// Whether a value has started with a letter.
-    has_alphabetic_value: bool,
-    /// The first line with a value such as `#1001` or `#2027-001`.
-    numbered_line_number: Option<u64>,
-    /// The first line with a value such as `#INV-001`.
-    code_line_number: Option<u64>,
-    /// The first line with a value such as `#1 Crypto Ltd`.
-    name_line_number: Option<u64>,
-}
-
-fn is_number(text: &str) -> bool {
-    text.starts_with(char::is_numeric) && text.chars().all(char::is_alphanumeric)
+    has_plain_value: bool,
+    /// The first line with a value such as `#1001` or `#INV-001`.
+    marked_line_number: Option<u64>,
 }
 
 /// Has the line number of a row whose `#` has two readings. It puts no other row in doubt.
@@ -30,51 +20,33 @@ fn is_number(text: &str) -> bool {
     "line {0}: a leading `#` may mark a comment or be part of a value; delete the row to skip its address, or put its \
      first value in double quotes to read it"
 )]
-pub(crate) struct AmbiguousRow(u64);
+pub(crate) struct AmbiguousRow(pub u64);
 
-pub(crate) fn create_ambiguity_error(line_number: u64) -> Error {
-    AmbiguousRow(line_number).into()
+/// Returns whether `text`, which follows a `#`, is a number such as `3fa9` or a code such as `INV-001`.
+fn is_id(text: &str) -> bool {
+    let number = text.trim_start();
+    (number.starts_with(char::is_numeric) && number.chars().all(char::is_alphanumeric))
+        || (text.starts_with(char::is_alphanumeric)
+            && text.contains(char::is_numeric)
+            && !text.contains(|it: char| it.is_lowercase() || it.is_whitespace()))
 }
 
 impl FirstColumn {
+    /// `text` is the first value of a row whose line does not start with `#`.
     pub fn add_plain_value(&mut self, text: &str) {
-        self.has_numeric_value |= text.starts_with(char::is_numeric);
-        self.has_alphabetic_value |= text.starts_with(char::is_alphabetic);
+        self.has_plain_value |= !text.starts_with('#');
     }
 
     /// `text` follows the `#`. Fails if it may be a comment in any column.
     pub fn add_marked_value(&mut self, text: &str, line_number: u64) -> Result<()> {
-        let is_code = text.contains(char::is_numeric) && !text.contains(char::is_lowercase);
-        let first_line_number = match text.split_once(char::is_whitespace) {
-            Some(("", rest)) if is_number(rest.trim_start()) => &mut self.numbered_line_number,
-            Some((word, _)) if word.parse::<u64>().is_ok() => &mut self.name_line_number,
-            None if is_number(text) || (is_code && text.starts_with(char::is_numeric)) => {
-                &mut self.numbered_line_number
-            }
-            None if is_code && text.starts_with(char::is_alphabetic) => &mut self.code_line_number,
-            _ => return Err(create_ambiguity_error(line_number)),
-        };
-        if first_line_number.is_none() {
-            *first_line_number = Some(line_number);
-            tracing::warn!(
-                line_number,
-                "rows of the list that start with `#` and a number are read as data"
-            );
-        }
+        anyhow::ensure!(is_id(text), AmbiguousRow(line_number));
+        self.marked_line_number.get_or_insert(line_number);
         Ok(())
     }
 
-    /// Fails if a value without its `#` has the form of the column's other values.
+    /// Fails if only some of the values start with `#`.
     pub fn require_no_ambiguity(&self) -> Result<()> {
-        let line_numbers = [
-            self.numbered_line_number.filter(|_| self.has_numeric_value),
-            self.code_line_number.filter(|_| self.has_numeric_value || self.has_alphabetic_value),
-            self.name_line_number.filter(|_| self.has_numeric_value && !self.has_alphabetic_value),
-        ];
-        line_numbers
-            .into_iter()
-            .flatten()
-            .min()
-            .map_or(Ok(()), |it| Err(create_ambiguity_error(it)))
+        let line_number = self.marked_line_number.filter(|_| self.has_plain_value);
+        line_number.map_or(Ok(()), |it| Err(AmbiguousRow(it).into()))
     }
 }

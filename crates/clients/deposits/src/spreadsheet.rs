@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Role,
     ambiguous_rows::{check_joined_row, check_output_columns, check_single_address},
-    first_column::{FirstColumn, create_ambiguity_error},
+    first_column::{AmbiguousRow, FirstColumn},
 };
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -357,7 +357,7 @@ impl Layout {
         let address = remove_comment(record.get(self.address_index).unwrap_or_default());
         if self.address_index == 0 || !resembles_address(address) {
             if has_marker && self.has_address_in_later_column(record) {
-                return Err(create_ambiguity_error(self.line_number));
+                return Err(AmbiguousRow(self.line_number).into());
             }
             return Ok(!has_marker);
         }

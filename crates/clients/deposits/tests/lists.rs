@@ -182,38 +182,41 @@ fn assert_both_addresses(template: &str) {
 
 #[test]
 fn first_value_may_start_with_a_hash_sign() {
-    for value in [
-        "\"#1 Crypto Ltd\"",
-        "\"# 1\"",
-        "#1 Crypto Ltd",
-        "#2027-001",
-        "#1001",
-        "# 2",
-        "#DIV/0!",
-        "#3fa9",
-        "#N/A",
-        "#\u{41d}/\u{414}",
-        "########",
-        "'#tag",
-    ] {
+    for value in
+        ["\"#1 Crypto Ltd\"", "\"# 1\"", "#DIV/0!", "#N/A", "#\u{41d}/\u{414}", "########", "'#tag"]
+    {
         assert_both_addresses(&format!("name,address\n{value},$1\nname,$2\n"));
         assert_both_addresses(&format!("name\t$1\n{value}\t$2\n"));
         assert_both_addresses(&format!("{value},$1\nname,$2\n"));
     }
+    assert_both_addresses("id,address\n#1001,$1\n# 2,$2\n");
+    assert_both_addresses("id,address\n#3fa9,$1\n\"#1002\",$2\n");
     assert_both_addresses("id,address\n#2027-001,$1\n#2027/002,$2\n");
     assert_both_addresses("id,address\n#INV-001,$1\n#A1002,$2\n");
     assert_both_addresses("\"#1 Crypto Ltd\",\"$1\"\n\"name\",\"$2\"\n");
 }
 
+/// Release 0.4.0 watched each of these, although it equals a row that is commented out.
 #[test]
-fn name_with_a_hash_sign_is_data_beside_names_that_start_with_a_digit() {
-    let names = ["#1 Crypto Ltd", "24 Hour Fitness", "3M", "Alice"];
-    let expected = [1, 2, 3, 4].map(|byte| (Address([byte; 32]), Amount(1)));
-    let rows =
-        names.iter().zip(expected).map(|(name, (address, _))| format!("{name},{address},1\n"));
-    let list = format!("name,address,balance\n{}", String::from_iter(rows));
-    assert_eq!(read_addresses(&list), Ok(expected.map(|(address, _)| address).into()));
-    assert_eq!(read_balance_list(write_list(&list).path()).unwrap(), expected);
+fn marked_row_beside_a_plain_one_is_an_error_until_it_is_quoted() {
+    let expected = [1, 2].map(|byte| (Address([byte; 32]), Amount(1)));
+    let [(first, _), (second, _)] = expected;
+    for value in ["#1 Crypto Ltd", "#24 Hour Fitness", "#2027-001", "#1001", "# 2", "#3fa9"] {
+        for name in ["Alice", "3M", ""] {
+            let format_rows = |value| format!("{value},{first},1\n{name},{second},1\n");
+            for (header, line_number) in [("", 1), ("name,address,balance\n", 2)] {
+                let list = format!("{header}{}", format_rows(value.to_owned()));
+                let error = read_addresses(&list).expect_err(&list);
+                assert!(
+                    error.starts_with(&format!("line {line_number}: a leading `#`")),
+                    "{error}"
+                );
+            }
+            let list = format!("name,address,balance\n{}", format_rows(format!("{value:?}")));
+            assert_eq!(read_addresses(&list), Ok(vec![first, second]));
+            assert_eq!(read_balance_list(write_list(&list).path()).unwrap(), expected);
+        }
+    }
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! Tests of known issues. Each asserts the promised behavior, and is expected to fail.
 
 use pawl_audit::verify_bundle;
-use pawl_deposits::read_address_list;
 use serde_json::Value;
 
 use crate::{
     descriptors::{CUSTOMER, create_payment},
+    roles::create_transfers,
     *,
 };
 
@@ -28,17 +28,6 @@ fn open_defect_bundle_with_a_missing_line_and_a_lowered_count_is_refused() {
     let text = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
     let result = verify_bundle("bundle", committee, text.as_bytes());
     assert!(result.is_err(), "a bundle without one of its deposits verifies");
-}
-
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "the address of a commented row is listed")]
-fn open_defect_commented_row_with_a_number_is_not_watched() {
-    let ([commented, other], file) =
-        ([1, 2].map(|byte| Address([byte; 32])), NamedTempFile::new().unwrap());
-    fs::write(&file, format!("name,address\n#1001,{commented}\nAlice,{other}\n")).unwrap();
-    let listed = read_address_list(file.path()).unwrap_or_default();
-    assert!(!listed.iter().any(|it| it.0 == commented), "the address of a commented row is listed");
 }
 
 /// The scan for the descriptor takes one commit for each of 30 terms.
