@@ -420,6 +420,7 @@ The [journal](../README.md) has the design decisions.
 - [The verifiers ignored a forged receipt](verifier-ignored-forged-receipt.md)
 - [`--wait=accepted` sent to one node only (N139)](wait-accepted-sent-to-one-node.md)
 - [A waiting `--rescan` blocked every automatic rescan](waiting-rescan-blocked-automatic-rescans.md)
+- [Valid wallet exports were refused with the wrong cause (N51)](wallet-export-refused-with-wrong-cause.md)
 - [A wallet's payment during an invalidation was never mined](wallet-payment-refused-during-invalidation.md) (replaced by [Only the wallet resubmits its payments](../wallet-resubmission.md))
 - [The wallet sent before it printed the nonce](wallet-sent-before-printing-nonce.md)
 - [The wallet trusts its nodes](wallet-trusts-its-nodes.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))

@@ -52,13 +52,17 @@ fn decode_key(word: &str) -> Option<Vec<u8>> {
     (word.len() < 2 * EXTENDED_KEY_LENGTH).then(|| base58::decode_check(word).ok())?
 }
 
-/// Fails if `text` has an extended private key, or one in the wallet import format.
+/// Fails if `text` has an extended private key, one in the wallet import format, or the scan key of MWEB.
 pub(crate) fn refuse_private_keys(text: &str) -> Result<()> {
     let is_private = |word: &str| match decode_key(word) {
         Some(bytes) if bytes.len() == EXTENDED_KEY_LENGTH => bytes[45] == 0,
         Some(bytes) => matches!(bytes.len(), 33 | 34),
         None => PRIVATE_PREFIXES.iter().any(|prefix| word.starts_with(prefix)),
     };
+    ensure!(
+        !text.contains("mweb("),
+        "it has an mweb descriptor, whose scan key is private and whose payments have no receipt; remove each such descriptor"
+    );
     ensure!(
         !text
             .split(is_separator)
@@ -186,6 +190,10 @@ impl RangedDescriptor {
         ensure!(
             text.contains('*') || !text.contains('('),
             "it has no wildcard; end each key with /<0;1>/* or /0/*, or register a single address as such"
+        );
+        ensure!(
+            !text.contains("sortedmulti_a("),
+            "sortedmulti_a is not supported; derive its addresses with the wallet, and list them"
         );
         // BIP 388 abbreviates the usual paths.
         let text = text.replace("/**", "/<0;1>/*").replace(", ", ",");

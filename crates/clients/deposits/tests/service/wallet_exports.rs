@@ -165,6 +165,8 @@ fn unusable_descriptor_is_refused_with_its_cause_and_without_its_key() {
     let (_file, private_path) = write_file(
         json!({"descriptors": [{"desc": format!("wpkh({private_key}/0/*)")}]}).to_string(),
     );
+    let mweb = format!("mweb([73c5da0a/0h/100h/0h]{wif},{key},*)");
+    let (_file, mweb_path) = write_file(json!({"descriptors": [{"desc": mweb}]}).to_string());
     let (_file, phrase_path) = write_file(&phrase);
     for (text, expected) in [
         (format!("wpkh({private_key}/84h/1h/0h/<0;1>/*)#00000000"), "private key"),
@@ -173,6 +175,8 @@ fn unusable_descriptor_is_refused_with_its_cause_and_without_its_key() {
         (format!("{private_key}={ZPUB}"), "private key"),
         (zprv, "private key"),
         (private_path, "private key"),
+        (mweb_path, "an mweb descriptor"),
+        (format!("tr({key}/2/*,sortedmulti_a(1,{key}/3/*,{key}/4/*))"), "sortedmulti_a is not"),
         (format!("wpkh({}/0/*)", &private_text[1..]), "no valid descriptor"),
         (format!("{}({key}/0/*)", &wif[1..]), "no valid descriptor"),
         (wif[1..].into(), "neither a descriptor nor a readable text file"),
