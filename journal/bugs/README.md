@@ -296,6 +296,7 @@ The [journal](../README.md) has the design decisions.
 - [A syncing signer adopted pivot times from a past committee](pivot-times-from-a-past-committee.md)
 - [A pong between two fragments closed a WebSocket](pong-between-fragments.md)
 - [Two TypeScript test networks selected the same ports](port-race-in-typescript-tests.md)
+- [The certificates of PostgreSQL's manual were refused without advice (N52)](postgres-certificate-refused-without-advice.md)
 - [Release 0.3.0 opened an upgraded directory](previous-release-opened-an-upgraded-directory.md)
 - [Pruned peers missed a conflict that both retained](pruned-peers-missed-a-conflict.md)
 - [A pruned node's refusal left a retry undecided](pruned-refusal-ended-the-lookup.md)

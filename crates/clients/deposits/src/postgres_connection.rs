@@ -80,8 +80,16 @@ fn connect_server(config: &Config, root_file: Option<&str>) -> Result<Session> {
     }
     let mut tls = create_tls_config(load_roots(root_file)?)?;
     tls.alpn_protocols = vec![b"postgresql".to_vec()];
-    Session::connect(config, MakeRustlsConnect::new(tls))
-        .context("with sslmode=verify-full, which checks the certificate against sslrootcert")
+    Session::connect(config, MakeRustlsConnect::new(tls)).map_err(|error| {
+        // libpq also accepts an authority's own certificate, version 1, and a name in the subject.
+        let advice = match format!("{error:#}").contains("invalid peer certificate") {
+            true => "; it needs version 3, CA:FALSE and the host name as a subjectAltName",
+            false => "",
+        };
+        error.context(format!(
+            "with sslmode=verify-full, which checks the certificate against sslrootcert{advice}"
+        ))
+    })
 }
 
 impl Server {
@@ -142,7 +150,7 @@ mod tests {
             (trusted_url.replace("localhost", "127.0.0.1"), "not valid for name"),
         ] {
             let error = format!("{:#}", query_encryption(&url).unwrap_err());
-            assert!(error.contains(expected), "{error}");
+            assert!(error.contains(expected) && error.contains("subjectAltName"), "{error}");
         }
     }
 }
