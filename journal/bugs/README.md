@@ -304,6 +304,7 @@ The [journal](../README.md) has the design decisions.
 - [A pruning skipped a deposit that was already final](pruning-skipped-final-deposits.md) (replaced by [Roles and one scan replace the crediting rule](../crediting-roles.md))
 - [A quorum with clocks a week behind makes the chain look expired](quorum-with-slow-clocks.md)
 - [The service was ready while its node received no blocks](ready-without-an-enforcing-node.md)
+- [`reconcile` exited with 1 for a lagging node (N50)](reconcile-exited-1-for-a-lagging-node.md)
 - [A peer that dialed again ended enforcement](reconnecting-peer-ends-enforcement.md)
 - [A recovery beside Litecoin repeated credits](recovered-network-repeats-credits.md)
 - [A recovery cancelled the rescan for added addresses](recovery-cancelled-automatic-rescan.md)

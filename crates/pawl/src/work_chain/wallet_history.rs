@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bitcoin::SignedAmount;
 use pawl_bitcoin::{Network, map_script};
 use pawl_bitcoin_driver::{CallError, NodeHash, RpcClient};
@@ -24,6 +24,8 @@ pub(super) const BATCH_CALL_COUNT: usize = 100;
 const MAX_ATTEMPTS: usize = 50;
 /// A final-only node gets a block slightly after the service.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The error of `getblockhash` for a height above the node's tip.
+const OUT_OF_RANGE_CODE: i32 = -8;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An amount that a node prints in coins. An `f64` lacks the digits for a large one.
@@ -349,11 +351,12 @@ pub(super) async fn find_block(
             Err(CallError::Refused { .. }) if tokio::time::Instant::now() < deadline => {
                 tokio::time::sleep(POLL_INTERVAL).await
             }
-            result => {
-                break result
-                    .with_context(|| format!("the wallet's node lacks block {}", certified.height))?
-                    .0;
+            Err(error @ CallError::Refused { code: OUT_OF_RANGE_CODE, .. }) => {
+                let message =
+                    format!("the wallet's node lacks block {}: {error}", certified.height);
+                return Err(TemporaryFailure(message).into());
             }
+            result => break result?.0,
         }
     };
     ensure!(

@@ -135,3 +135,7 @@ call_node 0 sendrawtransaction "$(call_wallet customer signrawtransactionwithwal
 finalize_blocks 1
 pawl deposits reconcile --wallet hot --wallet cold | grep -E 'without a receipt +2 +3.12500000 LTC'
 expect_error 'name only one of them' pawl deposits reconcile --wallet hot --wallet hot
+# A node that has only certified blocks, but not all of them, is no permanent error.
+start_node 1 "$(read_block bitcoin.md ini | sed "s/:9333/:$(get_peer_port 1)/")"
+call_node 1 createwallet hot
+PAWL_WORK_CHAIN_URL=$(get_node_url 1) pawl deposits reconcile --wallet hot && exit 1 || test $? -eq 75
