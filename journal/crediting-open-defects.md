@@ -8,4 +8,3 @@ Each was read again. K11 and K12 have since been fixed, and none of these option
 | K14 | A limit in a final-only node. pawl does not know which outputs are the exchange's deposits, so it has no amount to count. | It could only withhold every block until a stock node has confirmed it, which is a limit of 0 and needs new settings. As a default it would stop crediting in a 70% attack. `pawl deposits` is the path with a limit. |
 | K9 | A credit that cannot depend on the new descriptor. A sender is the hash of a script, so any can be one of its addresses, and only the backfill shows how far its indexes reach. | Every credit depends on it. Crediting meanwhile, and disputing afterwards, would break [the rule](registration-progress.md) that a sweep from a stored descriptor is never credited. Only a faster registration shortens the wait. |
 | K23 | A proof that no other receipt pays the exchange. | Without one deposit, a bundle equals the export of a database in which that credit is invalid, so no verifier can refuse it. Completeness needs the list of addresses and every receipt of the period, which is another product. |
-| N131 | Finding a transaction that is in no mempool and has only change outputs. Litecoin Core 0.21 lists it nowhere. | Its inputs could be found by `gettxout` for each output of the wallet that `listunspent` omits. That would also explain away a coin that the wallet has really lost, which the line `wallet_balance` exists to show. |

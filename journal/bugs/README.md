@@ -416,6 +416,7 @@ The [journal](../README.md) has the design decisions.
 - [An unreachable node blocked the automatic rescan](unreachable-node-blocks-rescan.md)
 - [An acknowledged payment got 1004 because pawl lacked its parent](unread-parent-hid-an-acknowledged-payment.md)
 - [A censor made every honest block unreferenceable](unreferenceable-honest-blocks.md)
+- [`reconcile` misreported unsent and joint transactions (N131, K21)](unsent-payment-was-unexplained.md)
 - [An edited guard export made a recovery say `PROVEN` (N95, K86)](unsigned-guard-export.md)
 - [An unwritable salt directory merged two withdrawals](unwritable-salt-directory.md) (replaced by [A withdrawal is a key and a nonce](../withdrawal-keys.md))
 - [The upgrade made lost credits valid again (N28)](upgrade-revived-lost-credits.md)

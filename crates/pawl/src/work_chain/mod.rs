@@ -12,6 +12,7 @@ pub mod unsigned_stake;
 mod wallet;
 pub mod wallet_history;
 pub mod wallet_payments;
+mod withheld_coins;
 
 use std::path::{Path, PathBuf};
 

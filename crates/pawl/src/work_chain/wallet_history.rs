@@ -17,6 +17,8 @@ use pawl_deposits::{
 use serde::{Deserialize, Deserializer, de::IgnoredAny};
 use serde_json::value::RawValue;
 
+use super::withheld_coins::sum_withheld_coins;
+
 /// An entry has about 550 bytes, and a response may have 128 MiB. No transaction has this many.
 const PAGE_ENTRY_COUNT: usize = 100_000;
 pub(super) const BATCH_CALL_COUNT: usize = 100;
@@ -30,7 +32,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An amount that a node prints in coins. An `f64` lacks the digits for a large one.
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Coins(i128);
+pub(super) struct Coins(pub i128);
 
 impl<'de> Deserialize<'de> for Coins {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -65,32 +67,35 @@ struct NewEntries {
 
 /// The result of `gettransaction` with `verbose`.
 #[derive(Deserialize)]
-struct Details {
-    txid: NodeHash,
+pub(super) struct Details {
+    pub txid: NodeHash,
     fee: Option<Coins>,
     confirmations: i64,
     blockheight: Option<u64>,
-    decoded: Decoded,
+    pub decoded: Decoded,
 }
 
 #[derive(Deserialize)]
-struct Decoded {
-    vin: Vec<Outpoint>,
-    vout: Vec<Output>,
+pub(super) struct Decoded {
+    pub vin: Vec<Outpoint>,
+    pub vout: Vec<Output>,
 }
 
-/// An MWEB input has neither field.
+/// An MWEB input has only `output_id`.
 #[derive(Deserialize)]
-struct Outpoint {
-    txid: Option<NodeHash>,
-    vout: Option<usize>,
+pub(super) struct Outpoint {
+    pub txid: Option<NodeHash>,
+    pub vout: Option<usize>,
+    pub output_id: Option<NodeHash>,
 }
 
+/// An MWEB output has only `output_id`.
 #[derive(Deserialize)]
-struct Output {
-    value: Option<Coins>,
+pub(super) struct Output {
+    pub value: Option<Coins>,
     #[serde(rename = "scriptPubKey")]
-    script: Option<super::OutputScript>,
+    pub script: Option<super::OutputScript>,
+    pub output_id: Option<NodeHash>,
 }
 
 #[derive(Deserialize, PartialEq)]
@@ -134,7 +139,7 @@ struct WalletReader {
 }
 
 /// Returns those of `hashes` that the wallet has.
-async fn fetch_details(client: &RpcClient, hashes: &[Hash]) -> Result<Vec<Details>> {
+pub(super) async fn fetch_details(client: &RpcClient, hashes: &[Hash]) -> Result<Vec<Details>> {
     let mut details = Vec::new();
     for chunk in hashes.chunks(BATCH_CALL_COUNT) {
         let parameters = chunk.iter().map(|hash| (NodeHash(*hash), true, true));
@@ -142,6 +147,13 @@ async fn fetch_details(client: &RpcClient, hashes: &[Hash]) -> Result<Vec<Detail
             .extend(client.call_batch("gettransaction", parameters).await?.into_iter().flatten());
     }
     Ok(details)
+}
+
+/// Returns the wallet's mature unspent outputs, also the locked ones.
+pub(super) async fn fetch_unspent(client: &RpcClient) -> Result<Vec<Outpoint>> {
+    let mut outpoints: Vec<Outpoint> = client.call("listunspent", [0]).await?;
+    outpoints.extend(client.call::<Vec<Outpoint>>("listlockunspent", ()).await?);
+    Ok(outpoints)
 }
 
 /// Returns the entries after the block `hash`, in the order of a hash table, but those of each transaction together.
@@ -236,8 +248,7 @@ impl WalletReader {
         let mut queue = Vec::from_iter(funded.map(|(hash, (_, it))| (it.block_height, *hash)));
         queue.sort_unstable();
         let mut queue = Vec::from_iter(queue.into_iter().map(|(_, hash)| hash));
-        let mut outpoints: Vec<Outpoint> = self.client.call("listunspent", [0]).await?;
-        outpoints.extend(self.client.call::<Vec<Outpoint>>("listlockunspent", ()).await?);
+        let mut outpoints = fetch_unspent(&self.client).await?;
         loop {
             let parents = outpoints.drain(..).filter_map(|it| Some(it.txid?.0));
             queue.extend(
@@ -262,8 +273,9 @@ impl WalletReader {
         }
     }
 
-    /// Returns by how much the unconfirmed transactions change the balance that the wallet reports.
-    async fn sum_unconfirmed(&self) -> Result<i128> {
+    /// Returns by how much the unconfirmed transactions change the balance that the wallet reports, and
+    /// those that the node has.
+    async fn sum_unconfirmed(&self) -> Result<(i128, HashSet<Hash>)> {
         let unconfirmed =
             self.transactions.iter().filter(|(_, (status, _))| *status == Status::Unconfirmed);
         let hashes = Vec::from_iter(unconfirmed.map(|(hash, _)| *hash));
@@ -296,7 +308,34 @@ impl WalletReader {
             sum -=
                 parent.and_then(|it| it.decoded.vout.get(*index)?.value).map_or(0, |value| value.0);
         }
-        Ok(sum)
+        Ok((sum, counted_hashes))
+    }
+
+    /// Returns the sum of the transactions up to `height` if unsent ones explain exactly why `balance` is lower,
+    /// and otherwise `balance`. That search reads every payment, and the wallet may change meanwhile.
+    async fn add_withheld_coins(
+        &self,
+        balance: i128,
+        height: u64,
+        counted_hashes: &HashSet<Hash>,
+        immature_amount: i128,
+    ) -> Result<i128> {
+        let (mut sent, mut unsent_hashes, mut expected) = (HashMap::new(), Vec::new(), 0);
+        for (hash, (status, transaction)) in &self.transactions {
+            if *status == Status::Mined && transaction.block_height <= height {
+                expected += transaction.compute_net_amount();
+            }
+            if *status == Status::Mined || counted_hashes.contains(hash) {
+                sent.insert(*hash, transaction);
+            } else if *status == Status::Unconfirmed {
+                unsent_hashes.push(*hash);
+            }
+        }
+        let is_explained = balance < expected
+            && (self.unreachable_count > 0 || !unsent_hashes.is_empty())
+            && sum_withheld_coins(&self.client, &sent, &unsent_hashes).await? - immature_amount
+                == expected - balance;
+        Ok(if is_explained { expected } else { balance })
     }
 
     async fn fetch_summary(&self) -> Result<(usize, Balances)> {
@@ -321,16 +360,20 @@ impl WalletReader {
             });
             self.add_entries(&entries);
             self.find_unlisted(summary.0).await?;
-            let unconfirmed_amount = self.sum_unconfirmed().await?;
+            let (unconfirmed_amount, counted_hashes) = self.sum_unconfirmed().await?;
             if self.fetch_summary().await? == summary {
                 let Balances { mine, watchonly } = summary.1;
                 let balance: i128 = mine.values().chain(watchonly.values()).map(|it| it.0).sum();
                 let later = self.transactions.values().filter(|(status, transaction)| {
                     *status == Status::Mined && transaction.block_height > block.height
                 });
-                return Ok(balance
-                    - unconfirmed_amount
-                    - later.map(|it| it.1.compute_net_amount()).sum::<i128>());
+                let later_amount: i128 = later.map(|it| it.1.compute_net_amount()).sum();
+                let immature_amount =
+                    [mine, watchonly].iter().filter_map(|it| Some(it.get("immature")?.0)).sum();
+                let balance = balance - unconfirmed_amount - later_amount;
+                return self
+                    .add_withheld_coins(balance, block.height, &counted_hashes, immature_amount)
+                    .await;
             }
         }
         let message =
@@ -448,7 +491,7 @@ pub async fn read_outputs(wallets: &[RpcClient], hashes: &[Hash]) -> Result<RawO
         wallets.iter().flat_map(|it| hashes.chunks(BATCH_CALL_COUNT).map(move |chunk| (it, chunk)))
     {
         for Details { txid, decoded, .. } in fetch_details(client, chunk).await? {
-            for (index, Output { value, script }) in (0..).zip(decoded.vout) {
+            for (index, Output { value, script, .. }) in (0..).zip(decoded.vout) {
                 if let Some((value, script)) = value.zip(script) {
                     let recipient = map_script(&bitcoin::ScriptBuf::from_hex(&script.hex)?);
                     outputs.insert((txid.0, index), (recipient, value.0));

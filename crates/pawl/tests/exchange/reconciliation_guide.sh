@@ -104,6 +104,9 @@ finalize_blocks 1
 balance=$(sum_balances)
 call_wallet hot send '{"'"$stranger_address"'":0.1}' null unset 20 '{"locktime":100000}'
 check_statement "$balance" true
+# Nor does an unsent one whose outputs are all change, which no listing has.
+call_wallet hot send '{"'"$(call_wallet hot getrawchangeaddress bech32)"'":0.1}' null unset 20 '{"locktime":100000}'
+check_statement "$balance" true
 
 # Each row has the block that the wallet names, also that of the coinbase.
 query_database 'SELECT substr(transaction_hash, 3), block_height, substr(block_hash, 3) FROM pawl_credits' |
@@ -135,7 +138,15 @@ call_node 0 sendrawtransaction "$(call_wallet customer signrawtransactionwithwal
 finalize_blocks 1
 pawl deposits reconcile --wallet hot --wallet cold | grep -E 'without a receipt +2 +3.12500000 LTC'
 expect_error 'name only one of them' pawl deposits reconcile --wallet hot --wallet hot
+# An unsent payment from MWEB change, whose amount the wallet does not list, changes no statement.
+pawl deposits reconcile --wallet hot --wallet cold > statement.txt
+call_node 0 stop
+wait "${node_ids[0]}"
+start_node 0 "$(read_block bitcoin.md ini | sed "s/:9333/:$(get_peer_port 0)/")" walletbroadcast=0 wallet=hot wallet=cold wallet=mweb
+hash=$(call_wallet hot sendtoaddress "$(create_address mweb mweb)" 0.1)
+call_wallet hot gettransaction "$hash" true true | jq -e 'any(.decoded.vin[]; .ismweb)'
+pawl deposits reconcile --wallet hot --wallet cold | cmp - statement.txt
 # A node that has only certified blocks, but not all of them, is no permanent error.
-start_node 1 "$(read_block bitcoin.md ini | sed "s/:9333/:$(get_peer_port 1)/")"
+start_enforcing_node 1
 call_node 1 createwallet hot
 PAWL_WORK_CHAIN_URL=$(get_node_url 1) pawl deposits reconcile --wallet hot && exit 1 || test $? -eq 75
