@@ -360,6 +360,9 @@ impl Operator {
             residual -= transaction.compute_net_amount();
             if transaction.block_height < heights[0] {
                 statement.opening_balance += transaction.compute_net_amount();
+            } else if let Some(fee @ ..0) = transaction.fee {
+                // The inputs of another party, less the fee, have paid that much of the outputs.
+                statement.totals.entry(Category::Withdrawals).or_default().amount -= fee;
             } else if let Some(fee) = transaction.fee {
                 statement.add_amount(Category::Fees, -fee);
             }

@@ -307,3 +307,27 @@ fn first_block_follows_the_start_height_and_is_unknown_after_a_migration() {
     setup.run_rescan(&database, 7).unwrap();
     assert_eq!(open_operator(&database).select_blocks(None, None).unwrap().heights, 1..=14);
 }
+
+/// The wallet pays 1,000 and a fee of 10, and the recipient adds an input of 2,000.
+#[test]
+fn inputs_of_another_party_are_no_negative_fee() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(1)), TestDatabase::create_sqlite());
+    setup.node.set_network("litecoin-regtest");
+    setup.watch_recipients(&[u8::MAX]);
+    setup.run_until(&database, 1).unwrap();
+    let recipient = Some(Address([STRANGER; 32]));
+    let sent =
+        vec![WalletOutput { id: OutputId::Index(0), address: None, recipient, amount: 3000 }];
+    let transaction =
+        WalletTransaction { block_height: 1, fee: Some(-1990), sent, ..Default::default() };
+    let transactions = [(Hash::ZERO, transaction)].into();
+    let history = WalletHistory { transactions, balance: -1010, ..Default::default() };
+    let mut operator = open_operator(&database);
+    let blocks = operator.select_blocks(None, None).unwrap();
+    let statement = operator
+        .reconcile_wallet(Network::LitecoinRegtest, &blocks, &history, |_| Ok(RawOutputs::new()))
+        .unwrap();
+    assert_eq!([Withdrawals, Fees].map(|it| statement.totals[&it].amount), [-1010, 0]);
+    assert_eq!(statement.unexplained, []);
+}
