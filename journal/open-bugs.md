@@ -9,8 +9,9 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Ids | What remains |
 |---|---|
 | N27, K1 | Own coins from unlisted change or MWEB need `--wallet-url`. The chain does not identify them. |
-| K5 | The joined row equals a valid list. Nobody has tried to refute that argument. |
-| K8, K13, K14 | One form each, after a restore, an interruption or a snapshot. Of K14, only that a final-only node has no limit. [The reasons](crediting-open-defects.md) also cover K9, K23 and N131. |
+| K5 | A joined row with too few columns equals a valid list. The argument was refuted for complete rows. |
+| K6, K21, N45 | A list whose every row is commented out, the fee of a payjoin, and a time that a third failed round repeats. |
+| K8, K14 | One form each, after a restore, an interruption or a snapshot. Of K14, only that a final-only node has no limit. [The reasons](crediting-open-defects.md) also cover K9 and K23. |
 | K33, K34, K35, K36 | Payments that pawl has never read, and the space of the outbox's clients. |
 | K106 | A payment that is `failed` before the public chain diverges, or on a node without a working border node. |
 | K26 | Payments from over 14 days before a recovery's anchor. |
@@ -28,9 +29,9 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 
 | Area | Ids |
 |---|---|
-| Crediting | K6, K7, K9, K10, K21, K22, K23, N42, N45, N47, N48, N50, N51, N52, N131 |
 | Wallet | K19, K20 |
 | Litecoin | K27, K29, K37, K38, K39, K42, K46, K108 |
+| Crediting | K9, K10, K22 |
 | Finality | N103, K56, K58, K59, K60, K62, K74, K77, K117 |
 | Operations | K76, K78, K89, K105 |
 | Promises and tests, which have no line in the README | K91, K92, K93, K94, K95, K96, K97, K98, K100, K118 |
@@ -47,4 +48,3 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 
 | Id | Script in `defects/` |
 |---|---|
-| N131 | `reconcile_false_wallet_balance` |

@@ -8,7 +8,6 @@ About 45 rows of the README had no test. 36 new `open_defect_` tests cover most 
 |---|---|
 | K72 | The row said that a node is never current if three round trips exceed 3 s. In the simulator, with 30 signers, ten observers are current for 48 to 66% of the time at a round trip of 1 s, 5 to 36% at 1.4 s, up to 32% at 1.8 s, and never at 2.4 s. |
 | K88 | `stop_safety` does not stay `unknown` above 4 s. It is so for 19% of the time at a round trip of 4.4 s, 83% at 5.2 s, and always at 8 s. |
-| K6 | `#1001,ADDRESS` is an error if another row starts with a digit, and is watched only otherwise. |
 | K29 | One of 1,000 seeds took over two hours, namely 122 minutes. The test asserts the target of one hour, which does not depend on one seed. |
 | K71 | The 100 seats give a false lease only if they were connected to a quorum after their start. |
 | K76 | A node ignores the address lists of untrusted peers, so the test uses a member's address record. |
