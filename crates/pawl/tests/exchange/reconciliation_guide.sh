@@ -147,6 +147,8 @@ hash=$(call_wallet hot sendtoaddress "$(create_address mweb mweb)" 0.1)
 call_wallet hot gettransaction "$hash" true true | jq -e 'any(.decoded.vin[]; .ismweb)'
 pawl deposits reconcile --wallet hot --wallet cold | cmp - statement.txt
 # A node that has only certified blocks, but not all of them, is no permanent error.
+kill "$signer_id"
+wait "$signer_id"
 start_enforcing_node 1
 call_node 1 createwallet hot
 PAWL_WORK_CHAIN_URL=$(get_node_url 1) pawl deposits reconcile --wallet hot && exit 1 || test $? -eq 75

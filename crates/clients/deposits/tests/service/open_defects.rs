@@ -5,7 +5,6 @@ use serde_json::Value;
 
 use crate::{
     descriptors::{CUSTOMER, create_payment},
-    roles::create_transfers,
     *,
 };
 
