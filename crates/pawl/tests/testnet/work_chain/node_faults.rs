@@ -503,7 +503,12 @@ fn divergence_is_reported_through_a_restart_while_the_node_stays_ready() {
     stop_processes(vec![pawl, border_process]);
     let _pawl = cluster.start_pawl(0);
     wait_until("pawl is ready", || cluster.get_status(0).is_some_and(|it| it.is_current()));
-    let metrics = read_route(&cluster, 0, "/metrics");
+    // pawl can be ready before it has read the enforcing node's tip, and that metric has no series until then.
+    let mut metrics = String::new();
+    wait_until("the enforcing node has a height", || {
+        metrics = read_route(&cluster, 0, "/metrics");
+        metrics.contains("pawl_work_node_height")
+    });
     for expected in [
         "pawl_border_state{state=\"diverged\"} 1",
         &format!("pawl_fork_height {anchor_height}"),
