@@ -174,7 +174,7 @@ The [journal](../README.md) has the design decisions.
 - [N63: a withdrawal whose peg-in its recipient funded was paid and `failed`](paid-peg-in-withdrawal-was-failed.md)
 - [Before the activation, the outage of one stack stopped the pool's other stack (N180)](peer-outage-stopped-other-stack.md)
 - [A peer's request for transactions made the node and the voter's thread do unpriced work (N85, lead 2)](peer-request-caused-node-calls.md)
-- [Pushes and probes piled up in a shortage of bandwidth (open in part)](pushes-and-probes-in-a-shortage.md)
+- [Pushes and probes piled up in a shortage of bandwidth](pushes-and-probes-in-a-shortage.md)
 - [Raising the count of confirmations exceeded the credit limit](raised-count-exceeded-the-credit-limit.md)
 - [A reader of ids missed credits (K8)](reader-of-ids-missed-credits.md)
 - [Four readers ignored or misread a part of their file (N26, N32, N33, N34)](readers-ignored-input.md)

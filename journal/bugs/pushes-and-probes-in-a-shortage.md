@@ -1,4 +1,4 @@
-# Pushes and probes piled up in a shortage of bandwidth (open in part)
+# Pushes and probes piled up in a shortage of bandwidth
 
 **Found by** `pawl simulate --shortage` with seed 3: 124 nodes have downlinks of 48 kB/s for 88 s, at 146 transfers a second. Afterwards no deposit was credited for 30 s.
 [The earlier entry](finality-halted-after-cpu-shortage.md) blamed the verification of the gossip. That took under 2 s of the 30 s at the two nodes that were traced.
@@ -21,15 +21,15 @@ The invariant is again that work which a backlog causes does not grow with the b
 | Copies of a transfer per node, with 12 nodes and a round trip of 3 s | 9.3 | 2.3 |
 | Seed 3: pushed transactions at one signer, in 30 s after the shortage | 28,100 | 4,300 |
 
-## Open
+## The round timer
 
 Seed 3 still failed with these two fixes, by about 2 s. The forks of the shortage gave most signers evidence, and no block was eligible for a quorum. Two proposals that only named a required block got no quorum.
 Those rounds ended 13 and 29 s after the shortage, because the timer still followed the quorum times of the shortage (A11). The next proposal had its prepare quorum within 0.7 s.
 
-At ddf1b3a4, seed 3 fails in the same 30 s, which was not traced again. Seed 4 passes, and no other seed was run.
-
-- A failed round gives no sample, and a fast ping does not end the sustained latency, [for a reason](heights-of-a-minute-under-lag.md). A lead is to discard the samples when the signer's own ping turns from slow to fast. It needs the seeds of that entry.
+- A failed round gives no sample, and a fast ping does not end the sustained latency, [for a reason](heights-of-a-minute-under-lag.md).
+- **The invariant is that the timer follows the present links.** A ping that takes under a quarter of the longest since the last sample, which was over 1 s, now suspends the sustained latency until the next sample.
+  The samples stay: a member whose own lag ends may still need others that lag, and has its long timer again after one quorum instead of three heights. Until then it can time out early, which is the cost.
 - Letting only the first round name a requirement while quorums are slow changed nothing: those proposers had no other block to propose. It was dropped.
 
 **Tests.** `slow_links_carry_few_copies_of_a_transfer` and `members_without_a_lease_open_no_relay_link_to_a_bootstrap_node` fail without the fix.
-`open_defect_round_timer_shortens_once_the_links_are_fast` shows the third cause.
+So does `round_timer_shortens_once_the_links_are_fast`.

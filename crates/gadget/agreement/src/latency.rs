@@ -32,12 +32,15 @@ const STEP_SAMPLE_COUNT: usize = 24;
 pub(crate) struct LatencyEstimate {
     /// Newest first.
     samples: [Duration; SAMPLE_COUNT],
-    /// The third shortest sample, if it exceeds `SLOW_NETWORK_LATENCY`. One height without a delay ends it.
+    /// The third shortest sample, if it exceeds `SLOW_NETWORK_LATENCY`. One height without a delay ends it,
+    /// and links that have become fast suspend it until the next sample.
     sustained_latency: Option<Duration>,
     /// The round trip of the newest answered ping, or a shorter sample since.
     ping_time: Duration,
     /// The round trip of the newest answered ping.
     round_trip: Duration,
+    /// The longest `round_trip` since the newest sample.
+    max_round_trip: Duration,
     /// The times from a start of the round timer to the proposer's next message, newest first.
     step_durations: [Duration; STEP_SAMPLE_COUNT],
     slow_step_duration: Duration,
@@ -51,6 +54,7 @@ impl Default for LatencyEstimate {
             sustained_latency: None,
             ping_time: Duration::ZERO,
             round_trip: Duration::ZERO,
+            max_round_trip: Duration::ZERO,
             step_durations: [MAX_TIMEOUT; STEP_SAMPLE_COUNT],
             slow_step_duration: MAX_TIMEOUT,
             rounds: RoundDurations::default(),
@@ -63,6 +67,7 @@ impl LatencyEstimate {
         self.samples.rotate_right(1);
         self.samples[0] = latency.min(MAX_TIMEOUT);
         self.ping_time = self.ping_time.min(latency);
+        self.max_round_trip = self.round_trip;
         let short_sample =
             *self.samples.clone().select_nth_unstable(STEPS_PER_ROUND as usize - 1).1;
         self.sustained_latency = Some(short_sample).filter(|&it| it > SLOW_NETWORK_LATENCY);
@@ -82,6 +87,13 @@ impl LatencyEstimate {
     pub fn set_ping_time(&mut self, round_trip: Duration) {
         self.round_trip = round_trip.min(MAX_TIMEOUT);
         self.ping_time = self.round_trip;
+        self.max_round_trip = self.max_round_trip.max(self.round_trip);
+        // The samples describe links that no longer exist, and a failed round gives no new one.
+        if self.max_round_trip
+            > SLOW_NETWORK_LATENCY.max(MAX_ROUND_TRIPS_PER_QUORUM * self.round_trip)
+        {
+            self.sustained_latency = None;
+        }
     }
 
     pub fn is_ping_time_outlier(&self) -> bool {

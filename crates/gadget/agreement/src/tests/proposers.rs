@@ -63,9 +63,7 @@ fn proposer_that_less_than_a_quorum_skips_costs_no_timeout_on_slow_links() {
 
 /// The links become fast between two heights, and the next proposal is lost.
 #[test]
-#[ignore = "only a quorum gives a new sample of the latency (rule A11)"]
-#[should_panic(expected = "a failed round still takes")]
-fn open_defect_round_timer_shortens_once_the_links_are_fast() {
+fn round_timer_shortens_once_the_links_are_fast() {
     let mut network = Network::with_equal_seats(10, 1);
     network.delay = to_seconds(4);
     network.expect_checkpoints(5, to_seconds(200));
