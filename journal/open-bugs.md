@@ -22,7 +22,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K57 | It has a test now. [A fix](bugs/load-above-the-capacity-of-checkpoints.md) needs another protocol version. |
 | N239 | [A copy that shares the journal directory](bugs/limit-forgot-lost-credits.md) uses up the credit limit. It is new since fac1b692. |
 | N123 | Omitted stake resumes by default. Unlocking it would break the promise that it does. |
-| K87, K88, K64, N104, N105 | The parts that their entries name. |
+| K87, K88, K89, K64, N104, N105 | The parts that their entries name. |
 | K52, K53 | 50,000 a second holds on sixteen machines. At 75,000, [the busiest senders stall](capacity-under-overload.md#what-stands-in-the-way) and fill the mempool. Five nodes keep about 40% of their capacity past it. |
 
 ## Not reached
@@ -33,7 +33,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Litecoin | K27, K29, K37, K38, K39, K42, K46, K108 |
 | Crediting | K9, K10, K22 |
 | Finality | N103, K56, K58, K59, K60, K62, K74, K77, K117 |
-| Operations | K76, K78, K89, K105 |
+| Operations | K76, K78, K105 |
 | Promises and tests, which have no line in the README | K91, K92, K93, K94, K95, K96, K97, K98, K100, K118 |
 
 ## Probably gone, without a test of their own

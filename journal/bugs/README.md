@@ -184,6 +184,7 @@ The [journal](../README.md) has the design decisions.
 - [N66: a backlog of refused payments starved every new withdrawal](refused-backlog-starved-withdrawals.md)
 - [A lost credit that was final again reached no reader (N142)](regained-credit-reached-no-reader.md)
 - [N160: a repeated peg-in paid a `failed` MWEB withdrawal](repeated-peg-in-paid-a-failed-withdrawal.md)
+- [A signer did not repeat refused evidence (K89, open in part)](refused-evidence-was-not-repeated.md)
 - [A repeated `pawl stake send` of a final withdrawal failed (N126)](repeated-withdrawal-send-failed.md)
 - [A genesis that replaced an expired one never activated (N94)](replaced-genesis-never-activated.md)
 - [A replay dropped `resolve KEY internal` (N141)](replay-dropped-an-internal-decision.md)

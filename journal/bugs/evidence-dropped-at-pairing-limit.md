@@ -6,6 +6,6 @@
 
 **Fix.** Transactions without a nonce may exceed that limit by 512, also from peers. A block takes them first. The mempool holds one report per staked key, so filling the reserve with evidence forfeits 512 stakes.
 
-**Cost and limit.** Up to 2 MB of the mempool's capacity. A signer still does not repeat a submission that is refused.
+**Cost and limit.** Up to 2 MB of the mempool's capacity. A signer [now repeats](refused-evidence-was-not-repeated.md) a submission that is refused.
 
 **Test.** `evidence_is_admitted_and_mined_while_locks_fill_the_capacity_for_pairings`.

@@ -38,6 +38,7 @@ pub enum StakeStatus {
     Suspended {
         term: u64,
     },
+    Forfeited,
 }
 
 impl Stake {
@@ -57,6 +58,9 @@ impl Stake {
     }
 
     pub fn get_status(&self) -> StakeStatus {
+        if self.is_forfeited {
+            return StakeStatus::Forfeited;
+        }
         self.suspended_term.map_or(StakeStatus::Staked, |term| StakeStatus::Suspended { term })
     }
 

@@ -564,8 +564,8 @@ impl<B: ChainBackend> Gadget<B> {
                 Ok(())
             }
             GadgetVerdict::Evidence(evidence) => evidence.map_or(Ok(()), |evidence| {
-                let action = StakeAction::SubmitEvidence(evidence);
-                backend.handle_input(context, ChainInput::SubmitStakeAction(action))
+                let signing = self.signing.as_mut().expect("only a signer verifies evidence");
+                signing.stake_actions.submit_evidence(context, backend, evidence)
             }),
         }
     }

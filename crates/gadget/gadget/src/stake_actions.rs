@@ -1,6 +1,6 @@
 //! Decides when a signer reports a double signer and when it ends its own suspension.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use pawl_agreement::{Voter, VoterState};
 use pawl_certificate::{DoubleSignEvidence, PublicKey, SignatureScheme};
@@ -9,13 +9,14 @@ use pawl_store::StoreResult;
 use tracing::info;
 
 use crate::{
-    ChainBackend, Context, PAIRING_COST, Priority, StakeStatus, Verification,
+    ChainBackend, ChainInput, Context, PAIRING_COST, Priority, StakeAction, StakeStatus,
+    Verification,
     gadget_verdict::GadgetVerdict,
     guard_queue::{GuardQueue, SignPurpose},
 };
 
-/// Time between attempts to end a suspension.
-const RESUME_INTERVAL: Duration = Duration::from_secs(5);
+/// Time between the submissions of an action, until the final state shows its effect.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// Evidence is submitted after this long times the index of the member that it names. It costs every
 /// node two pairings, which would otherwise come in one burst during the attack. Rule A15.
 const EVIDENCE_DELAY_PER_INDEX: Duration = Duration::from_secs(1);
@@ -24,14 +25,21 @@ const MAX_PENDING_EVIDENCE: usize = 6;
 
 pub(crate) struct StakeActions {
     scheme: Arc<dyn SignatureScheme>,
-    resume_at: Duration,
+    repeat_at: Duration,
     /// Unverified evidence per member, with the time at which it is verified and submitted.
     pending_evidence: BTreeMap<PublicKey, (Duration, Vec<DoubleSignEvidence>)>,
+    /// Valid evidence per member whose final stake is neither forfeited nor released.
+    submitted_evidence: BTreeMap<PublicKey, Box<DoubleSignEvidence>>,
 }
 
 impl StakeActions {
     pub fn new(scheme: Arc<dyn SignatureScheme>) -> Self {
-        Self { scheme, resume_at: Duration::ZERO, pending_evidence: BTreeMap::new() }
+        Self {
+            scheme,
+            repeat_at: Duration::ZERO,
+            pending_evidence: BTreeMap::new(),
+            submitted_evidence: BTreeMap::new(),
+        }
     }
 
     pub fn add_evidence<M>(&mut self, context: &Context<M>, evidence: DoubleSignEvidence) {
@@ -42,12 +50,24 @@ impl StakeActions {
         pending.extend((pending.len() < MAX_PENDING_EVIDENCE).then_some(evidence));
     }
 
-    /// Verifies the evidence that is due, and asks the guard for the proof of `StakeAction::Resume` if
-    /// `voter` is suspended and able to sign again.
+    /// Submits valid `evidence`, and keeps it, since the chain may refuse or lose it.
+    pub fn submit_evidence<B: ChainBackend>(
+        &mut self,
+        context: &mut Context<B::Message>,
+        backend: &mut B,
+        evidence: Box<DoubleSignEvidence>,
+    ) -> StoreResult<()> {
+        self.submitted_evidence.insert(evidence.public_key, evidence.clone());
+        let action = StakeAction::SubmitEvidence(evidence);
+        backend.handle_input(context, ChainInput::SubmitStakeAction(action))
+    }
+
+    /// Verifies the evidence that is due, repeats that which has no final effect, and asks the guard for the
+    /// proof of `StakeAction::Resume` if `voter` is suspended and able to sign again.
     pub fn handle_tick<B: ChainBackend>(
         &mut self,
         context: &mut Context<B::Message>,
-        backend: &B,
+        backend: &mut B,
         voter: &Voter,
         guard_queue: &mut GuardQueue,
     ) -> StoreResult<()> {
@@ -69,10 +89,18 @@ impl StakeActions {
                 },
             ));
         }
-        if now < self.resume_at || context.checkpoints.is_behind() || guard_queue.has_resume() {
+        if now < self.repeat_at || context.checkpoints.is_behind() || guard_queue.has_resume() {
             return Ok(());
         }
-        self.resume_at = now + RESUME_INTERVAL;
+        self.repeat_at = now + REPEAT_INTERVAL;
+        for (key, evidence) in mem::take(&mut self.submitted_evidence) {
+            if !matches!(
+                backend.get_stake_status(&key)?,
+                StakeStatus::Unstaked | StakeStatus::Forfeited
+            ) {
+                self.submit_evidence(context, backend, evidence)?;
+            }
+        }
         if let StakeStatus::Suspended { term: suspended_term } =
             backend.get_stake_status(&voter.get_public_key())?
             && matches!(voter.get_status().state, VoterState::Active | VoterState::SignOnly)

@@ -32,7 +32,7 @@ use crate::{
 const ENTRY_OVERHEAD_BYTES: usize = 350;
 /// Upper bound on pending transactions that cost pairings: 32 blocks' worth.
 const MAX_PAIRING_TRANSACTIONS: usize = 512;
-/// Further capacity for transactions without a nonce, because a signer submits its evidence only once.
+/// Further capacity for transactions without a nonce, so that locks cannot keep evidence out.
 const RESERVED_NONCELESS_TRANSACTIONS: usize = 512;
 /// The index by recipient is dropped after this many pivot tips without a lookup.
 const RECIPIENT_INDEX_RETENTION_TIPS: u32 = 256;

@@ -7,9 +7,13 @@ use pawl_signer::SecretKey;
 
 use crate::network::*;
 
-/// Returns evidence against the genesis key, whose checkpoints each have `update_count` stake updates.
-fn create_evidence(network: &Network, update_count: usize) -> Transaction {
-    let (chain_id, key) = (network.genesis.compute_chain_id(), get_signing_key());
+/// Returns evidence against `key`, whose checkpoints each have `update_count` stake updates.
+pub fn create_evidence(
+    network: &Network,
+    key: &impl SecretKey,
+    update_count: usize,
+) -> Transaction {
+    let chain_id = network.genesis.compute_chain_id();
     let public_key = key.get_public_key();
     let stake_updates =
         vec![StakeUpdate { public_key, kind: StakeUpdateKind::Resume }; update_count];
@@ -40,7 +44,7 @@ fn create_network() -> Network {
 fn oversized_evidence_is_refused_and_other_evidence_for_its_key_is_admitted() {
     let mut network = create_network();
     for (update_count, expected_count) in [(22_000, 0), (50, 0), (16, 1)] {
-        let evidence = create_evidence(&network, update_count);
+        let evidence = create_evidence(&network, &get_signing_key(), update_count);
         network.send_message(1, DagMessage::Transactions(vec![evidence]).into());
         network.run_for(0.2);
         assert_eq!(network.get_status(1).pending_transaction_count, expected_count);
@@ -51,7 +55,7 @@ fn oversized_evidence_is_refused_and_other_evidence_for_its_key_is_admitted() {
 #[test]
 fn oversized_evidence_is_valid_in_a_block_and_is_not_relayed_from_it() {
     let mut network = create_network();
-    let evidence = create_evidence(&network, 50);
+    let evidence = create_evidence(&network, &get_signing_key(), 50);
     let block = create_block(network.engines[1].get_dag().get_tip(), &[], vec![evidence.clone()]);
     network.send_message(1, create_announcement(&block));
     network.answer_request(1, Response::Transactions(block.transactions.clone()));

@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pawl_agreement::VoterMessage;
+use pawl_agreement::{SignVote, VoterMessage};
+use pawl_certificate::Checkpoint;
 use pawl_engine::*;
 use pawl_signer::SecretKey;
 
-use crate::network::*;
+use crate::{network::*, oversized_evidence::create_evidence};
 
 const MEMBER_KEY_INDEX: usize = 1;
 const UNSEATED_KEY_INDEX: usize = 4;
@@ -14,10 +15,14 @@ const UNSTAKED_KEY_INDEX: usize = 50;
 
 /// Returns a network whose only node is one of four members.
 fn create_network() -> Network {
+    create_network_with(|_| {})
+}
+
+fn create_network_with(configure: impl FnOnce(&mut EngineConfig)) -> Network {
     let mut network = Network::new(0);
     network.stake_keys(5);
     network.genesis.stakes[..UNSEATED_KEY_INDEX].iter_mut().for_each(|it| it.amount.0 *= 10_000);
-    network.add_node(|_| {});
+    network.add_node(configure);
     network.run_for(2.0);
     let checkpoints = network.engines[0].get_checkpoints();
     assert!(!checkpoints.is_member(&derive_signing_key(UNSEATED_KEY_INDEX).get_public_key()));
@@ -124,4 +129,39 @@ fn answer_reports_another_process_with_the_key_of_the_asker() {
 
     network.engines[0].handle_input(network.now, Input::Disconnected { connection }).unwrap();
     assert_eq!(query_idle_time(&mut network), None);
+}
+
+/// The node refuses its signer's evidence while a block has other evidence, which is too large to return to
+/// the mempool when a fork displaces that block.
+#[test]
+fn signer_repeats_evidence_that_its_node_has_refused() {
+    let mut network = create_network_with(|config| config.hash_rate = 0.0);
+    attach_signer(&mut network, MEMBER_KEY_INDEX);
+    let (key, genesis) =
+        (derive_signing_key(MEMBER_KEY_INDEX), network.engines[0].get_dag().get_tip());
+    let block = create_block(genesis, &[], vec![create_evidence(&network, &key, 50)]);
+    network.send_message(0, create_announcement(&block));
+    network.answer_request(0, Response::Transactions(block.transactions.clone()));
+    assert_eq!(network.engines[0].get_dag().get_tip(), get_block_id(&block));
+
+    let parent = network.engines[0].get_checkpoints().get_executed().clone();
+    for round in 0..2 {
+        let checkpoint = Checkpoint { height: 1, round, ..parent.clone() };
+        let signature = key.sign_message(&checkpoint.compute_hash().0);
+        let vote = Box::new(SignVote { checkpoint, signature });
+        collect_replies(&mut network, VoterMessage::Sign { vote, commit_quorum: None }, 1);
+    }
+    network.run_for(6.0);
+    assert_eq!(network.get_status(0).pending_transaction_count, 0);
+
+    attach_signer(&mut network, UNSEATED_KEY_INDEX);
+    let mut tip = genesis;
+    for _ in 0..2 {
+        let block = create_block(tip, &[], Vec::new());
+        network.send_message(0, create_announcement(&block));
+        tip = get_block_id(&block);
+    }
+    network.run_for(6.0);
+    let status = network.get_status(0);
+    assert_eq!((status.tip_hash, status.pending_transaction_count), (tip.hash, 1));
 }
