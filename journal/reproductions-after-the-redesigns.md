@@ -35,7 +35,7 @@ The controls of 65 scripts ran too, and so did five other variants of scripts. A
 | `rescan_hides_missing_credits` | It accepts exit status 1 with a missing credit. | With `--recovery-history`, the credit returns and the status is 0. |
 | `rescan_skips_halted_chain_after_upgrade` | It accepts a refusal. | With the `--rescan-from` that the error names, the deposit is credited. |
 | `restore_moves_credit_to_internal` | It accepts a warning. | The transfer is in `pawl_held_transfers`. |
-| `lagging_signer_reports_no_lag` | Flow control kept the lag at 3 s, and the script compares only above 15 s. | `lag_counts_from_the_announcement_before_and_after_the_body_arrives` |
+| `lagging_signer_reports_no_lag` | Flow control kept the lag at 3 s, and the script compares only above 15 s. | `lag_counts_from_the_announcement_also_after_the_body_arrives_and_after_a_restart` |
 | `downgrade_loses_final_history` | It only finds that the changelog lacks a sentence. | None |
 
 ## Payments under faults

@@ -8,10 +8,17 @@ A process that has not seen the newest checkpoint become final now dates it by i
 
 Storing the flag of the download would have fixed the script, but not a node that was down when the pause began.
 
-## What remains of K87
+## The rest of K87
 
-A miner's false timestamp still changes the status of such a node until the next checkpoint, and this fix extends that to every restart. An early one gives `paused` too soon. A late one leaves only the node's own timers. Outside a pause, a restart still resets the part of the lag that comes from blocks which the node received late.
+That fix let a miner's false timestamp change the status after every restart. And a restart still reset the part of the lag that came from a block which the node had received late.
+
+The invariant is that a node prefers its own observation to a miner's word, also after a restart. It now stores, with the hash of its oldest unfinalized block, when a peer named that block and when its pivot time began.
+A later process uses those dates while that block is the oldest. No vote depends on them. They cost one unsynced row under a new key, which earlier releases ignore, and are written only by a tick that finds no new checkpoint.
+
+**What remains.** A node without that row has only the timestamp: it was down or absent when the block arrived, or stopped within 2 s of a checkpoint. An early timestamp gives `paused` too soon, and a late one leaves only its own timers.
+Ignoring the timestamp there would bring back N96. `open_defect_new_node_ignores_a_false_timestamp` shows it.
 
 ## Tests
 
 `node_that_restarts_during_a_pause_reports_it_and_its_lag` and `node_that_was_down_when_the_pause_began_reports_it_and_its_lag` in `crates/lab/sim/tests/builtin/start_in_pause.rs`. Both failed before the fix.
+So did `restart_keeps_the_status_beside_a_false_timestamp` and the restart in `lag_counts_from_the_announcement_also_after_the_body_arrives_and_after_a_restart`.

@@ -204,6 +204,7 @@ pub struct ChainSummary {
     pub work_chain: Option<pawl_status::WorkChainStatus>,
     /// The pivot time of the first pivot block above the checkpoint.
     pub oldest_pivot_time: Option<Duration>,
+    pub oldest_pivot_hash: Option<Hash>,
     /// The Unix time that the miner of that block claims. No vote depends on it.
     pub oldest_pivot_timestamp: Option<Duration>,
     /// What the next checkpoint waits for besides the pivot time, such as confirmations or the activation.
@@ -212,6 +213,13 @@ pub struct ChainSummary {
     pub oldest_known_at: Option<Duration>,
     pub unfinalized_block_count: u64,
     pub pending_transaction_count: usize,
+}
+
+impl ChainSummary {
+    /// Returns the pivot time that the oldest block would have, had this node stored it when a peer named it.
+    pub(crate) fn compute_known_time(&self, now: Duration) -> Duration {
+        (now - self.oldest_known_at.unwrap_or(now)).max(self.oldest_pivot_time.unwrap_or_default())
+    }
 }
 
 pub struct FinalizationEffects {

@@ -20,6 +20,7 @@ use crate::{
     ChainBackend, ChainInput, CheckpointChain, Completion, Context, EngineError, GadgetConfig,
     GadgetGenesis, Input, Job, MESSAGE_COST, Message, Output, Persistence, Priority, RefusedForks,
     StakeAction, Verdict, Verification, WritePosition,
+    block_dates::BlockDateRecorder,
     certificate_sync::CertificateSync,
     change_status::classify_change,
     clock::Clock,
@@ -61,6 +62,7 @@ pub struct Gadget<B: ChainBackend> {
     certificate_sync: CertificateSync<B::Message>,
     tip_queue: TipQueue,
     finalizer: Finalizer,
+    block_dates: BlockDateRecorder,
     history: History<B::Message>,
     signing: Option<Signing>,
     clock: Clock,
@@ -122,6 +124,7 @@ impl<B: ChainBackend> Gadget<B> {
         }
         let mut gadget = Self {
             finalizer: Finalizer::new(voter.is_some(), &checkpoints, now),
+            block_dates: BlockDateRecorder::open(&**store)?,
             signing: voter.map(|voter| Signing::new(voter, scheme.clone())),
             context: Context {
                 lease_time: now,
@@ -371,6 +374,7 @@ impl<B: ChainBackend> Gadget<B> {
     /// Returns the status at the newest clock reading. It names the newest durable checkpoint.
     pub fn create_status(&self) -> StoreResult<Status> {
         let parameters = &self.context.checkpoints.election.get_context().parameters;
+        let chain = self.backend.create_summary()?;
         let source = StatusSource {
             context: &self.context,
             finalizer: &self.finalizer,
@@ -379,7 +383,8 @@ impl<B: ChainBackend> Gadget<B> {
             lease_time: self.links.get_lease_time(self.context.now),
             pending_lease_height: self.lease_proofs.get_pending_height(&self.context),
             tip: self.backend.get_tip(),
-            chain: self.backend.create_summary()?,
+            restored_dates: self.block_dates.find_restored_dates(&chain),
+            chain,
             confirmation_delay: parameters.get_confirmation_delay(),
             term_length: parameters.term_length,
             history_reason: self.history.describe_delay(&self.context),
@@ -663,6 +668,7 @@ impl<B: ChainBackend> Gadget<B> {
             }
             stake_actions.handle_tick(context, backend, voter, guard_queue)?;
         }
+        self.block_dates.handle_tick(&self.context, &self.backend, &self.finalizer)?;
         self.lease_proofs.handle_tick(&mut self.context, self.signing.as_ref());
         self.send_heartbeats()?;
         self.tick_at = self.context.now

@@ -115,6 +115,12 @@ impl Finalizer {
         &self.reported
     }
 
+    /// Returns whether an earlier process finalized the newest checkpoint. The genesis does not count, since
+    /// the members' timers are then as new as this node's.
+    pub fn is_restarted(&self) -> bool {
+        self.finalized_at.is_none() && self.reported.0.height > 0
+    }
+
     /// Returns whether every executed checkpoint is durable, and otherwise suspends execution until
     /// that holds. The next checkpoint is made durable without delay.
     pub fn prepare_query<M>(&mut self, context: &mut Context<M>) -> bool {

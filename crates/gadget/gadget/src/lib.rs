@@ -2,6 +2,7 @@
 //! signing, finalization and status. It sees its proof-of-work chain only through [`ChainBackend`].
 
 mod backend;
+mod block_dates;
 mod certificate_sync;
 mod change_status;
 mod checkpoint_chain;

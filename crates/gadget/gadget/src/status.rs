@@ -9,6 +9,7 @@ use pawl_status::{FinalityState, RefusedPeer, SignerState, SignerStatus, Status,
 
 use crate::{
     ChainSummary, CheckpointChain, Context,
+    block_dates::BlockDates,
     change_status::list_changes,
     finalizer::Finalizer,
     readiness::{NotReadyReason, assess_stop_safety},
@@ -30,6 +31,8 @@ pub(crate) struct StatusSource<'a, M> {
     pub pending_lease_height: Option<u64>,
     pub tip: BlockId,
     pub chain: ChainSummary,
+    /// Those of the oldest unfinalized block, if an earlier process saw it arrive.
+    pub restored_dates: Option<BlockDates>,
     pub confirmation_delay: Duration,
     pub term_length: u64,
     /// Why the node does not execute its peers' checkpoints, if that is due to a snapshot or to pruning.
@@ -96,10 +99,10 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
         {
             reason += &format!("; peer {} was refused: {}", refusal.address, refusal.reason);
         }
-        let oldest_pivot_time = self.chain.oldest_pivot_time.unwrap_or_default();
-        let known_time = *now - self.chain.oldest_known_at.unwrap_or(*now);
-        let eligible_time =
-            oldest_pivot_time.max(known_time).saturating_sub(self.confirmation_delay);
+        let restored_time =
+            self.restored_dates.map(|it| it.compute_known_time(checkpoints.wall_time));
+        let known_time = self.chain.compute_known_time(*now).max(restored_time.unwrap_or_default());
+        let eligible_time = known_time.saturating_sub(self.confirmation_delay);
         let estimated_time =
             self.estimate_eligible_time().filter(|_| finality == FinalityState::Paused);
         let finality_lag = eligible_time.max(estimated_time.unwrap_or_default().min(reported_age));
@@ -173,10 +176,8 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
     /// Returns whether this process has not seen the newest checkpoint become final. Its own timers then
     /// omit the time before its start or its download.
     fn is_history_unobserved(&self) -> bool {
-        // At the genesis, the members' timers are as new as this node's.
-        let is_restarted =
-            self.finalizer.finalized_at.is_none() && self.finalizer.get_reported().0.height > 0;
-        self.finalizer.has_downloaded_checkpoint || is_restarted && self.is_checkpoint_confirmed()
+        self.finalizer.has_downloaded_checkpoint
+            || self.finalizer.is_restarted() && self.is_checkpoint_confirmed()
     }
 
     /// Returns whether others show that no newer checkpoint exists. A pause can end every lease, so the
@@ -190,11 +191,17 @@ impl<M: BorshSerialize + Clone> StatusSource<'_, M> {
     }
 
     /// Returns for how long the oldest unfinalized block has been eligible, if this node's timers may omit
-    /// a part of that. Its timestamp may precede it by one block interval, since a miner sets it in its template.
+    /// a part of that. Its miner's timestamp counts only if no process of this node saw it arrive. That may
+    /// precede it by one block interval, since a miner sets it in its template.
     fn estimate_eligible_time(&self) -> Option<Duration> {
         let timestamp =
             self.chain.oldest_pivot_timestamp.filter(|_| self.is_history_unobserved())?;
         let checkpoints = &self.context.checkpoints;
+        if let Some(dates) = self.restored_dates {
+            return dates
+                .compute_pivot_time(checkpoints.wall_time)
+                .checked_sub(self.confirmation_delay);
+        }
         let interval = checkpoints.get_election().get_context().parameters.get_block_interval();
         let age = checkpoints.wall_time.checked_sub(timestamp)?;
         age.checked_sub(self.confirmation_delay + interval)

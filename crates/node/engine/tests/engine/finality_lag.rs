@@ -2,8 +2,9 @@
 
 use pawl_chain::Block;
 use pawl_engine::*;
+use pawl_status::FinalityState;
 
-use crate::{network::*, raw_peers::*};
+use crate::{history_gaps::copy_node, network::*, raw_peers::*};
 
 /// Returns a node that neither signs nor mines, a link to it, and a block that it has to request.
 fn create_network(min_confirmation_count: u16) -> (Network, RawLink, Block) {
@@ -18,7 +19,7 @@ fn create_network(min_confirmation_count: u16) -> (Network, RawLink, Block) {
 }
 
 #[test]
-fn lag_counts_from_the_announcement_before_and_after_the_body_arrives() {
+fn lag_counts_from_the_announcement_also_after_the_body_arrives_and_after_a_restart() {
     let (mut network, link, block) = create_network(1);
     link.send_message(&mut network, create_announcement(&block));
     let messages = collect_messages(&mut network, 20.0);
@@ -35,6 +36,11 @@ fn lag_counts_from_the_announcement_before_and_after_the_body_arrives() {
     network.run_for(1.0);
     let status = network.get_status(0);
     assert_eq!((status.tip_height, status.finality_lag_ms), (1, 19_000));
+
+    let index = copy_node(&mut network, 0, |_| {});
+    network.run_for(1.0);
+    let status = network.get_status(index);
+    assert_eq!((status.tip_height, status.finality_lag_ms), (1, 20_000), "after a restart");
 }
 
 #[test]
@@ -69,4 +75,38 @@ fn block_that_waits_for_a_confirmation_causes_no_lag() {
     link.send_message(&mut network, create_announcement(&child));
     network.run_for(5.0);
     assert_eq!(network.get_status(0).finality_lag_ms, 5000);
+}
+
+/// Returns a signer and an observer with one final block and one that is not eligible. Both have timestamp 0.
+pub fn create_network_with_false_timestamps() -> Network {
+    let mut network = Network::with_fake_signatures();
+    network.genesis.parameters.confirmation_delay_ms = 30_000;
+    (0..2).for_each(|_| network.add_node(|config| config.hash_rate = 0.0));
+    let mut peers = RawPeers::new(&mut network);
+    for duration_s in [100.0, 1.0] {
+        let link = peers.open_link(&mut network, 0, None);
+        let block = create_block(network.engines[0].get_dag().get_tip(), &[], Vec::new());
+        link.send_message(&mut network, create_announcement(&block));
+        network.run_for(duration_s);
+    }
+    network
+}
+
+/// Checks that node `index`, which has just started, reports the state of node 1 after 10 s.
+pub fn expect_waiting_status(network: &mut Network, index: usize) {
+    network.run_for(10.0);
+    let [expected, status] = [1, index].map(|it| network.get_status(it));
+    assert_eq!(
+        (expected.finality, expected.checkpoint_height, expected.tip_height),
+        (FinalityState::Waiting, 1, 2)
+    );
+    assert!(status.is_current());
+    assert_eq!(status.finality, expected.finality, "a false timestamp changes the status");
+}
+
+#[test]
+fn restart_keeps_the_status_beside_a_false_timestamp() {
+    let mut network = create_network_with_false_timestamps();
+    let index = copy_node(&mut network, 1, |_| {});
+    expect_waiting_status(&mut network, index);
 }

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use pawl_engine::*;
-use pawl_status::FinalityState;
 use pawl_store::MemoryStore;
 
-use crate::{history_gaps::*, network::*, raw_peers::*, snapshots::*, trust::*};
+use crate::{finality_lag::*, history_gaps::*, network::*, snapshots::*, trust::*};
 
 /// Returns a network without nodes or signers that has the genesis and the time of `network`.
 fn create_empty_copy(network: &Network) -> Network {
@@ -55,33 +54,13 @@ fn open_defect_accepted_gap_excludes_what_a_pruning_node_holds() {
     );
 }
 
-/// The blocks have timestamp 0.
 #[test]
 #[ignore = "open defect"]
-#[should_panic(expected = "a false timestamp changes the status after a restart")]
-fn open_defect_restart_keeps_the_status_beside_a_false_timestamp() {
-    let mut network = Network::with_fake_signatures();
-    network.genesis.parameters.confirmation_delay_ms = 30_000;
-    (0..2).for_each(|_| network.add_node(|config| config.hash_rate = 0.0));
-    let mut peers = RawPeers::new(&mut network);
-    for duration_s in [100.0, 1.0] {
-        let link = peers.open_link(&mut network, 0, None);
-        let block = create_block(network.engines[0].get_dag().get_tip(), &[], Vec::new());
-        link.send_message(&mut network, create_announcement(&block));
-        network.run_for(duration_s);
-    }
-    let index = copy_node(&mut network, 1, |_| {});
-    network.run_for(10.0);
-    let [expected, status] = [1, index].map(|it| network.get_status(it));
-    assert_eq!(
-        (expected.finality, expected.checkpoint_height, expected.tip_height),
-        (FinalityState::Waiting, 1, 2)
-    );
-    assert!(status.is_current());
-    assert_eq!(
-        status.finality, expected.finality,
-        "a false timestamp changes the status after a restart"
-    );
+#[should_panic(expected = "a false timestamp changes the status")]
+fn open_defect_new_node_ignores_a_false_timestamp() {
+    let mut network = create_network_with_false_timestamps();
+    network.add_node(|config| config.hash_rate = 0.0);
+    expect_waiting_status(&mut network, 2);
 }
 
 /// The genesis is 45 s old, and the trusting period is 20 s, so former members may have forged the history.
@@ -117,35 +96,5 @@ fn open_defect_member_directs_no_dial_to_a_private_host() {
     assert!(
         !network.dialed_addresses.contains(&address),
         "a member has directed a dial to {address}"
-    );
-}
-
-/// The block's body arrives 20 s after its announcement.
-#[test]
-#[ignore = "open defect"]
-#[should_panic(expected = "a restart has lowered the finality lag")]
-fn open_defect_restart_keeps_the_finality_lag() {
-    let mut network = Network::with_fake_signatures();
-    network.signer_count = 0;
-    network.add_node(|config| config.hash_rate = 0.0);
-    let link = RawPeers::new(&mut network).open_link(&mut network, 0, None);
-    let parent = network.engines[0].get_dag().get_tip();
-    let block = create_block(parent, &[], vec![network.create_transfer(0, 1)]);
-    link.send_message(&mut network, create_announcement(&block));
-    for (_, message) in collect_messages(&mut network, 20.0) {
-        if let Message::Chain(DagMessage::Request { id, request }) = message {
-            let response = create_response(&request, std::slice::from_ref(&block));
-            link.send_message(&mut network, DagMessage::Response { id, response });
-        }
-    }
-    network.run_for(1.0);
-    let index = copy_node(&mut network, 0, |_| {});
-    network.run_for(1.0);
-    let [expected, status] = [0, index].map(|it| network.get_status(it));
-    assert_eq!((expected.tip_height, status.tip_height), (1, 1));
-    let (lag_ms, expected_ms) = (status.finality_lag_ms, expected.finality_lag_ms);
-    assert!(
-        lag_ms + 2000 > expected_ms,
-        "a restart has lowered the finality lag from {expected_ms} to {lag_ms} ms"
     );
 }
