@@ -16,6 +16,15 @@ That certifies a block which no honest node has had for the delay. A block that 
 
 So T5 cannot adopt a time from a third of the seats or less. The wait arises only if the restarted and the faulty seats together hold two thirds.
 
+## An attempt to refute it
+
+A second developer (a model) looked for evidence that run 2 cannot supply, and found none. **The argument stands.**
+
+- **Proof of work.** If a block that `R` held has left the honest pivot chains, `C` and `D` have the fork that displaced it, and in run 1 they cannot forge one. But in run 1 they can be silent, and in run 2 their messages can be late. P3 may not depend on message delays, so `R` cannot read their silence as an answer.
+- **The blocks above it.** A miner that withholds the block can mine on it for the delay, and chooses the timestamps.
+- **Certificates.** None was formed during the downtime, and an earlier one says nothing about a later block.
+- **The other restarted signers.** They know no more than `R`.
+
 ## Rejected
 
 Counting a member's report or Prepare as an attestation would pass the test, whose faulty signers lie in their answers and vote honestly. They would only have to withhold those too, so it fixes nothing.
