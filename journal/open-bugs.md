@@ -22,7 +22,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K57 | It has a test now. [A fix](bugs/load-above-the-capacity-of-checkpoints.md) needs another protocol version. |
 | N239 | [A copy that shares the journal directory](bugs/limit-forgot-lost-credits.md) uses up the credit limit. It is new since fac1b692. |
 | N123 | Omitted stake resumes by default. Unlocking it would break the promise that it does. |
-| K87, K88, K89, K64, N104, N105 | The parts that their entries name. |
+| K87, K88, K89, N240, K64, N104, N105 | The parts that their entries name. |
 | K52, K53 | 50,000 a second holds on sixteen machines. At 75,000, [the busiest senders stall](capacity-under-overload.md#what-stands-in-the-way) and fill the mempool. Five nodes keep about 40% of their capacity past it. |
 
 ## Not reached

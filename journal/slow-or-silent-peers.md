@@ -9,7 +9,7 @@ A request to a silent link costs nothing, so the bound is on copies that can arr
 
 | Source of copies | Rule |
 |---|---|
-| A relay link that is slow itself | It waits twice its own response time, up to 30 s, for a trusted link or one that has just delivered. |
+| A relay link that is slow itself | It waits twice its own response time, up to 30 s, for a trusted link or one that has just delivered, [if both are slow now](bugs/stale-response-time-deferred-a-link.md). |
 | A link that has not answered yet | It gets no duplicate request once it has owed a block for longer than that. |
 | Vote links, of which a signer has 300 | One duplicate request per 2 s among them all, of 16 KiB or one item. The link that wins one needs no turn until it delivers a copy. |
 | A repeated request | An empty request goes first. Only its answer shows that the earlier one is lost. |

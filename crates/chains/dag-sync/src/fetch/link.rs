@@ -23,8 +23,8 @@ pub(super) struct RequestToken {
     pub connection: ConnectionId,
     pub need: Need,
     pub is_trusted: bool,
-    /// Whether the link is trusted, or has delivered and not stalled. Only then may it defer slow links longer.
-    pub is_credible: bool,
+    /// The link's own slow deferral, if it is trusted, or has delivered and not stalled. It defers no slow link longer.
+    pub max_deferral: Option<Duration>,
     pub requested_at: Duration,
 }
 
@@ -80,6 +80,8 @@ pub(super) enum Purpose {
     Duplicate,
     /// Whether earlier requests are lost. It waits behind their responses, and so measures nothing.
     LossProbe,
+    /// Whether a slow link that waits for another is still slow.
+    SlownessProbe,
 }
 
 pub(super) struct OutstandingRequest {
@@ -242,7 +244,7 @@ impl Link {
     ) -> Option<Entry> {
         let RequestToken { connection, need, is_trusted, requested_at: now, .. } = *request;
         let hedge_delay = self.window.get_hedge_delay(need.get_lane());
-        let slow_delay = hedge_delay.max(self.window.get_slow_deferral().unwrap_or_default());
+        let slow_deferral = self.window.get_slow_deferral();
         let postponed_until = self.get_postponed_time(need.get_lane()).max(min_hedge_time);
         // `Err` if the entry is to be dropped, and otherwise the time of the request that defers it, and by how long.
         let find_request_time = |item: &Item| match owed_items.find_request(item) {
@@ -250,7 +252,8 @@ impl Link {
                 Err(())
             }
             Some(it) if it.is_trusted >= is_trusted || matches!(item, Item::Transaction(_)) => {
-                Ok(Some((it.requested_at, if it.is_credible { slow_delay } else { hedge_delay })))
+                let slow_delay = slow_deferral.min(it.max_deferral).unwrap_or_default();
+                Ok(Some((it.requested_at, hedge_delay.max(slow_delay))))
             }
             _ => Ok(None),
         };

@@ -5,7 +5,7 @@
 //!   apart from those that are overdue.
 //! - An item is requested from one link, and from a further one when it is overdue. For a block, that is
 //!   after at most `MAX_DEFERRAL`, unless other links deliver the link's blocks at half of its own rate, or
-//!   the link is slow itself.
+//!   both links are slow.
 //! - Slow responses cause no copies: a slow link waits for two of its response times, a request is repeated
 //!   only once it is known to be lost, and [`FetchQueue::find_min_hedge_time`] bounds the other duplicates.
 
@@ -291,7 +291,11 @@ impl FetchQueue {
             }
         }
         let is_duplicate = request.purpose == Purpose::Duplicate;
-        if request.purpose == Purpose::LossProbe {
+        if request.purpose == Purpose::SlownessProbe {
+            link.window.record_slowness_probe(now - requested_at);
+            self.wakeups.wake_link(connection, Duration::ZERO);
+        }
+        if matches!(request.purpose, Purpose::LossProbe | Purpose::SlownessProbe) {
             let items = Vec::new();
             return Some(AnsweredRequest { need, items, is_duplicate, token: request.token });
         }
@@ -452,8 +456,9 @@ impl FetchQueue {
         let (lane, is_trusted) = (need.get_lane(), host.is_trusted(connection));
         let link = &self.links[&connection];
         let is_credible = is_trusted || link.has_delivered && !link.has_stalled(now);
+        let max_deferral = link.window.get_slow_deferral().filter(|_| is_credible);
         let create_token =
-            || RequestToken { connection, need, is_trusted, is_credible, requested_at: now };
+            || RequestToken { connection, need, is_trusted, max_deferral, requested_at: now };
         let mut has_borrowed = false;
         self.links.entry(connection).and_modify(|link| link.queues[need as usize].forget_checks());
         let is_complete = loop {
@@ -470,6 +475,16 @@ impl FetchQueue {
             has_borrowed |= space.is_borrowed;
             self.request_entries(host, (Arc::new(token), min_hedge_time), first, space);
         };
+        // A link that waits gets no request, so nothing else would show that it has become fast.
+        let link = &self.links[&connection];
+        if need != Need::Gossip
+            && link.queues[need as usize].hedge_at.is_some()
+            && link.window.get_slow_deferral().is_some()
+            && link.requests.is_empty()
+            && !self.takes_turns(host, connection)
+        {
+            self.send_probe(now, host, connection, Purpose::SlownessProbe);
+        }
         let link = self.links.get_mut(&connection).expect("the pass has found the link");
         link.small_gossip_at.take_if(|_| is_complete && need == Need::Gossip);
         let blocked_at = &mut link.blocked_times[lane as usize];
@@ -628,7 +643,7 @@ impl FetchQueue {
             connection,
             need: Need::Gossip,
             is_trusted: false,
-            is_credible: false,
+            max_deferral: None,
             requested_at: now,
         };
         self.send_request(host, (token.into(), purpose), Vec::new(), false);
@@ -670,7 +685,7 @@ impl FetchQueue {
                 is_late: false,
             },
         );
-        if purpose != Purpose::LossProbe {
+        if matches!(purpose, Purpose::Original | Purpose::Duplicate) {
             link.requested_at = now;
         }
         id

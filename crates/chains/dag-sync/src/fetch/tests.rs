@@ -226,6 +226,43 @@ fn slow_links_are_not_asked_for_what_equally_slow_ones_owe() {
     assert!(model.received_count < 360, "{} copies of 300 items", model.received_count);
 }
 
+/// Two links answer in `response_times_s`, and then link 0 owes an item and is silent. Returns the time until
+/// link 1, whose round trip is then `round_trip`, is asked for that item.
+fn measure_silence_delay(response_times_s: [u64; 2], round_trip: Duration) -> Duration {
+    let round_trips = response_times_s.map(|it| Some(Duration::from_secs(it) + STEP));
+    let mut model = Model::new(round_trips.to_vec(), 1e8, 1000);
+    let offer_item = |model: &mut Model, index: u64| {
+        let entry = Entry { item: Item::Transaction(model.item_count.into()), byte_count: 1000 };
+        model.queue.add_entries(model.now, (ConnectionId(index), Need::Block), [entry]);
+        model.run_step();
+    };
+    for index in 0..2 {
+        model.item_count += 1;
+        offer_item(&mut model, index);
+        model.run_until_complete(Duration::from_secs(30));
+    }
+    (model.round_trips, model.item_count) = (vec![None, Some(round_trip)], 3);
+    let offered_at = model.now;
+    (0..2).for_each(|index| offer_item(&mut model, index));
+    model.run_until_complete(Duration::from_secs(90)) - round_trip - offered_at
+}
+
+#[test]
+fn silence_defers_a_link_for_at_most_4_s_if_either_link_is_fast_now() {
+    for (response_times_s, round_trip_ms) in [([10, 10], 600), ([0, 10], 600), ([0, 10], 10_000)] {
+        let delay = measure_silence_delay(response_times_s, Duration::from_millis(round_trip_ms));
+        assert!(delay < 2 * MAX_DEFERRAL, "{delay:?} with {response_times_s:?}, {round_trip_ms}");
+    }
+}
+
+#[test]
+#[ignore = "a silent link cannot be told from a slow one within its response time"]
+#[should_panic(expected = "a slow link is deferred")]
+fn open_defect_silence_of_a_slow_link_defers_another_for_at_most_4_s() {
+    let delay = measure_silence_delay([10, 10], Duration::from_secs(10));
+    assert!(delay < 2 * MAX_DEFERRAL, "a slow link is deferred for {delay:?}");
+}
+
 #[test]
 fn silent_vote_links_delay_another_by_one_turn_each() {
     let mut round_trips = vec![None; 20];

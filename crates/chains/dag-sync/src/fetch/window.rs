@@ -42,6 +42,8 @@ pub(super) struct LinkWindow {
     min_response_times: [Option<Duration>; 2],
     sampled_at: Duration,
     response_time: Option<Duration>,
+    /// `response_time`, or the time of a later probe for slowness if that is shorter.
+    confirmed_response_time: Duration,
     /// The age of the last request that was abandoned since the last response.
     abandoned_age: Duration,
     /// That of the last small request to the idle link. It follows a rise of the latency at once, but
@@ -135,11 +137,17 @@ impl LinkWindow {
         }
         let Some(byte_count) = byte_count else { return };
         (self.response_time, self.abandoned_age) = (Some(response_time), Duration::ZERO);
+        self.confirmed_response_time = response_time;
         for lane in [Lane::Blocks, Lane::Gossip].into_iter().filter(|_| now >= self.drains_until) {
             // A late response counts with the part that would have been on time.
             let lateness = response_time.div_duration_f64(self.get_horizon(lane));
             self.delivered_bytes[lane as usize] += byte_count as f64 / lateness.max(1.0);
         }
+    }
+
+    /// Records that a probe for slowness was answered after `response_time`.
+    pub fn record_slowness_probe(&mut self, response_time: Duration) {
+        self.confirmed_response_time = self.confirmed_response_time.min(response_time);
     }
 
     /// Records that a request was abandoned after `age`. Its response, if any, measures nothing.
@@ -173,10 +181,11 @@ impl LinkWindow {
         }
     }
 
-    /// Returns how long this link waits for a credible one, if it is slow itself. It would otherwise request
+    /// Returns how long this link waits for a slow one, if it is slow itself. It would otherwise request
     /// copies of what an equally slow link is about to deliver, and those copies slow down every response.
     pub fn get_slow_deferral(&self) -> Option<Duration> {
-        Some(MAX_SLOW_DEFERRAL.min(2 * self.get_response_time())).filter(|it| *it > MAX_DEFERRAL)
+        Some(MAX_SLOW_DEFERRAL.min(2 * self.confirmed_response_time))
+            .filter(|it| *it > MAX_DEFERRAL)
     }
 
     /// Returns by how much one full response of other links postpones this one: twice its own transfer time.
