@@ -80,6 +80,7 @@ The [journal](../README.md) has the design decisions.
 - [Two failures had the wrong exit status](deposits-exit-statuses.md)
 - [A descriptor after `--all-addresses` ignored the used indexes (N24)](descriptor-after-the-wildcard-ignored-used-indexes.md)
 - [A high `range` stopped all crediting for good (N35)](descriptor-range-stopped-crediting.md)
+- [Transfers that fund each other were relayed at 25 a second (N241)](dependent-transfers-relayed-slowly.md)
 - [A shortage of file descriptors ended the service with status 1 (N143)](descriptor-shortage-stopped-the-service.md)
 - [A flood of dials evicted a miner's link again and again](dial-flood-evicts-miner.md) (partly replaced by [Reserved handshakes, links and buffers](../reserved-links.md))
 - [Acknowledged evidence got 1004](displaced-evidence-has-a-state.md)

@@ -27,6 +27,13 @@ pub(super) struct Projection {
     credit: u128,
 }
 
+impl Projection {
+    /// Returns this projection with more credit than any sender can spend.
+    pub fn assume_funds(self) -> Self {
+        Self { credit: u128::MAX / 2, ..self }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Projections(HashMap<Address, Projection>);
 

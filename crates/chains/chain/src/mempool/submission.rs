@@ -112,7 +112,9 @@ impl SubmissionTracker {
         load: Option<(ClientLoad, u64)>,
     ) -> StoreResult<Submission> {
         let is_client = origin == Origin::Client;
-        let mut checker = BatchChecker::default();
+        // A client can repeat a refused transfer. A peer is not told, and its earlier batch may have the funds.
+        let assumes_funds = !is_client && self.verifying.lock().count_transactions() > 0;
+        let mut checker = BatchChecker { assumes_funds, ..BatchChecker::default() };
         if let Some(load) = load {
             self.client_limit.start_submission(pool.get_pending(), load, transactions.len());
         }
@@ -252,6 +254,8 @@ fn prefetch_senders(
 /// Checks the transactions of one submission, of which a later one may depend on the earlier ones.
 #[derive(Default)]
 struct BatchChecker {
+    /// Whether only the completion, which follows that of the earlier submissions, checks the senders' funds.
+    assumes_funds: bool,
     accepted: Vec<(Transaction, Account)>,
     /// Those of the first `projected_count` of `accepted`. Only a refusal needs them.
     projections: Projections,
@@ -278,8 +282,11 @@ impl BatchChecker {
             ))));
         }
         let (pending, body) = (pool.get_pending(), transaction.get_body());
-        let check =
-            |it: Projection| check_admission(pending, ledger, transaction, is_retained, it, None);
+        let assumes_funds = self.assumes_funds && body.action.is_transfer();
+        let check = |it: Projection| {
+            let projection = if assumes_funds { it.assume_funds() } else { it };
+            check_admission(pending, ledger, transaction, is_retained, projection, None)
+        };
         let mut decision = check(Projection::default())?;
         if matches!(decision, Decision::Refuse(_)) && !self.accepted.is_empty() {
             for (earlier, account) in &self.accepted[self.projected_count..] {

@@ -94,6 +94,20 @@ fn forged_transaction_neither_funds_nor_blocks_another_of_its_submission() {
 }
 
 #[test]
+fn transfer_of_a_peer_is_funded_by_one_that_awaits_its_verification() {
+    let mut node = Node::new(Limits::default());
+    let [first, second, third, unfunded] =
+        [(1, 50), (50, 51), (51, 52), (60, 2)].map(|it| node.sign_transfer(it.0, 0, it.1, 5));
+    let idle_submission = node.prepare_submission(std::slice::from_ref(&unfunded), Origin::Peer);
+    assert_eq!(idle_submission.count_unverified(), 0);
+    let submissions = [&[first][..], &[second, third], &[unfunded]]
+        .map(|transfers| node.prepare_submission(transfers, Origin::Peer));
+    let mut results = submissions.map(|it| node.complete_submission(it)).concat();
+    assert_refused(results.remove(3), "available balance 0");
+    assert_eq!(results, [ADDED; 3]);
+}
+
+#[test]
 fn overloaded_node_refuses_only_new_transactions_and_verifies_none_of_them() {
     let mut limited = LimitedNode::new(1);
     let node = &mut limited.node;
