@@ -9,6 +9,6 @@ The first file of each role and the first descriptors of a database without a ch
 
 **Cost.** A later address of a file takes as much as one of `register`. A new database at the same location now also waits for a decision about a journal that has only those.
 
-**What remains** (by reading): a credit limit is not logged, so keep its options on the command line.
+**The credit limit** had the same fault, so a start logs each change of it (`limit_that_one_start_has_lowered_survives_a_restore`).
 
 **Tests.** `addresses_of_an_earlier_file_survive_a_restore`, `credit_of_a_lookahead_that_was_limited_later_survives_a_restore` and `descriptor_of_earlier_options_survives_a_restore`.

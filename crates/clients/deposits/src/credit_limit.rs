@@ -129,6 +129,23 @@ impl CreditLimit {
                 "--max-unconfirmed-amount {max_amount} needs a --min-confirmation-count of at least 1"
             );
         };
+        self.set_choice(Some((max_amount, min_confirmation_count)), last_block);
+        Ok(())
+    }
+
+    /// Returns the amount and the count, or `None` without a limit.
+    pub fn get_choice(&self) -> Option<(u64, u32)> {
+        self.get_exposure().map(|it| (it.max_amount, it.min_confirmation_count))
+    }
+
+    /// Stores a result of [`Self::get_choice`]. `last_block` is the cursor's pivot.
+    pub fn set_choice(&mut self, choice: Option<(u64, u32)>, last_block: Option<BlockId>) {
+        let Some((max_amount, min_confirmation_count)) = choice else {
+            *self = Self::Unlimited;
+            return;
+        };
+        let stored = self.get_exposure().cloned();
+        let stored_count = stored.as_ref().map(|it| it.min_confirmation_count);
         let (confirmed, entries, mut uncounted_pivot) =
             stored.map(|it| (it.confirmed, it.entries, it.uncounted_pivot)).unwrap_or_default();
         if stored_count.is_some_and(|count| count < min_confirmation_count) {
@@ -141,7 +158,6 @@ impl CreditLimit {
             entries,
             uncounted_pivot,
         });
-        Ok(())
     }
 
     /// Makes the choice that no option has made, for the proven `network`. `None` is the built-in chain.

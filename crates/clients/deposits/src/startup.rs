@@ -11,6 +11,7 @@ use crate::{
         Command, Journal, append_command, open_instance_journal, preserve_registry,
         report_failed_preservation,
     },
+    credit_limit::CreditLimit,
     migration::{find_rescan_start, mark_earlier_losses, migrate_state},
     network_check::{BUILT_IN_NETWORK_NAME, fetch_agreed_network},
     nodes::Nodes,
@@ -232,7 +233,13 @@ impl Startup<'_> {
         if let Some(delay) = config.min_confirmation_delay {
             state.cursor = state.cursor.apply_min_confirmation_delay(delay);
         }
+        let stored_limit = state.credit_limit.clone();
         state.credit_limit.apply_options(config, state.block_range.last_block)?;
+        let choice = state.credit_limit.get_choice();
+        // A backup without a choice must make one again.
+        if stored_limit != CreditLimit::Undecided && choice != stored_limit.get_choice() {
+            append_command(store, &mut state, &Command::SetCreditLimit { choice })?;
+        }
         if let Some(name) = self.network_name.clone().filter(|_| !state.is_network_proven) {
             state.record_network(name);
         }

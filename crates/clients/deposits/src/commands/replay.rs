@@ -79,6 +79,10 @@ pub(crate) enum Command {
         key: TransferKey,
         should_credit: bool,
     },
+    /// See `CreditLimit::get_choice`.
+    SetCreditLimit {
+        choice: Option<(u64, u32)>,
+    },
     /// See `held_keys`.
     Hold {
         keys: Vec<TransferKey>,
@@ -218,6 +222,9 @@ fn apply_command(store: &mut Store, state: &mut State, command: &Command) -> Res
             {
                 state.wildcard_ranges.insert(start..Position::MAX);
             }
+        }
+        Command::SetCreditLimit { choice } => {
+            state.credit_limit.set_choice(*choice, state.block_range.last_block)
         }
         Command::Hold { keys } => hold_keys(store, state, keys)?,
         &Command::EndWildcard { chain_id, height } => {

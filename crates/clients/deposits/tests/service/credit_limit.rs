@@ -251,7 +251,7 @@ fn restore_does_not_weaken_the_limit_of_a_running_instance(database: TestDatabas
     for index in 0..3 {
         setup.node.set_final_height(1);
         let result = run_with(add_limit(setup.create_config(&database, 2), &node, 0), |_| {
-            restore_backup(&database, index);
+            restore_backup_without_journal(&database, index);
             setup.node.set_final_height(2);
         });
         assert_error(result, "a weaker credit limit");
@@ -467,4 +467,23 @@ fn transfer_is_resolved_after_its_confirmation_although_finality_pauses() {
     pending::wait_until(|| resolve().is_ok());
     setup.node.set_final_height(2);
     service.wait_for_exit().unwrap();
+}
+
+#[test]
+fn limit_that_one_start_has_lowered_survives_a_restore() {
+    let ((setup, receipts), database) =
+        (roles::create_transfers([(9, 1)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    run_with(add_limit(setup.create_config(&database, 0), &node, 1500), |_| {}).unwrap();
+    create_backup(&database, 0);
+    run_with(add_limit(setup.create_config(&database, 0), &node, 0), |_| {}).unwrap();
+    restore_backup(&database, 0);
+    let config = ServiceConfig {
+        max_unconfirmed_amount: None,
+        ..add_limit(setup.create_config(&database, 1), &node, 0)
+    };
+    run_with(ServiceConfig { until_height: Some(0), ..config.clone() }, |_| {}).unwrap();
+    assert_eq!(read_state(&database)["credit_limit"]["limited"]["max_amount"], 0);
+    node.confirm_all_blocks();
+    assert_eq!(run_with(config, |_| {}).unwrap(), receipts);
 }
