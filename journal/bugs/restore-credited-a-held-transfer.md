@@ -11,6 +11,6 @@ The start of `--all-addresses` is logged with its checkpoint, since it applied f
 
 **Cost.** Once a key is held, one more lookup per row. `set-role foreign` reads the internal transfers, and that of a descriptor the registry.
 
-**What remains** (by reading): a transfer that only `--wallet-url` has held, and that is unresolved, is credited if the restored service lacks that wallet.
+**A wallet** that the restored service lacks had the same effect. So a scan logs the key of each transfer that it holds for `--wallet-url` (`payment_of_a_wallet_stays_held_after_a_restore_without_that_wallet`).
 
 **Tests.** The first three of `tests/service/replay.rs`.

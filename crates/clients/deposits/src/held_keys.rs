@@ -2,6 +2,7 @@
 //!
 //! Invariant: only `resolve` turns an internal transfer into a credit. A scan uses the present roles, so a change after
 //! which it would credit such a transfer first logs that key. No scan then credits it, also if its row is lost.
+//! A wallet may be gone at any later scan, so the key of its payment is logged at once.
 
 use std::collections::HashSet;
 
@@ -10,7 +11,7 @@ use pawl_certificate::Hash;
 
 use crate::{
     Role, TransferKey,
-    commands::Command,
+    commands::{Command, append_command},
     credit_reviews::{REVIEWS_TABLE, count_pending_reviews},
     registry::REGISTRATION_CHUNK_SIZE,
     schema::{LOST_REVIEW_VALUE, ROLES_QUERY},
@@ -33,15 +34,15 @@ pub(crate) fn hold_keys(store: &mut Store, state: &mut State, keys: &[TransferKe
 }
 
 /// Holds the internal transfers that a scan may credit once the addresses that the query `addresses` selects have
-/// `role`. Returns the commands to log before that change.
+/// `role`. Call it before that change is logged.
 pub(crate) fn hold_affected_transfers(
     store: &mut Store,
     state: &mut State,
     addresses: &str,
     role: Role,
-) -> Result<Vec<Command>> {
+) -> Result<()> {
     let condition = match role {
-        Role::Own => return Ok(Vec::new()),
+        Role::Own => return Ok(()),
         Role::Deposit => format!("recipient IN ({addresses})"),
         // A row does not have every sender.
         Role::Foreign => format!(
@@ -55,10 +56,19 @@ pub(crate) fn hold_affected_transfers(
              WHERE review.transaction_hash = transfer.transaction_hash AND review.output_index = transfer.output_index)"
     ))?;
     let keys = rows.iter().map(|row| parse_key(&row[0], &row[1])).collect::<Result<Vec<_>>>()?;
-    let chunks = keys.chunks(REGISTRATION_CHUNK_SIZE);
-    chunks
-        .map(|keys| hold_keys(store, state, keys).map(|()| Command::Hold { keys: keys.into() }))
-        .collect()
+    log_held_keys(store, state, &keys)
+}
+
+/// Holds `keys`, and logs that.
+pub(crate) fn log_held_keys(
+    store: &mut Store,
+    state: &mut State,
+    keys: &[TransferKey],
+) -> Result<()> {
+    keys.chunks(REGISTRATION_CHUNK_SIZE).try_for_each(|keys| {
+        hold_keys(store, state, keys)?;
+        append_command(store, state, &Command::Hold { keys: keys.into() }).map(drop)
+    })
 }
 
 /// Returns the held keys of `transaction_hashes`. The concatenation keeps the lookup on the primary key.

@@ -343,7 +343,7 @@ impl Operator {
             for &WalletDescriptor { id, role, .. } in descriptors {
                 let addresses =
                     format!("SELECT address FROM pawl_address_changes WHERE descriptor_id = {id}");
-                commands.extend(hold_affected_transfers(store, state, &addresses, role)?);
+                hold_affected_transfers(store, state, &addresses, role)?;
                 state.set_descriptor_role(id, role)?;
                 commands.push(Command::SetDescriptorRole { id, role });
             }
@@ -382,11 +382,9 @@ impl Operator {
         let clauses = format!("{clauses} recipient = '{}' ORDER BY id", address.0);
         self.run_command(|store, state| {
             check_addresses(std::slice::from_ref(&address), state)?;
-            let mut commands =
-                hold_affected_transfers(store, state, &format!("'{}'", address.0), role)?;
+            hold_affected_transfers(store, state, &format!("'{}'", address.0), role)?;
             apply_role(store, state, &address, role)?;
-            commands.push(Command::SetRole { address, role });
-            Ok(((), commands))
+            Ok(((), vec![Command::SetRole { address, role }]))
         })?;
         self.store.run_transaction(false, |store| store.load_transfers(&clauses))
     }

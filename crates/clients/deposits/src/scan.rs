@@ -23,7 +23,7 @@ use crate::{
     credit_reviews::dispute_credits,
     credited_keys::find_lost_credits,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE, get_transfer_key},
-    held_keys::find_held_keys,
+    held_keys::{find_held_keys, log_held_keys},
     recovery::correct_positions,
     registry::{Entry, load_entries, load_texts},
     staging::{find_staged_addresses, has_staged_rows},
@@ -205,6 +205,7 @@ pub(crate) fn scan_batch(
         )?;
         dispute_credits(store, state, &held_transfers)?;
     }
+    let mut paid_keys = Vec::new();
     let is_newest = end == state.get_next_position();
     for Deposit { receipt, .. } in store.insert_transfers(
         INTERNAL_TRANSFERS_TABLE,
@@ -216,12 +217,17 @@ pub(crate) fn scan_batch(
     )? {
         if recipients.get(&receipt.recipient).is_some_and(|it| it.role == Role::Deposit) {
             state.held_count += 1;
+            let key = (receipt.transaction_hash, receipt.output_index.unwrap_or(0));
+            paid_keys.extend(
+                (wallet_check.is_own_payment(&receipt) && !held_keys.contains(&key)).then_some(key),
+            );
             tracing::warn!(
-                key = %format_args!("{}:{}", receipt.transaction_hash, receipt.output_index.unwrap_or(0)),
+                key = %format_args!("{}:{}", key.0, key.1),
                 "a transfer from one of your addresses to a deposit address is held; decide it with `pawl deposits resolve`"
             );
         }
     }
+    log_held_keys(store, state, &paid_keys)?;
     let credits = store.insert_transfers(
         CREDITS_TABLE,
         credits,
