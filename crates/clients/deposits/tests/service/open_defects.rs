@@ -48,3 +48,19 @@ fn open_defect_crediting_continues_while_a_descriptor_is_added() {
     assert_eq!(credits.len() as u64, SCANNED_HEIGHT + 1);
     assert!(credits.last() != Some(&new_deposit), "a new deposit waits for the whole scan");
 }
+
+/// The first commit of the second start shows whether the new file was staged before it.
+#[test]
+#[ignore = "open defect"]
+#[should_panic(expected = "a deposit waits for the whole file")]
+fn open_defect_crediting_continues_while_a_changed_file_is_read() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(2)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    let create_address =
+        |index: u32| Address(pawl_certificate::hash_value("test/address", &index).0);
+    write_addresses(&setup.address_file, (0..100_000).map(create_address));
+    _ = run_service(setup.create_config(&database, 2), |_| anyhow::bail!("stop"));
+    let record = &read_state(&database)["file_records"][2];
+    assert!(record["staged_count"] != 100_000, "a deposit waits for the whole file");
+}
