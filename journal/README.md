@@ -64,6 +64,7 @@ The [manual](../README.md#documentation) describes the present. Notes on single 
 - [Which known issues beside Litecoin are really the node's](limits-of-an-unmodified-node.md)
 - [The stake behind the committee cannot fall by itself](stake-floor.md)
 - [pawl had never run beside the version that it demands](beside-litecoin-0-21-5-6.md)
+- [What stands in the way of the open defects beside Litecoin](litecoin-open-defects.md)
 - [The driver, read against Litecoin Core's source](driver-against-litecoin-source.md) (partly replaced by [Which known issues beside Litecoin are really the node's](limits-of-an-unmodified-node.md))
 - [`pawl stake`, read against Litecoin Core's source](stake-against-litecoin-source.md)
 

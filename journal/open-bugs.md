@@ -30,7 +30,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Area | Ids |
 |---|---|
 | Wallet | K19, K20 |
-| Litecoin | K27, K29, K37, K38, K39, K42, K46, K108 |
+| Litecoin | K29, K39, K46, K108; and with [unbuilt designs](litecoin-open-defects.md), K27, K37, K38, K42 |
 | Crediting | K9, K10, K22 |
 | Finality | N103, K56, K58, K59, K60, K62, K74, K77, K117 |
 | Operations | K76, K78, K105 |

@@ -73,6 +73,26 @@ fn peer_port_takes_a_block_with_at_least_the_work_of_the_tip() {
     assert_eq!(submit_block(&lighter), SubmitResult::Stored);
 }
 
+/// A small block takes the path of a large one, because Debian's version accepts no message above 4 MB.
+#[test]
+#[ignore = "the driver does not announce the descendants' headers, which would make the node request the block"]
+#[should_panic(expected = "the first block of the heavier branch is not stored")]
+fn open_defect_peer_port_takes_a_lighter_block_whose_branch_has_overtaken() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, miner] = [0, 1].map(|it| cluster.get_enforcing_node(it));
+    let _processes = nodes.map(|it| cluster.start_node(it));
+    mine_blocks(node, 2);
+    let blocks = [(); 3].map(|()| mine_raw_block(miner, 0));
+    for block in &blocks {
+        call_node(node, "submitheader", json!([const_hex::encode(block.get_header().unwrap().0)]));
+    }
+    let network = cluster.launcher.chain.get_network();
+    let result = RUNTIME.block_on(async {
+        create_endpoint(node).submit_as_peer(network, USER_AGENT, &blocks[0]).await.unwrap()
+    });
+    assert_eq!(result, SubmitResult::Stored, "the first block of the heavier branch is not stored");
+}
+
 /// Litecoin Core 0.21.5 takes peer messages of 32 MB. Debian's version and Bitcoin's nodes take 4 MB.
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
