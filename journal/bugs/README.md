@@ -119,6 +119,7 @@ The [journal](../README.md) has the design decisions.
 - [A large journal ended every start at a new URL (N286)](large-journal-blocked-a-moved-database.md)
 - [After a recovery, a new database ignored the former journal (N284)](new-database-ignored-the-journal-of-a-halted-chain.md)
 - [A replay of two roles of a descriptor ended every start (N260)](replay-of-two-descriptor-roles.md)
+- [After a restore, `compare` said to book a reversed credit (N287)](report-ignored-lost-commands.md)
 - [A restore credited a held transfer (N280)](restore-credited-a-held-transfer.md)
 - [A restore forgot the addresses of earlier files and options (N261, N281)](restore-forgot-earlier-files.md)
 - [A gap in the history ended crediting for good (K80)](gap-ended-crediting.md)

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::{
     Operator, TransferKey,
+    commands::read_report_state,
     credit_reviews::find_invalid_credits,
     database::{CREDITS_TABLE, INTERNAL_TRANSFERS_TABLE},
     migration::require_checked_credit,
@@ -84,13 +85,14 @@ impl Operator {
                 add_difference(DifferenceKind::Repeated, *key);
             }
         }
-        self.store.run_transaction(false, |store| {
-            store.call_database(|database| database.disable_idle_timeout())?;
-            let (state, mut page_id, mut has_unbooked_credit) = (store.load_state()?, 0, false);
-            state.command_log.require_decisions()?;
-            while let rows @ [.., last] = &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..] {
+        read_report_state(&mut self.store, |store, state| {
+            let (mut page_id, mut has_unbooked_credit) = (0, false);
+            while let rows @ [.., last] =
+                &store.load_page(CREDITS_TABLE, page_id, CHUNK_ROW_COUNT)?[..]
+            {
                 page_id = last.id;
-                let invalid_ids = find_invalid_credits(store, &state, rows.iter().map(|row| row.get_identity()))?;
+                let invalid_ids =
+                    find_invalid_credits(store, &state, rows.iter().map(|row| row.get_identity()))?;
                 for row in rows {
                     let is_valid = !invalid_ids.contains(&row.id);
                     let is_due = last_id.is_none_or(|id| row.id <= id);
@@ -109,16 +111,23 @@ impl Operator {
             if has_unbooked_credit {
                 store.require_no_conflict().context("a credit is unbooked, and must stay so; --last-id 0 shows the other differences")?;
             }
-            let internal_keys = store.find_keys(INTERNAL_TRANSFERS_TABLE, unmatched.iter().map(|key| key.0))?;
+            let internal_keys =
+                store.find_keys(INTERNAL_TRANSFERS_TABLE, unmatched.iter().map(|key| key.0))?;
             for key in unmatched {
                 let is_internal = internal_keys.contains(&key);
                 // The caller would reverse a credit that the backfill is about to write again.
                 if !is_internal {
                     state.require_scanned().with_context(|| {
-                        format!("{}:{} has no row; repeat the comparison after the backfill", key.0, key.1)
+                        format!(
+                            "{}:{} has no row; repeat the comparison after the backfill",
+                            key.0, key.1
+                        )
                     })?;
                 }
-                add_difference(if is_internal { DifferenceKind::Internal } else { DifferenceKind::Absent }, key);
+                add_difference(
+                    if is_internal { DifferenceKind::Internal } else { DifferenceKind::Absent },
+                    key,
+                );
             }
             Ok(())
         })?;

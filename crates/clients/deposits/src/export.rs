@@ -20,6 +20,7 @@ use tokio::runtime::Runtime;
 
 use crate::{
     Operator, TransferRow,
+    commands::read_report_state,
     credit_reviews::find_invalid_credits,
     database::CREDITS_TABLE,
     export_source::{CheckpointProofs, ProofSource},
@@ -332,9 +333,7 @@ impl Operator {
     ) -> Result<u64> {
         let chain_id = committee.get_record().chain_id;
         let (state, period, start_check, positions) =
-            self.store.run_transaction(false, |store| {
-                let state = store.load_state()?;
-                state.command_log.require_decisions()?;
+            read_report_state(&mut self.store, |store, state| {
                 let actual = state.cursor.chain_id;
                 ensure!(
                     actual == chain_id,

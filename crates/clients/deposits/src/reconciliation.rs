@@ -16,6 +16,7 @@ use crate::{
     Category, Cause, Discrepancy, Operator, OutputId, RawOutputs, Role, Statement, TransferKey,
     WalletHistory, WalletOutput, WalletTransaction,
     block_range::BlockRange,
+    commands::read_report_state,
     credit_reviews::find_invalid_credits,
     database::{CREDITS_TABLE, TRANSFER_TABLES},
     network_check::BUILT_IN_NETWORK_NAME,
@@ -276,10 +277,7 @@ impl Operator {
         let mut statement = Statement::new(&network.get_profile().unit, heights, history.balance);
         let (mut movements, peg_outs) = list_movements(history);
         let mut unlisted_rows = Vec::new();
-        let (coverage, entries, texts) = self.store.run_transaction(false, |store| {
-            store.call_database(|database| database.disable_idle_timeout())?;
-            let state = store.load_state()?;
-            state.command_log.require_decisions()?;
+        let (coverage, entries, texts) = read_report_state(&mut self.store, |store, state| {
             state.require_scanned()?;
             let coverage = Coverage::new(&state);
             visit_rows(store, &state, |row| {

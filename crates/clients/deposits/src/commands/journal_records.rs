@@ -2,6 +2,7 @@
 //! instance which journals may have commands that a restore has lost.
 
 use std::{
+    collections::HashMap,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -14,7 +15,7 @@ use super::{
     CommandLog, Journal,
     journal::{Header, Owner, get_journal_name},
     journal_selection::{Occasion, request_decisions},
-    log::{LogPosition, copy_commands, has_commands},
+    log::{LogPosition, copy_commands, has_commands, is_log_complete},
 };
 use crate::{
     Operator,
@@ -297,6 +298,38 @@ pub(crate) fn select_listed_journal(store: &mut Store) -> Result<()> {
         .find(Journal::is_writable);
     store.set_journal(journal);
     Ok(())
+}
+
+/// Runs `read` on a snapshot that lacks no confirmed command, for a report. It replays none, because a report only reads.
+pub(crate) fn read_report_state<T>(
+    store: &mut Store,
+    read: impl FnOnce(&mut Store, State) -> Result<T>,
+) -> Result<T> {
+    // The journals are read first, because they may gain commands after the snapshot.
+    let mut journal_ids = HashMap::new();
+    for record in store.run_transaction(false, Store::load_state)?.command_log.journals {
+        if let Some(journal) = record.open_journal() {
+            journal_ids.insert(record.file_id, journal.list_ids()?);
+        }
+    }
+    store.run_transaction(false, |store| {
+        store.call_database(|it| it.disable_idle_timeout())?;
+        let (state, incarnation) = (store.load_state()?, query_run(store)?);
+        state.command_log.require_decisions()?;
+        let records = state.command_log.journals.iter();
+        for record in records.filter(|it| it.writer.is_some() && !it.awaits_decision()) {
+            let is_complete = match journal_ids.get(&record.file_id) {
+                Some(ids) => has_commands(store, ids)?,
+                None => record.is_compared(&incarnation),
+            };
+            ensure!(is_complete, TemporaryFailure(record.describe_repair()));
+        }
+        ensure!(
+            is_log_complete(store, &state, None)?,
+            TemporaryFailure("the database has yet to apply some commands, as after a partial restore; start the service".into())
+        );
+        read(store, state)
+    })
 }
 
 /// Polls `is_done`. The error of a timeout has that between `failure` and `advice`.

@@ -25,7 +25,9 @@ mod replay;
 mod succession;
 
 pub(crate) use journal::{CompanionFile, Header, Journal};
-pub(crate) use journal_records::{confirm_commands, select_listed_journal, update_journal};
+pub(crate) use journal_records::{
+    confirm_commands, read_report_state, select_listed_journal, update_journal,
+};
 pub(crate) use journal_selection::open_instance_journal;
 pub(crate) use log::{
     COMMAND_COLUMNS, COMMANDS_TABLE, CommandLog, ReplayScope, append_command, is_log_complete,

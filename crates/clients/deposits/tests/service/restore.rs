@@ -20,6 +20,7 @@ test_on_each_database!(
     registrations_roles_labels_and_decisions_survive_a_restore,
     running_instance_serves_nothing_from_a_state_that_lacks_a_command,
     later_command_applies_after_the_replay_of_a_lost_one,
+    no_report_is_made_from_a_state_that_lacks_a_command,
     commands_for_descriptors_survive_a_restore,
     end_of_all_addresses_survives_a_restore,
     command_on_another_host_is_confirmed_only_by_an_instance,
@@ -119,6 +120,33 @@ fn running_instance_serves_nothing_from_a_state_that_lacks_a_command(database: T
     assert_eq!(service.post_json("/v1/addresses", create_registration(5, "second")).0, 409);
     setup.node.set_final_height(2);
     assert_eq!(service.wait_for_exit().unwrap().len(), 1);
+}
+
+fn no_report_is_made_from_a_state_that_lacks_a_command(database: TestDatabase) {
+    let (setup, _) = create_transfers([(9, 0)]);
+    setup.run_until(&database, 1).unwrap();
+    create_backup(&database, 0);
+    set_role(&database, 0, Role::Own);
+    restore_backup(&database, 0);
+    let compare = || open_operator(&database).compare_keys(&[], None);
+    let (urls, committee) = ([SecretUrl::new(&setup.node.url)], &setup.chain.committees[0]);
+    let export = open_operator(&database).export_bundle(&urls, committee, [None, None], Vec::new());
+    for error in [compare().unwrap_err(), export.unwrap_err()] {
+        assert!(
+            is_temporary_failure(&error) && error.to_string().contains("may lack commands"),
+            "{error}"
+        );
+    }
+    setup.run_until(&database, 1).unwrap();
+    assert_eq!(compare().unwrap(), []);
+
+    // A journal on another host counts while the database is the one that it was compared with.
+    hide_journals(&database);
+    assert_eq!(compare().unwrap(), []);
+    edit_state(&database, |state| {
+        state["command_log"]["journals"][0]["incarnation"] = "other".into()
+    });
+    assert_error(compare(), "may lack commands");
 }
 
 fn later_command_applies_after_the_replay_of_a_lost_one(database: TestDatabase) {
