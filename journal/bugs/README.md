@@ -130,6 +130,7 @@ The [journal](../README.md) has the design decisions.
 - [A rescan never started on a long chain of version 1 (N42)](rescan-stalled-on-version-1.md)
 - [In a pause, `resolve` refused a confirmed transfer (N47)](resolve-refused-in-a-pause.md)
 - [One old slow response deferred a healthy link for up to 30 s (N240, open in part)](stale-response-time-deferred-a-link.md)
+- [Two tests of leases had loosened bounds (K94)](loosened-lease-bounds.md)
 - [A node on a slow link was not current, and full members evicted without end (K72)](slow-links-ended-leases.md)
 - [A corrected clock blocked the search for a snapshot (N135)](corrected-clock-blocked-the-snapshot.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)

@@ -61,7 +61,7 @@ fn list_nodes_except(excluded: &[usize]) -> Vec<usize> {
 #[test]
 fn no_lease_ends_when_collectors_withhold_their_answers_and_the_members_share_the_next() {
     // A pause of the fault ends the hedges for answers that have been withheld.
-    for (block_rate, pause_s, max_count) in [(0.0, 2, 2), (2.0, 2, 2), (0.0, 0, 3), (2.0, 0, 3)] {
+    for (block_rate, pause_s) in [(0.0, 2), (2.0, 2), (0.0, 0), (2.0, 0)] {
         let (mut simulation, mut faulty_nodes) = (start_simulation(block_rate), Vec::new());
         for _ in 0..3 {
             simulation.set_frame_filter(None);
@@ -69,7 +69,7 @@ fn no_lease_ends_when_collectors_withhold_their_answers_and_the_members_share_th
             let mut collectors = list_collectors(&mut simulation);
             collectors.retain(|node| !faulty_nodes.contains(node));
             // Only some members may have found a collector overdue, so they can differ.
-            assert!((1..=max_count).contains(&collectors.len()), "{block_rate}: {collectors:?}");
+            assert!((1..=2).contains(&collectors.len()), "{block_rate}: {collectors:?}");
             faulty_nodes.extend(collectors);
             let senders = faulty_nodes.clone();
             simulation.set_frame_filter(Some(Box::new(move |_, sender, _, message| {
@@ -315,7 +315,7 @@ fn no_lease_ends_when_the_collector_withholds_its_answers_from_a_third_of_the_me
         expect_current_for(&mut simulation, &Vec::from_iter(0..WIDE_NODE_COUNT), 20);
         let round_count = hashes.lock().unwrap().roots.len();
         // 14 suffice without a fault. The members that get no answer ask further collectors.
-        assert!(round_count <= 60, "seed {seed}: {round_count} rounds in 20 s");
+        assert!(round_count <= 55, "seed {seed}: {round_count} rounds in 20 s");
     }
 }
 
