@@ -131,6 +131,7 @@ The [journal](../README.md) has the design decisions.
 - [In a pause, `resolve` refused a confirmed transfer (N47)](resolve-refused-in-a-pause.md)
 - [One old slow response deferred a healthy link for up to 30 s (N240, open in part)](stale-response-time-deferred-a-link.md)
 - [Two tests of leases had loosened bounds (K94)](loosened-lease-bounds.md)
+- [A node behind many relays loses its lease (N242, open)](relay-chain-loses-leases.md)
 - [A node on a slow link was not current, and full members evicted without end (K72)](slow-links-ended-leases.md)
 - [A corrected clock blocked the search for a snapshot (N135)](corrected-clock-blocked-the-snapshot.md)
 - [A false lease holds just after a step of the wall clock is undone](false-lease-after-an-undone-clock-step.md)

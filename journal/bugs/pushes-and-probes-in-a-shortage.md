@@ -31,5 +31,7 @@ Those rounds ended 13 and 29 s after the shortage, because the timer still follo
   The samples stay: a member whose own lag ends may still need others that lag, and has its long timer again after one quorum instead of three heights. Until then it can time out early, which is the cost.
 - Letting only the first round name a requirement while quorums are slow changed nothing: those proposers had no other block to propose. It was dropped.
 
+With this, seed 3 passes. That is one run, which also had the fixes of N240 and N241, and no other seed was run.
+
 **Tests.** `slow_links_carry_few_copies_of_a_transfer` and `members_without_a_lease_open_no_relay_link_to_a_bootstrap_node` fail without the fix.
 So does `round_timer_shortens_once_the_links_are_fast`.
