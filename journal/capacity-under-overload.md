@@ -67,6 +67,7 @@ A node received each id 5.8 times, and executed each transfer 1.6 times.
 
 In the simulator, one seed of the floods gave the shares of the manual's table. Against 0.4.0, one sender that spreads its nonces leaves 60% (48 to 55), and 5,000 senders leave 90% (82 to 84).
 At 20 times the capacity the share is unchanged, and **light senders wait 9.7 s instead of 4.7 to 5.0.** I did not find which change causes that.
+With the limit of 70% and the counting of blocked transfers undone, and the limit of a congested node restored, they wait 5.7 s, and 5.1 s with an outage (7.9 before). The one sender then leaves 55%, and the 5,000 leave 89%. The manual has that seed.
 
 ## Five nodes at 150,000
 

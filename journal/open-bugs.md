@@ -32,9 +32,9 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | Wallet | K19, K20 |
 | Litecoin | K29, K39, K46, K108; and with [unbuilt designs](litecoin-open-defects.md), K27, K37, K38, K42 |
 | Crediting | K9, K10, K22 |
-| Finality | N103, K56, K58, K59, K60, K62, K74, K77, K117 |
+| Finality | N103, N242, K56, K58, K59, K60, K62, K74, K77, K117 |
 | Operations | K76, K78, K105 |
-| Promises and tests, which have no line in the README | K91, K92, K93, K94, K95, K96, K97, K98, K100, K118 |
+| Promises and tests, which have no line in the README | K91, K92, K93, K95, K96, K97, K98, K100, K118 |
 
 ## Probably gone, without a test of their own
 
