@@ -115,6 +115,7 @@ The [journal](../README.md) has the design decisions.
 - [K109: pawl submitted a replaced payment before its replacement](original-preceded-its-refused-replacement.md)
 - [K26: a final payment got error 1004 after a recovery](payment-from-before-a-recovery-was-unknown.md)
 - [N84: `profile check` accepted address versions in the wrong order](profile-check-accepted-the-wrong-order.md)
+- [N321: a payment from before a recovery was shown without outputs](recovered-payment-had-no-outputs.md)
 - [N263: a repeated peg-in made valid withdrawals `failed`](repeated-peg-in-failed-valid-withdrawals.md)
 - [A large journal ended every start at a new URL (N286)](large-journal-blocked-a-moved-database.md)
 - [After a recovery, a new database ignored the former journal (N284)](new-database-ignored-the-journal-of-a-halted-chain.md)

@@ -51,6 +51,17 @@ impl ContentReader {
         let _guard = self.search_lock.lock().await;
         let info = get_transaction(&self.methods, &handle, hash).await?;
         let (block_hashes, has_no_receipt) = match info.checkpoint_height {
+            // It has no receipt on this network, whatever it has paid.
+            Some(0) => {
+                let message = format!(
+                    "transaction {hash} is final, but precedes the anchor; read its outputs from your node's wallet or index"
+                );
+                return Err(create_error(
+                    &handle.get_status().await?,
+                    ErrorCode::NotFound,
+                    message,
+                ));
+            }
             Some(height) => {
                 handle.read_view(move |view| list_final_blocks(view, height, &hash)).await?
             }
@@ -128,9 +139,6 @@ fn list_final_blocks(
     height: u64,
     hash: &Hash,
 ) -> QueryResult<(Vec<Option<Hash>>, bool)> {
-    if height == 0 {
-        return Ok((Vec::new(), true));
-    }
     let certificate = load_certificate(view, height)?;
     let receipt_index = load_position(&*view.snapshot, hash)?.and_then(|it| it.receipt_index);
     let mut block_count = u64::from(certificate.checkpoint.block_count);

@@ -81,6 +81,8 @@ fn check_recovered_payment(later_block_count: u64, block_interval: &str) {
             false
         }
     });
+    let error = call_pawl(url, GetLinearTransactionContent { transaction_hash }).unwrap_err();
+    assert!(error.to_string().contains("precedes the anchor"), "{error}");
     mine_blocks(1);
     wait_for_finality(node, url);
 }
