@@ -112,6 +112,7 @@ The [journal](../README.md) has the design decisions.
 - [N264: an invented MWEB part kept a failed payment `pending`](invented-kernel-kept-a-failed-payment-pending.md)
 - [N76, K45: the headers of Bitcoin Knots gave "invalid string length"](knots-header-had-the-wrong-error.md)
 - [N74, N75: Litecoin Core 24 passed the checks, and did not work](litecoin-core-24-was-accepted.md)
+- [N320: a coinbase from before BIP 34 made valid withdrawals `failed`](old-coinbase-failed-valid-withdrawals.md)
 - [K109: pawl submitted a replaced payment before its replacement](original-preceded-its-refused-replacement.md)
 - [K26: a final payment got error 1004 after a recovery](payment-from-before-a-recovery-was-unknown.md)
 - [N84: `profile check` accepted address versions in the wrong order](profile-check-accepted-the-wrong-order.md)

@@ -23,7 +23,7 @@ const MWEB_FLAG: u8 = 8;
 const EXTENSION_PREFIX: &[u8] = &[1];
 
 /// The start of the coinbase output that commits to the witnesses (BIP 141).
-const WITNESS_COMMITMENT_PREFIX: &[u8] = &[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
+pub(crate) const WITNESS_COMMITMENT_PREFIX: &[u8] = &[0x6a, 0x24, 0xaa, 0x21, 0xa9, 0xed];
 /// The start of the integrating transaction's output that commits to the extension block.
 const EXTENSION_COMMITMENT_PREFIX: &[u8] = &[0x58, 0x20];
 

@@ -7,7 +7,7 @@ use pawl_store::{Batch, StoreResult, Table};
 
 use super::{
     TransactionStep, Transactions,
-    decoded::list_input_ids,
+    decoded::{is_bound_to_height, list_input_ids},
     outbox::{CopyKind, EXPIRY_TIME, Origin, compute_expiry_time_ms, is_mined},
 };
 use crate::{
@@ -183,7 +183,11 @@ impl Transactions {
                 let blocks = self.branch_readers[index].handle_response(step.mirror, response)?;
                 for (position, (id, block)) in blocks.iter().enumerate() {
                     self.scan.extend_index(step.mirror, fork_height)?;
-                    if !self.add_displaced_block(step, (origin, CopyKind::Unverified), block)? {
+                    if !self.add_displaced_block(
+                        step,
+                        (origin, CopyKind::Unverified),
+                        (*id, block),
+                    )? {
                         let unread_blocks = blocks[position..].iter().rev().map(|it| it.0);
                         self.branch_readers[index].path.extend(unread_blocks);
                         break;
@@ -216,7 +220,7 @@ impl Transactions {
             true => (Origin::Displaced, CopyKind::Connected),
             false => (Origin::SideBlock, CopyKind::Unverified),
         };
-        let is_complete = self.add_displaced_block(step, source, &block)?;
+        let is_complete = self.add_displaced_block(step, source, (id, &block))?;
         if dead_block.is_some() && (is_complete || !is_connected) {
             store_cursor(step.mirror, id, &block, step.mirror.final_chain.anchor.height)?;
             step.mirror.delete_dead_block()?;
@@ -229,7 +233,7 @@ impl Transactions {
         &mut self,
         step: &TransactionStep,
         (origin, kind): (Origin, CopyKind),
-        block: &RawBlock,
+        (id, block): (BlockId, &RawBlock),
     ) -> StoreResult<bool> {
         let terms = (origin, compute_expiry_time_ms(step.context));
         let transactions = block.decode_transactions().unwrap_or_default();
@@ -239,8 +243,12 @@ impl Transactions {
         }
         // No node has validated a side block. One spender per output keeps its cost linear in its size.
         let mut inputs = BTreeSet::new();
+        let is_regtest = self.is_regtest;
         let first_spenders = transactions
             .iter()
+            .filter(|it| {
+                !it.body.is_coinbase() || is_bound_to_height(&it.body, id.height, is_regtest)
+            })
             .filter(|it| list_input_ids(&it.body).into_iter().all(|input| inputs.insert(input)));
         let copies = first_spenders.map(|it| {
             let kind = if it.is_integration { CopyKind::Integration } else { kind };

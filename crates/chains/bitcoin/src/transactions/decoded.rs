@@ -1,9 +1,9 @@
 //! What the outbox reads from a transaction: its hash, and the outputs that it spends and creates.
 
-use bitcoin::{OutPoint, Transaction, absolute::LockTime};
+use bitcoin::{OutPoint, ScriptBuf, Transaction, absolute::LockTime};
 use pawl_certificate::{Hash, hash_value};
 
-use crate::{RawTransaction, convert_hash, mweb};
+use crate::{RawTransaction, block::WITNESS_COMMITMENT_PREFIX, convert_hash, mweb};
 
 /// Identifies an output, inside or outside MWEB. Two transactions that spend the same one conflict.
 pub(super) type OutputId = Hash;
@@ -12,12 +12,26 @@ fn compute_output_id(transaction_hash: Hash, index: u32) -> OutputId {
     hash_value("pawl/outpoint", &(transaction_hash, index))
 }
 
+pub(super) fn compute_height_id(height: i64) -> OutputId {
+    hash_value("pawl/block-height", &height)
+}
+
+/// Returns whether no block of another height than `height` can have the coinbase `body`.
+///
+/// One from before BIP 34 can seem to name any height, and has no witness commitment. Neither has a model's.
+pub(super) fn is_bound_to_height(body: &Transaction, height: u64, is_regtest: bool) -> bool {
+    let prefix = ScriptBuf::builder().push_int(height as i64).into_bytes();
+    let mut scripts = body.output.iter().map(|it| it.script_pubkey.as_bytes());
+    body.input[0].script_sig.as_bytes().starts_with(&prefix)
+        && (is_regtest || scripts.any(|it| it.starts_with(WITNESS_COMMITMENT_PREFIX)))
+}
+
 /// A coinbase spends a pseudo-output for the height that it names (BIP 34), so two for one height conflict.
 pub(super) fn list_input_ids(body: &Transaction) -> Vec<OutputId> {
     if body.is_coinbase() {
         let height =
             body.input[0].script_sig.instructions().next().and_then(|it| it.ok()?.script_num());
-        return Vec::from_iter(height.map(|height| hash_value("pawl/block-height", &height)));
+        return Vec::from_iter(height.map(compute_height_id));
     }
     let compute_id = |OutPoint { txid, vout }| compute_output_id(convert_hash(txid), vout);
     body.input.iter().map(|input| compute_id(input.previous_output)).collect()

@@ -8,7 +8,7 @@ use pawl_store::{Batch, Store, StoreError, StoreResult, Table};
 
 use super::{
     TransactionStep,
-    decoded::list_input_ids,
+    decoded::{compute_height_id, list_input_ids},
     outbox::{EXPIRY_TIME, Outbox},
 };
 use crate::{BitcoinGenesis, NodeRole, RawBlock, mirror::Mirror, nodes::Recipient};
@@ -156,7 +156,10 @@ fn scan_block(
     }
     let mut spenders = Vec::new();
     for transaction in &transactions {
-        let mut ids = list_input_ids(&transaction.body);
+        let mut ids = match transaction.body.is_coinbase() {
+            true => vec![compute_height_id(height as i64)],
+            false => list_input_ids(&transaction.body),
+        };
         // An extension block merges its transactions, so the one that integrates it stands for them.
         if transaction.is_integration {
             ids.extend(block.list_mweb_inputs().into_iter().chain(block.list_kernel_hashes()));

@@ -94,6 +94,7 @@ pub(crate) struct Transactions {
     pub relay: TransactionRelay,
     exchanges: Exchanges,
     pub template: TemplateTracker,
+    is_regtest: bool,
 }
 
 impl Transactions {
@@ -112,6 +113,7 @@ impl Transactions {
             relay: TransactionRelay::default(),
             exchanges: Exchanges::default(),
             template: TemplateTracker::default(),
+            is_regtest: genesis.work_chain.is_regtest(),
         };
         transactions.relay.batch_delay = batch_delay;
         transactions.exchanges.cache_checked_height = mirror.tree.get_checkpoint().height;

@@ -412,6 +412,10 @@ impl Outbox {
         if let Some(Outcome::Conflict(record)) = &outcome
             && self.conflicts.load_record(&decoded.hash)?.is_none()
         {
+            // Only its block shows the height of a coinbase, which may be one from before the anchor.
+            if decoded.body.is_coinbase() {
+                return Ok(None);
+            }
             let byte_count =
                 self.store.load(Table::Metadata, CLIENT_RECORD_BYTES_KEY)?.unwrap_or(0)
                     + borsh::object_length(&(decoded.hash, record)).expect("it is small") as u64;

@@ -603,6 +603,31 @@ fn spend_of_a_displaced_coinbase_fails_by_the_final_one() {
     expect_failure_after_divergence(&mut network, &[&spend], &final_coinbase);
 }
 
+/// As one from before BIP 34 can, the coinbase names the height of another final block.
+#[test]
+fn coinbase_outside_a_block_of_its_height_fails_no_descendant() {
+    for is_from_client in [true, false] {
+        let mut network = Network::new();
+        let block = network.mine_block(Vec::new());
+        network.run_for(20);
+        let mut coinbase = network.simulation.list_transactions(&block.hash).remove(0).body;
+        coinbase.output[0].value -= bitcoin::Amount::from_sat(1);
+        if is_from_client {
+            assert!(matches!(network.submit_transaction(&coinbase), SubmissionResult::Refused(_)));
+        } else {
+            let parent = network.get_tip(MINER);
+            network.mine_block(Vec::new());
+            network.run_for(20);
+            let bodies = [vec![coinbase.clone(), network.create_payment()], Vec::new()];
+            network.mine_branch((PAYER, NodeRole::Border), parent, bodies);
+            network.finalize_mempool(3);
+        }
+        assert_eq!(network.get_answer(&coinbase), ABSENT);
+        let result = network.submit_transaction(&create_child(&coinbase, FEE, 0));
+        assert!(matches!(result, SubmissionResult::Refused(_)), "{result:?}");
+    }
+}
+
 #[test]
 fn original_is_withheld_while_its_acknowledged_replacement_is_non_final() {
     let mut network = Network::new();
