@@ -36,6 +36,7 @@ The [journal](../README.md) has the design decisions.
 - [Blocks were submitted to a node that was reindexing](blocks-submitted-during-reindex.md)
 - [Final blocks were deleted after a flush that failed](bodies-deleted-after-a-failed-flush.md)
 - [A deposit behind 32,768 border transactions never reached the miners](border-backlog-hid-a-deposit.md)
+- [N322: a crash of the border node ended a divergence](border-crash-ended-a-divergence.md)
 - [Two open defects beside Litecoin: a fork's payments, and a paused pawl](border-fork-and-paused-pawl.md)
 - [K40: a border node stopped the gateway with blocks that it did not supply](border-node-stopped-the-gateway.md)
 - [A border node's payment out of MWEB was lost during a restart](border-peg-out-lost-during-a-restart.md)

@@ -22,11 +22,18 @@ struct Divergence {
     border_work: Option<u128>,
 }
 
-/// Only a reading of the border node ends a divergence. An outage or a restart does not.
+impl Divergence {
+    fn new(fork: BlockId) -> Self {
+        Self { fork, certified_work: None, border_work: None }
+    }
+}
+
+/// Only a chain with more work than the border node's fork had ends a divergence. So neither an outage or a restart
+/// does, nor a loss of that node's blocks.
 pub(crate) struct DivergenceMonitor {
     divergence: Option<Divergence>,
-    /// The border node's tip, and when it was last compared with the checkpoint.
-    border_tip: Option<(BlockId, Duration)>,
+    /// The newest reading of the border node's chain, and its time.
+    view: Option<(BorderView, Duration)>,
     /// The height of the newest final block that needs no further comparison with the border node's chain, and until
     /// when later ones wait for theirs. `None` without a border node.
     comparison: Option<(u64, Duration)>,
@@ -39,8 +46,7 @@ impl DivergenceMonitor {
         let stored: Option<Option<Divergence>> = store.load(Table::Metadata, DIVERGENCE_KEY)?;
         let divergence = stored.flatten();
         let comparison = has_border_node.then_some((final_height, now + EVIDENCE_LIFETIME));
-        let mut monitor =
-            Self { divergence, border_tip: None, comparison, work_read_at: Duration::ZERO };
+        let mut monitor = Self { divergence, view: None, comparison, work_read_at: Duration::ZERO };
         monitor.save_divergence(store, divergence.filter(|_| has_border_node))?;
         Ok(monitor)
     }
@@ -61,49 +67,62 @@ impl DivergenceMonitor {
             }
         }
         let mut divergence = self.divergence;
-        if let Some(BorderView { tip, fork, .. }) = view {
-            self.border_tip = Some((tip, context.now));
-            if fork != divergence.map(|it| it.fork) {
-                match fork {
-                    Some(fork) => error!(
-                        fork_height = fork.height,
-                        border_height = tip.height,
-                        "the border node's chain conflicts with the checkpoint"
-                    ),
-                    None => info!("the border node's chain agrees with the checkpoint again"),
-                }
-                divergence =
-                    fork.map(|fork| Divergence { fork, certified_work: None, border_work: None });
+        if let Some(view) = view {
+            let old_view = self.view.replace((view, context.now)).map(|(it, _)| (it.fork, it.tip));
+            let has_left_fork = view.fork != divergence.map(|it| it.fork);
+            if has_left_fork && old_view != Some((view.fork, view.tip)) {
                 self.work_read_at = context.now;
             }
+            let is_deeper =
+                |fork: &BlockId| divergence.is_none_or(|it| fork.height < it.fork.height);
+            divergence = view.fork.filter(is_deeper).map(Divergence::new).or(divergence);
         }
-        let is_read_due = divergence.is_some() && context.now >= self.work_read_at;
-        if is_read_due {
-            self.work_read_at = context.now + WORK_READ_INTERVAL;
-        }
+        let view = self.view.map(|(view, _)| view);
         for role in [NodeRole::Enforcing, NodeRole::Border] {
-            let response = sessions.take_response(role, Lane::Status);
-            let Some(Divergence { fork, certified_work, border_work }) = &mut divergence else {
-                continue;
-            };
-            let (tip, branch_work) = match role {
-                NodeRole::Enforcing => (Some(mirror.tree.get_tip()), certified_work),
-                _ => (self.border_tip.map(|(tip, _)| tip), border_work),
-            };
             if let Some((NodeRequest::GetChainWork(hashes), NodeResponse::ChainWork(totals))) =
-                response
+                sessions.take_response(role, Lane::Status)
                 && let [Some(fork_total), Some(tip_total)] = totals[..]
-                && hashes[0] == fork.hash
+                && let Some(current) = divergence.as_mut().filter(|it| it.fork.hash == hashes[0])
             {
-                *branch_work = tip_total.checked_sub(fork_total);
+                let work = tip_total.checked_sub(fork_total);
+                match view {
+                    _ if role == NodeRole::Enforcing => current.certified_work = work,
+                    Some(view) if view.fork == Some(current.fork) => {
+                        current.border_work = current.border_work.max(work)
+                    }
+                    // The request may be for an earlier tip, which was on the fork.
+                    Some(view)
+                        if work > current.border_work
+                            && (hashes[1] == view.tip.hash
+                                || mirror.tree.find_block(&hashes[1]).is_some()) =>
+                    {
+                        divergence = view.fork.map(Divergence::new);
+                        self.work_read_at = context.now;
+                    }
+                    _ => {}
+                }
             }
-            if let Some(tip) = tip.filter(|_| is_read_due && sessions.is_idle(role, Lane::Status)) {
-                sessions.send_request(
-                    role,
-                    Lane::Status,
-                    NodeRequest::GetChainWork(vec![fork.hash, tip.hash]),
-                );
+        }
+        if let Some(Divergence { fork, .. }) =
+            divergence.filter(|_| context.now >= self.work_read_at)
+        {
+            self.work_read_at = context.now + WORK_READ_INTERVAL;
+            let tips = [Some(mirror.tree.get_tip()), view.map(|it| it.tip)];
+            for (role, tip) in [NodeRole::Enforcing, NodeRole::Border].into_iter().zip(tips) {
+                if let Some(tip) = tip.filter(|_| sessions.is_idle(role, Lane::Status)) {
+                    let request = NodeRequest::GetChainWork(vec![fork.hash, tip.hash]);
+                    sessions.send_request(role, Lane::Status, request);
+                }
             }
+        }
+        match divergence.map(|it| it.fork) {
+            fork if fork == self.divergence.map(|it| it.fork) => {}
+            Some(fork) => error!(
+                fork_height = fork.height,
+                border_height = view.map(|it| it.tip.height),
+                "the border node's chain conflicts with the checkpoint"
+            ),
+            None => info!("the border node's chain agrees with the checkpoint again"),
         }
         self.save_divergence(&*mirror.store, divergence)
     }
@@ -138,7 +157,7 @@ impl DivergenceMonitor {
     /// Returns a status that has only the fields about the border node's chain.
     pub fn create_status(&self, now: Duration) -> WorkChainStatus {
         let Some(Divergence { fork, certified_work, border_work }) = self.divergence else {
-            let border_state = match self.border_tip {
+            let border_state = match self.view {
                 Some((_, time)) if now <= time + EVIDENCE_LIFETIME => BorderState::Agreed,
                 _ => BorderState::Unknown,
             };

@@ -13,7 +13,7 @@ use pawl_bitcoin::{
 use pawl_bitcoin_model::has_peg_in;
 use pawl_certificate::Hash;
 use pawl_finality::receipt_tables::load_position;
-use pawl_gadget::Protocol;
+use pawl_gadget::{ChainBackend, Protocol};
 
 use super::{BitcoinSimulation, MachineKind, payments::compute_hash};
 
@@ -134,12 +134,26 @@ impl BitcoinSimulation {
         })
     }
 
+    /// Returns whether `machine` has seen a fork of its border node that the certified chain has yet to overtake. That
+    /// node may have lost it since.
+    fn has_heavier_border_fork(&self, machine: usize) -> bool {
+        let _inspection = self.nodes[machine].disk.start_inspection();
+        let summary = self.get_gadget(machine).map(|it| it.get_backend().create_summary().unwrap());
+        summary.and_then(|it| it.work_chain).is_some_and(|status| {
+            let [border_work, certified_work] =
+                [status.border_branch_work, status.certified_branch_work]
+                    .map(|it| it?.parse::<u128>().ok());
+            border_work.is_some() && border_work >= certified_work
+        })
+    }
+
     /// As [`Self::get_answer`]. A failure is withheld for as long as the border node's chain has diverged, so that
     /// counts as the outcome.
     fn get_settled_answer(&self, machine: usize, hash: &Hash) -> Option<Answer> {
         Some(match self.get_answer(machine, hash)? {
             Answer::Unfinalized(TransactionState::Disputed(conflict))
-                if self.has_border_node_diverged(machine) =>
+                if self.has_border_node_diverged(machine)
+                    || self.has_heavier_border_fork(machine) =>
             {
                 Answer::Unfinalized(TransactionState::Failed(conflict))
             }

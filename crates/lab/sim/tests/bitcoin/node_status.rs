@@ -1,5 +1,7 @@
 //! What a process reports about its nodes agrees with those nodes (rules B23 to B26).
 
+use std::collections::BTreeMap;
+
 use pawl_api::{BorderState, FinalityState, WorkChainStatus};
 use pawl_bitcoin::NodeRole;
 use pawl_sim::{
@@ -46,6 +48,8 @@ fn border_state_follows_the_border_nodes_chain_under_random_faults() {
     let mut diverged_count = 0;
     for seed in 0..4 {
         let (mut simulation, mut rng) = (create_simulation(seed), ChaCha8Rng::seed_from_u64(seed));
+        // The greatest height of the border node's tip on each fork.
+        let mut seen_forks = BTreeMap::new();
         for _ in 0..10 {
             match rng.random_range(0..5) {
                 0 | 1 => simulation.apply_action(BitcoinAction::ReleaseFork {
@@ -67,12 +71,31 @@ fn border_state_follows_the_border_nodes_chain_under_random_faults() {
                     });
                 }
             }
-            simulation.run_for(seconds(8));
+            let mut run_and_record = |simulation: &mut BitcoinSimulation, duration_s| {
+                for _ in 0..10 * duration_s {
+                    simulation.run_for(seconds(1) / 10);
+                    let height = simulation.get_node(MACHINE, BORDER).get_tip().height;
+                    if let Some(fork_height) = find_fork_height(simulation) {
+                        let max_height = seen_forks.entry(fork_height).or_insert(height);
+                        *max_height = height.max(*max_height);
+                    }
+                }
+            };
+            run_and_record(&mut simulation, 8);
             let (before, status) = (find_fork_height(&simulation), get_work_chain(&simulation));
-            simulation.run_for(seconds(1));
+            let border_height = simulation.get_node(MACHINE, BORDER).get_tip().height;
+            run_and_record(&mut simulation, 1);
             // The border node may have changed its chain just before the first reading.
             if before == find_fork_height(&simulation) && status.fork_height != before {
-                assert_eq!(get_work_chain(&simulation).fork_height, before, "seed {seed}");
+                // A fork that the node has lost is reported until its chain is longer. Each block has a work of 2.
+                let status = get_work_chain(&simulation);
+                let is_lost = status.fork_height.is_some_and(|height| {
+                    let work = status.border_branch_work.as_ref().unwrap().parse::<u64>().unwrap();
+                    seen_forks.get(&height).is_some_and(|it| height + work / 2 <= *it)
+                        && before.is_none_or(|it| it > height)
+                        && border_height <= height + work / 2
+                });
+                assert!(is_lost || status.fork_height == before, "seed {seed}: {status:?}");
             }
             let expected =
                 status.fork_height.map_or(BorderState::Agreed, |_| BorderState::Diverged);

@@ -63,9 +63,33 @@ fn payment_that_the_diverged_public_chain_has_mined_is_not_failed() {
     assert_eq!(network.get_answer(&payment), create_dispute(&conflict));
     network.run_for(30);
     assert_eq!(network.get_answer(&payment), create_dispute(&conflict));
-    let start = BitcoinAction::StartNode { machine: PAYER, role: BORDER, disk: NodeDisk::Flushed };
+    let start =
+        BitcoinAction::StartNode { machine: PAYER, role: BORDER, disk: NodeDisk::Reindexed };
     network.simulation.apply_action(start);
     expect_failure_after_divergence(&mut network, &[&payment], &conflict);
+}
+
+#[test]
+fn border_node_that_loses_its_fork_ends_no_divergence() {
+    let mut network = Network::new();
+    let (payment, conflict) = acknowledge_payment(&mut network);
+    let bodies = vec![vec![payment.clone()], Vec::new(), Vec::new()];
+    network.mine_unread_fork(BORDER, vec![conflict.clone()], bodies);
+    network.start_pawl(PAYER);
+    network.run_for(10);
+    let (machine, role) = (PAYER, BORDER);
+    network.simulation.apply_action(BitcoinAction::KillNode { machine, role });
+    let start = BitcoinAction::StartNode { machine, role, disk: NodeDisk::Empty };
+    network.simulation.apply_action(start);
+    // The final chain gets as much work as the fork had, and then more.
+    for expected in
+        [create_dispute(&conflict), create_dispute(&conflict), create_failure(&conflict)]
+    {
+        network.mine_block(Vec::new());
+        network.run_for(20);
+        assert_eq!(network.simulation.get_node(machine, role).get_tip(), network.get_tip(MINER));
+        assert_eq!(network.get_answer(&payment), expected);
+    }
 }
 
 #[test]
