@@ -14,3 +14,5 @@ The start of `--all-addresses` is logged with its checkpoint, since it applied f
 **A wallet** that the restored service lacks had the same effect. So a scan logs the key of each transfer that it holds for `--wallet-url` (`payment_of_a_wallet_stays_held_after_a_restore_without_that_wallet`).
 
 **Tests.** The first three of `tests/service/replay.rs`.
+
+**N301.** An independent tester (a model) showed that the fix had left out disputed credits, which a restore made valid in the same way. Their keys are now logged at the same two moments. The test is `disputed_credit_stays_so_after_a_restore_although_its_sender_became_foreign`.

@@ -83,16 +83,16 @@ fn may_be_resolved(store: &mut Store, state: &State, id: i64, transfer: &Deposit
     Ok(id <= credit_id && !store.query_each(&query, list_senders(&transfer.receipt))?.is_empty())
 }
 
-/// Disputes the credits of `held_transfers` that have no review.
-pub(crate) fn dispute_credits(
+/// Disputes the credits of `held_transfers` that have no review, and returns those transfers.
+pub(crate) fn dispute_credits<'a>(
     store: &mut Store,
     state: &mut State,
-    held_transfers: &[&Deposit],
-) -> Result<()> {
+    held_transfers: &[&'a Deposit],
+) -> Result<Vec<&'a Deposit>> {
     let query = "SELECT transaction_hash, CAST(output_index AS text), CAST(id AS text)
         FROM pawl_credits WHERE transaction_hash = $1";
     let hashes = held_transfers.iter().map(|it| it.receipt.transaction_hash);
-    let mut has_new_row = false;
+    let mut disputed = Vec::new();
     for row in store.query_each(query, hashes)? {
         let (key @ (hash, index), id) = (parse_key(&row[0], &row[1])?, row[2].parse()?);
         let Some(transfer) = held_transfers.iter().find(|it| get_transfer_key(it) == key) else {
@@ -106,14 +106,17 @@ pub(crate) fn dispute_credits(
             && !may_be_resolved(store, state, id, transfer)?
             && !store.query_rows(&statement, &[])?.is_empty()
         {
-            has_new_row = true;
+            disputed.push(*transfer);
             tracing::warn!(
                 key = %format_args!("{hash}:{index}"),
                 "you have paid this credit yourself; it is in pawl_invalid_credits until `pawl deposits resolve` confirms it"
             );
         }
     }
-    if has_new_row { count_pending_reviews(store, state) } else { Ok(()) }
+    if !disputed.is_empty() {
+        count_pending_reviews(store, state)?;
+    }
+    Ok(disputed)
 }
 
 /// Records the operator's decision about the credit `key` of `recipient`. Returns false, and changes nothing, if

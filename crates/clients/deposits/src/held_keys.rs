@@ -1,6 +1,6 @@
 //! The keys with the decision `held` in `pawl_credit_reviews`.
 //!
-//! Invariant: only `resolve` turns an internal transfer into a credit. A scan uses the present roles, so a change after
+//! Invariant: only `resolve` turns an internal transfer or a disputed credit into a valid one. A scan uses the present roles, so a change after
 //! which it would credit such a transfer first logs that key. No scan then credits it, also if its row is lost.
 //! A wallet may be gone at any later scan, so the key of its payment is logged at once.
 
@@ -33,7 +33,7 @@ pub(crate) fn hold_keys(store: &mut Store, state: &mut State, keys: &[TransferKe
     count_pending_reviews(store, state)
 }
 
-/// Holds the internal transfers that a scan may credit once the addresses that the query `addresses` selects have
+/// Holds the internal transfers and disputed credits that a scan may credit once the addresses that the query `addresses` selects have
 /// `role`. Call it before that change is logged.
 pub(crate) fn hold_affected_transfers(
     store: &mut Store,
@@ -49,12 +49,17 @@ pub(crate) fn hold_affected_transfers(
             "EXISTS (SELECT 1 FROM ({ROLES_QUERY}) AS entry WHERE address = recipient AND role = 'deposit')"
         ),
     };
-    let rows = store.scan_rows(&format!(
+    let mut rows = store.scan_rows(&format!(
         "SELECT transaction_hash, CAST(output_index AS text) FROM pawl_internal_transfers AS transfer
          WHERE is_reviewed <> {LOST_REVIEW_VALUE} AND {condition} AND NOT EXISTS (
              SELECT 1 FROM {REVIEWS_TABLE} AS review
              WHERE review.transaction_hash = transfer.transaction_hash AND review.output_index = transfer.output_index)"
     ))?;
+    if role == Role::Foreign {
+        rows.extend(store.scan_rows(&format!(
+            "SELECT transaction_hash, CAST(output_index AS text) FROM {REVIEWS_TABLE} WHERE decision = 'pending'"
+        ))?);
+    }
     let keys = rows.iter().map(|row| parse_key(&row[0], &row[1])).collect::<Result<Vec<_>>>()?;
     log_held_keys(store, state, &keys)
 }

@@ -189,6 +189,7 @@ pub(crate) fn scan_batch(
     let is_held = |it: &&Deposit| {
         recipients.get(&it.receipt.recipient).is_some_and(|it| it.role == Role::Deposit)
     };
+    let mut paid_keys = Vec::new();
     if store.has_indexes {
         let held_transfers = Vec::from_iter(internal_transfers.iter().filter(is_held));
         let lost_keys = find_lost_credits(store, &held_transfers)?;
@@ -203,9 +204,11 @@ pub(crate) fn scan_batch(
             false,
             state,
         )?;
-        dispute_credits(store, state, &held_transfers)?;
+        let disputed = dispute_credits(store, state, &held_transfers)?.into_iter();
+        paid_keys.extend(
+            disputed.filter(|it| wallet_check.is_own_payment(&it.receipt)).map(get_transfer_key),
+        );
     }
-    let mut paid_keys = Vec::new();
     let is_newest = end == state.get_next_position();
     for Deposit { receipt, .. } in store.insert_transfers(
         INTERNAL_TRANSFERS_TABLE,

@@ -97,12 +97,22 @@ fn payment_of_a_wallet_is_held_and_nothing_is_credited_without_its_answer(databa
 
 #[test]
 fn payment_of_a_wallet_stays_held_after_a_restore_without_that_wallet() {
-    let ((setup, sweeps), database) = (create_transfers([(5, 1)]), TestDatabase::create_sqlite());
-    setup.run_until(&database, 0).unwrap();
+    let ((setup, sweeps), database) =
+        (create_transfers([(5, 1); 2]), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
     create_backup(&database, 0);
     let wallets: Vec<Arc<dyn Wallet>> = vec![Arc::new(MockWallet::default())];
-    run_with(ServiceConfig { wallets, ..setup.create_config(&database, 1) }, |_| {}).unwrap();
+    run_with(
+        ServiceConfig {
+            wallets,
+            rescan: Some(RescanRequest::Complete),
+            ..setup.create_config(&database, 2)
+        },
+        |_| {},
+    )
+    .unwrap();
     restore_backup(&database, 0);
-    assert_eq!(setup.run_until(&database, 1).unwrap(), []);
-    assert_eq!(database.read_transfers("pawl_held_transfers"), sweeps);
+    assert_eq!(setup.run_until(&database, 2).unwrap(), []);
+    assert_eq!(database.read_transfers("pawl_held_transfers"), sweeps[1..]);
+    assert_eq!(database.read_transfers("pawl_invalid_credits"), sweeps[..1]);
 }

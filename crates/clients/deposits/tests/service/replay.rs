@@ -196,3 +196,22 @@ fn credit_of_a_lookahead_that_was_limited_later_survives_a_restore() {
     restore_backup(&database, 0);
     assert_eq!(run_until(2, 5), setup.list_receipts(2));
 }
+
+/// The first backup precedes the credit, and the second its dispute.
+#[test]
+fn disputed_credit_stays_so_after_a_restore_although_its_sender_became_foreign() {
+    let ((setup, sweeps), database) = (create_transfers([(8, 1)]), TestDatabase::create_sqlite());
+    for height in 0..2 {
+        setup.run_until(&database, height).unwrap();
+        create_backup(&database, height);
+    }
+    register(&database, 8, Role::Own, RegistrationStart::Earliest).unwrap();
+    setup.run_until(&database, 1).unwrap();
+    set_role(&database, 8, Role::Foreign);
+    for index in [1, 0] {
+        restore_backup(&database, index);
+        assert_eq!(setup.run_until(&database, 1).unwrap(), []);
+        assert_eq!(database.read_transfers("pawl_invalid_credits"), sweeps);
+        assert_eq!(read_state(&database)["credit_reviews"]["pending_count"], 1);
+    }
+}
