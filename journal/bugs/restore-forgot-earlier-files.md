@@ -12,3 +12,5 @@ The first file of each role and the first descriptors of a database without a ch
 **The credit limit** had the same fault, so a start logs each change of it (`limit_that_one_start_has_lowered_survives_a_restore`).
 
 **Tests.** `addresses_of_an_earlier_file_survive_a_restore`, `credit_of_a_lookahead_that_was_limited_later_survives_a_restore` and `descriptor_of_earlier_options_survives_a_restore`.
+
+**N302.** An independent tester (a model) showed that a listed address of a descriptor changes no entry, but raises the used index, which was lost. Such an address is now logged too (`index_that_an_earlier_file_has_used_survives_a_restore`).

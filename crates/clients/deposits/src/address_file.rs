@@ -4,6 +4,7 @@
 //! row, instances share the work, and a restore undoes the record together with the addresses.
 
 use std::{
+    collections::HashMap,
     fs,
     io::{self, Read},
     mem,
@@ -194,7 +195,7 @@ pub(crate) fn register_file_addresses(
     Ok(())
 }
 
-/// Returns those of `addresses` whose entry it has changed.
+/// Returns those of `addresses` whose entry it has changed, or whose index it has marked as used.
 pub(crate) fn apply_file_addresses(
     store: &mut Store,
     state: &mut State,
@@ -203,6 +204,8 @@ pub(crate) fn apply_file_addresses(
 ) -> Result<Vec<ListedAddress>> {
     let (mut changed_addresses, mut derivations, mut written) =
         (Vec::new(), Vec::new(), Vec::new());
+    let used_counts =
+        HashMap::<_, _>::from_iter(state.descriptors.iter().map(|it| (it.id, it.used_count)));
     update_entries(store, state, addresses, |listed @ (address, _), old| {
         derivations.extend(old.as_ref().and_then(|it| it.derivation));
         let entry = match old.clone() {
@@ -217,7 +220,10 @@ pub(crate) fn apply_file_addresses(
             entry => entry.unwrap_or(Entry::new(role, Position::MIN)),
         }
         .pin_own_role(role);
-        written.extend((old.as_ref() != Some(&entry)).then(|| listed.clone()));
+        let is_new_index = entry
+            .derivation
+            .is_some_and(|it| Some(&it.index) >= used_counts.get(&it.descriptor_id));
+        written.extend((is_new_index || old.as_ref() != Some(&entry)).then(|| listed.clone()));
         Ok(entry)
     })?;
     state.mark_registered(derivations, Position::MIN);

@@ -40,7 +40,7 @@ pub(crate) enum Command {
         addresses: Vec<ListedAddress>,
         labels: HashMap<Address, String>,
     },
-    /// Has the addresses whose entries a file has changed.
+    /// Has the addresses whose entries or used indexes a file has changed.
     RegisterFile {
         role: Role,
         addresses: Vec<ListedAddress>,

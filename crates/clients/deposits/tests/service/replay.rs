@@ -215,3 +215,31 @@ fn disputed_credit_stays_so_after_a_restore_although_its_sender_became_foreign()
         assert_eq!(read_state(&database)["credit_reviews"]["pending_count"], 1);
     }
 }
+
+/// Index 8 is within the lookahead only once the file has listed index 4.
+#[test]
+fn index_that_an_earlier_file_has_used_survives_a_restore() {
+    let (setup, database) =
+        (descriptors::create_deposits(&[&[], &[8]]), TestDatabase::create_sqlite());
+    let run_until = |height| {
+        let address_file = Some(setup.address_file.path().into());
+        run_with(
+            ServiceConfig {
+                address_file,
+                ..descriptors::create_config(&setup, &database, height, 5)
+            },
+            |_| {},
+        )
+        .unwrap()
+    };
+    run_until(1);
+    create_backup(&database, 0);
+    write_addresses(
+        &setup.address_file,
+        [descriptors::create_payment(descriptors::CUSTOMER, 0, 4, "").recipient],
+    );
+    assert_eq!(run_until(2), setup.list_receipts(2));
+    setup.watch_recipients(&[0]);
+    restore_backup(&database, 0);
+    assert_eq!(run_until(2), setup.list_receipts(2));
+}
