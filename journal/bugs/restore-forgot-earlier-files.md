@@ -14,3 +14,6 @@ The first file of each role and the first descriptors of a database without a ch
 **Tests.** `addresses_of_an_earlier_file_survive_a_restore`, `credit_of_a_lookahead_that_was_limited_later_survives_a_restore` and `descriptor_of_earlier_options_survives_a_restore`.
 
 **N302.** An independent tester (a model) showed that a listed address of a descriptor changes no entry, but raises the used index, which was lost. Such an address is now logged too (`index_that_an_earlier_file_has_used_survives_a_restore`).
+
+**N303, a fault of this fix.** An independent tester (a model) showed that the upgrade of a second database in one directory now waited, because the first had logged a file's address, and an upgrade asks about every journal of its chain.
+A journal with only such entries now counts there only if its first credit has the id and the key of the database's. So a backup from before the upgrade, without any credit and at another location, does not get them. The test is `addresses_of_a_file_stop_the_upgrade_of_a_backup_and_not_of_a_neighbor`.

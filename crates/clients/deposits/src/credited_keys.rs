@@ -16,7 +16,7 @@ use pawl_api::Deposit;
 use pawl_certificate::hash_value;
 
 use crate::{
-    TransferKey,
+    TransferKey, TransferRow,
     commands::{CompanionFile, Journal},
     database::{CREDITS_TABLE, TRANSFER_TABLES, get_transfer_key},
     state::State,
@@ -32,6 +32,10 @@ const MAX_CLOCK_ERROR_MS: u64 = 24 * 3600 * 1000;
 
 fn compute_digest(key: TransferKey) -> [u8; 8] {
     *hash_value("pawl/credited-key", &key).0.first_chunk().expect("a hash has 32 bytes")
+}
+
+fn create_record(row: &TransferRow) -> Record {
+    [row.id.to_be_bytes(), compute_digest(row.get_key())]
 }
 
 /// Omits a record that a crash has torn.
@@ -65,8 +69,7 @@ pub(crate) fn record_credits(store: &mut Store, state: &State) -> Result<()> {
         return Ok(());
     }
     let rows = store.load_page(CREDITS_TABLE, last_id, CHUNK_ROW_COUNT)?;
-    let records =
-        Vec::from_iter(rows.iter().map(|it| [it.id.to_be_bytes(), compute_digest(it.get_key())]));
+    let records = Vec::from_iter(rows.iter().map(create_record));
     access_file(store.journal.as_mut(), CompanionFile::CreditedKeys, |file| {
         file.write_all_at(records.as_flattened().as_flattened(), count * RECORD_BYTES)
     })
@@ -110,4 +113,11 @@ pub(crate) fn copy_credited_keys(source: &Journal, target: &mut Journal) -> Resu
         0 => io::copy(&mut source, &mut file).map(drop),
         _ => Ok(()),
     })
+}
+
+/// Returns whether the first credit of `store` has the id and the key of the first that `source` has recorded.
+pub(crate) fn has_same_first_credit(store: &mut Store, source: &Journal) -> Result<bool> {
+    let file = File::open(source.get_companion_path(CompanionFile::CreditedKeys));
+    let Ok(records) = file.and_then(|it| read_records(&it, 1, 1)) else { return Ok(false) };
+    Ok(store.load_page(CREDITS_TABLE, 0, 1)?.iter().map(create_record).eq(records))
 }

@@ -307,6 +307,14 @@ impl Journal {
         ids.with_context(|| describe_journal(&self.path))
     }
 
+    /// Returns whether it has a command that a running service does not log by itself.
+    pub(super) fn has_operator_command(&self) -> Result<bool> {
+        let query = r#"SELECT EXISTS (SELECT 1 FROM commands WHERE command NOT LIKE '{"register_file"%' AND command NOT LIKE '{"hold"%')"#;
+        self.connection
+            .query_row(query, [], |row| row.get(0))
+            .with_context(|| describe_journal(&self.path))
+    }
+
     pub(super) fn has_command(&self, id: i64) -> bool {
         self.connection.query_row("SELECT 1 FROM commands WHERE id = ?", [id], |_| Ok(())).is_ok()
     }

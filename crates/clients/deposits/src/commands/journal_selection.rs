@@ -13,6 +13,7 @@ use super::{
     restore_commands,
 };
 use crate::{
+    credited_keys::has_same_first_credit,
     state::State,
     store::Store,
     transfer_ids::{copy_limit_entries, copy_maximum},
@@ -23,7 +24,8 @@ use crate::{
 pub(super) enum Occasion {
     SameLocation,
     NewLocation,
-    /// The database has just got its id, so any journal of its chain can be its own.
+    /// The database has just got its id, so any journal of its chain can be its own. One that a neighbor fills by merely
+    /// running counts only if the credits show a common history.
     Upgrade,
 }
 
@@ -201,7 +203,9 @@ pub(super) fn request_decisions(
         // A copy for tests must not stop a database that has stayed in place.
         let may_be_predecessor = (has_id && occasion != Occasion::SameLocation)
             || (!has_id && !ids.is_disjoint(&predecessor_ids))
-            || (chain_ids.contains(&header.chain_id) && occasion == Occasion::Upgrade)
+            || (chain_ids.contains(&header.chain_id)
+                && occasion == Occasion::Upgrade
+                && (source.has_operator_command()? || has_same_first_credit(store, &source)?))
             || has_location(&header);
         let is_listed = log.journals.iter().any(|it| it.file_id == source.file_id);
         if header.owner == own_header.owner || !(may_be_predecessor || has_id || is_listed) {

@@ -994,3 +994,17 @@ fn import_of_a_journal_takes_no_more_writes_for_many_small_commands() {
     });
     assert_eq!(few, many);
 }
+
+/// Both have credited the same deposit, but only the backup has the row of the upgraded database.
+#[test]
+fn addresses_of_a_file_stop_the_upgrade_of_a_backup_and_not_of_a_neighbor() {
+    let (setup, _) = create_transfers([(9, 0)]);
+    let [database, neighbor] = [(); 2].map(|()| TestDatabase::create_sqlite());
+    [&database, &neighbor].into_iter().for_each(|it| drop(setup.run_until(it, 1).unwrap()));
+    let backup = copy_database(&database);
+    [&backup, &neighbor].into_iter().for_each(remove_log);
+    setup.watch_recipients(&[5]);
+    setup.run_until(&database, 1).unwrap();
+    run_copy(&setup, &database, &neighbor).unwrap();
+    assert_error(run_copy(&setup, &database, &backup), "crediting waits");
+}
