@@ -38,7 +38,7 @@ The [journal](../README.md) has the design decisions.
 - [A deposit behind 32,768 border transactions never reached the miners](border-backlog-hid-a-deposit.md)
 - [N322: a crash of the border node ended a divergence](border-crash-ended-a-divergence.md)
 - [Two open defects beside Litecoin: a fork's payments, and a paused pawl](border-fork-and-paused-pawl.md)
-- [K40: a border node stopped the gateway with blocks that it did not supply](border-node-stopped-the-gateway.md)
+- [K40, N323: a border node stopped the gateway with blocks that it did not supply](border-node-stopped-the-gateway.md)
 - [A border node's payment out of MWEB was lost during a restart](border-peg-out-lost-during-a-restart.md)
 - [`Can stop yes` among members without direct links](can-stop-among-unlinked-members.md) (replaced by [One readiness decision](../readiness.md))
 - [`Can stop yes`, and the stop paused finality](can-stop-from-old-certificates.md) (replaced by [One readiness decision](../readiness.md))

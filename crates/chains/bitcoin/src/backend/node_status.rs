@@ -7,7 +7,7 @@ use pawl_store::StoreResult;
 
 use super::BitcoinBackend;
 use crate::{
-    NodeRole,
+    NodeRole, Source,
     mirror::Mirror,
     nodes::{BorderLag, BorderReport, DivergenceMonitor, IsolationRecord, NodeHealth, Step},
 };
@@ -38,7 +38,9 @@ impl NodeMonitors {
         self.health.record_requests(now, step.sessions);
         self.border_lag.detect_pause(now, step.context.lease_time);
         let is_disconnected = self.health.is_disconnected(NodeRole::Border);
-        self.border_lag.run_step(now, own_height, report, is_disconnected);
+        let can_import = step.certified.admits_uncertified(step.context)
+            && step.candidates.count_blocks(Source::Node(NodeRole::Border)) == 0;
+        self.border_lag.run_step(now, own_height, report, is_disconnected, can_import);
         self.divergence.run_step(step, report.view, is_disconnected)
     }
 }

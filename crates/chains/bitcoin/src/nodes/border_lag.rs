@@ -1,7 +1,6 @@
 //! Decides whether pawl is behind its border node's chain (rule B24). No vote depends on it.
 //!
-//! That node is untrusted. So once it has failed to supply the blocks that it shows, only an imported block makes its
-//! lead count again.
+//! That node is untrusted. So its leads stop miners for at most [`MAX_WAIT`] in total per imported block.
 
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use super::{border::BorderReport, health::EVIDENCE_LIFETIME};
 
 /// Exceeds the time in which a block is read and validated. It also bounds the wait for the first view.
 const LAG_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_WAIT: Duration = EVIDENCE_LIFETIME.saturating_sub(LAG_TIMEOUT);
 
 /// The border node has blocks above the own tip that the enforcing node may accept.
 struct Lead {
@@ -21,8 +21,9 @@ struct Lead {
 
 pub(crate) struct BorderLag {
     lead: Option<Lead>,
-    /// Whether the border node has failed to supply a block since the last one that was imported from it.
-    has_failed: bool,
+    /// The time for which pawl was behind and has waited for the border node, since the last import from it.
+    wait: Duration,
+    last_step_time: Duration,
     /// Set from the start until the border node has been read or has failed.
     first_view_deadline: Option<Duration>,
     /// The newest reading of the clock that also runs during a suspension.
@@ -35,7 +36,8 @@ impl BorderLag {
     pub fn new(now: Duration, has_border_node: bool) -> Self {
         Self {
             lead: None,
-            has_failed: false,
+            wait: Duration::ZERO,
+            last_step_time: now,
             first_view_deadline: has_border_node.then_some(now + LAG_TIMEOUT),
             last_lease_time: None,
             resumption_end_time: Duration::ZERO,
@@ -50,13 +52,22 @@ impl BorderLag {
         }
     }
 
+    /// `can_import` is false while pawl itself delays the border node's blocks.
     pub fn run_step(
         &mut self,
         now: Duration,
         own_height: u64,
         BorderReport { view, is_import_successful }: BorderReport,
         is_disconnected: bool,
+        can_import: bool,
     ) {
+        let elapsed = now - std::mem::replace(&mut self.last_step_time, now);
+        let is_waiting = can_import && now >= self.resumption_end_time && self.is_overdue();
+        self.wait = match is_import_successful {
+            Some(true) => Duration::ZERO,
+            Some(false) => MAX_WAIT,
+            None => self.wait + elapsed * u32::from(is_waiting),
+        };
         if let Some(view) = view {
             let newest = (view.tip.height, now);
             let is_overdue = self.first_view_deadline.is_some() || now < self.resumption_end_time;
@@ -65,13 +76,7 @@ impl BorderLag {
         }
         self.first_view_deadline
             .take_if(|deadline| view.is_some() || is_disconnected || now >= *deadline);
-        self.has_failed = is_import_successful.map_or(self.has_failed, |it| !it);
-        self.lead.take_if(|lead| self.has_failed || own_height >= lead.newest.0);
-        let has_stopped =
-            |lead: &mut Lead| is_disconnected || now > lead.newest.1 + EVIDENCE_LIFETIME;
-        // A pause of this process also makes a reading expire.
-        self.has_failed |=
-            self.lead.take_if(has_stopped).is_some() && now >= self.resumption_end_time;
+        self.lead.take_if(|lead| self.wait >= MAX_WAIT || own_height >= lead.newest.0);
         if let Some(lead) = &mut self.lead {
             let is_late = now > lead.target.1 + LAG_TIMEOUT;
             if own_height >= lead.target.0 {
@@ -82,8 +87,12 @@ impl BorderLag {
         }
     }
 
+    fn is_overdue(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.is_overdue)
+    }
+
     pub fn is_behind(&self) -> bool {
-        self.first_view_deadline.is_some() || self.lead.as_ref().is_some_and(|lead| lead.is_overdue)
+        self.first_view_deadline.is_some() || self.is_overdue()
     }
 
     /// Returns a reason exactly if [`Self::is_behind`].
@@ -112,28 +121,27 @@ mod tests {
         BorderReport { view, is_import_successful: None }
     }
 
-    /// The faults are a missing or rejected block, a closed connection, and a call that hangs.
+    /// The node fails a read of a block, falls silent, repeats its lead, or withdraws that every 10 s.
     #[test]
-    fn lead_of_a_node_that_has_failed_counts_only_after_an_import() {
+    fn leads_without_an_import_stop_miners_for_a_bounded_time() {
         let (lead, silence) = (create_report(1000, true), BorderReport::default());
         let failure = BorderReport { is_import_successful: Some(false), ..silence };
-        for (report, is_disconnected, duration_s) in
-            [(failure, false, 1), (silence, true, 1), (silence, false, 21)]
+        let withdrawal = create_report(0, false);
+        for (first, other, expected_s) in
+            [(failure, lead, 0), (silence, silence, 14), (lead, lead, 14), (withdrawal, lead, 14)]
         {
             let (mut lag, mut now) = (BorderLag::new(Duration::ZERO, true), Duration::ZERO);
-            let mut run_steps = |duration_s, report, is_disconnected| {
-                for _ in 0..duration_s {
-                    now += Duration::from_secs(1);
-                    lag.detect_pause(now, now);
-                    lag.run_step(now, 0, report, is_disconnected);
-                }
+            let mut run_step = |report, can_import| {
+                now += Duration::from_secs(1);
+                lag.detect_pause(now, now);
+                lag.run_step(now, 0, report, false, can_import);
                 lag.is_behind()
             };
-            assert!(run_steps(10, lead, false));
-            assert!(!run_steps(duration_s, report, is_disconnected));
-            assert!((0..100).all(|_| !run_steps(1, lead, false)));
-            run_steps(1, BorderReport { is_import_successful: Some(true), ..lead }, false);
-            assert!(run_steps(6, lead, false));
+            assert!((0..100).all(|_| run_step(lead, false)));
+            let reports = (0..1000).map(|index| if index % 10 == 0 { first } else { other });
+            assert_eq!(reports.filter(|it| run_step(*it, true)).count(), expected_s);
+            run_step(BorderReport { is_import_successful: Some(true), ..lead }, true);
+            assert!((0..6).any(|_| run_step(lead, true)));
         }
     }
 
@@ -144,7 +152,7 @@ mod tests {
             for (time_s, height) in [(0, 0), (pause_s, 0), (pause_s + 1, 3000)] {
                 let now = Duration::from_secs(time_s);
                 lag.detect_pause(now, now);
-                lag.run_step(now, 0, create_report(height, height > 0), false);
+                lag.run_step(now, 0, create_report(height, height > 0), false, true);
             }
             assert_eq!(lag.is_behind(), expected, "after a pause of {pause_s} s");
         }
@@ -158,9 +166,13 @@ mod tests {
         for lag_count in [0, 1, 19, 0, 100, 22, 19, 400, 3, 22, 0] {
             for index in 0..1000 {
                 height += 1;
+                let old_height = own_height;
                 own_height = u64::from(height - lag_count).clamp(own_height, own_height + 3);
                 let report = create_report(height.into(), own_height < height.into());
-                lag.run_step(STEP * height, own_height, report, false);
+                // pawl itself causes the lag.
+                let is_import_successful = (own_height > old_height).then_some(true);
+                let report = BorderReport { is_import_successful, ..report };
+                lag.run_step(STEP * height, own_height, report, false, false);
                 if index > 500 {
                     assert_eq!(
                         lag.is_behind(),
