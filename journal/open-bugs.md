@@ -15,6 +15,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K33, K34, K35, K36 | Payments that pawl has never read, and the space of the outbox's clients. |
 | K106 | A payment that is `failed` before the public chain diverges, or on a node without a working border node. |
 | K26 | Payments from over 14 days before a recovery's anchor. |
+| N320 | Regtest, where a coinbase needs no witness commitment. |
 | K109 | A miner or a saved mempool that has the original, and a replacement that this node has not acknowledged. |
 | K80 | A sole archive, and [what an accepted gap includes](bugs/gap-ended-crediting.md#what-remains). |
 | K72 | Members that are 0.8 s of round trip apart, which is worse than in fac1b692. Evictions are rarer, and continue. |
