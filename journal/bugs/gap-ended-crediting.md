@@ -4,13 +4,19 @@ This was a known limit. If no node had the checkpoint after the cursor, only a n
 
 **Cause.** That refusal keeps a mistyped height from skipping future deposits, and `skip` calls no node, so it could not tell a gap from a mistake.
 
-**Fix.** The invariant: only the operator gives up checkpoints, and only those that have passed the cursor or that every listed node lacks. While all nodes fail the stream, the service asks them in the background what they retain, stores the gap, and logs the command. `skip` accepts heights up to its end. The next start moves the cursor there with a proof from the committee record, as for `--start-height`. A silent node prevents the record of a gap.
+**Fix.** The invariant: only the operator gives up checkpoints, and only those that have passed the cursor or that every listed node lacks. While all nodes fail the stream, the service asks them in the background what they retain, stores the gap, and logs the command. `skip` accepts heights up to its end. The next start moves the cursor past it. A silent node prevents the record of a gap.
 
 Continuing without the operator, with the gap as unscanned, was rejected: credits would leave ledger order, and descriptors could miss used indexes, on the nodes' word alone.
 
 **Cost.** The database does not check that the history after the gap contains its old cursor; the node has checked that for its own (N8). As after any `skip`, no backfill or export reaches below it.
 
 **Test.** `feed_continues_after_a_gap_that_the_operator_skips`. It replaces the open defect's test, which ran `skip` before the service had seen the gap. That must still be refused, and the test now asserts it.
+
+## What a tester found (N300)
+
+An independent tester (a model) showed that every start hung after the `skip`, if the node had pruned further meanwhile, as one with a retention does. My first version waited for a proof of the checkpoint at the gap's end, which I had taken to be constant.
+
+The cursor now continues at a later committee record, which needs no node. The checkpoints in between become unscanned, so the backfill credits those that a node retains, and the others raise the alert until a further `skip`. Test: `feed_continues_although_the_node_prunes_more_after_the_skip`.
 
 ## What remains
 

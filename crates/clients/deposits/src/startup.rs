@@ -288,9 +288,7 @@ impl Startup<'_> {
         if stored == trusted {
             store.require_no_conflict()?;
             self.apply_start_height(state)?;
-            if state.get_gap().is_some() {
-                self.advance_to_first_position(state)?;
-            }
+            self.pass_skipped_gap(state)?;
         } else if let Some((recovery, history)) = recovery {
             move_to_recovered_chain(recovery, history, self.get_start_cursor(1)?, store, state)?;
         } else {
@@ -345,18 +343,31 @@ impl Startup<'_> {
                 );
             }
         }
-        self.advance_to_first_position(state)
+        // A newer record avoids the checkpoints below the start, which the nodes may have pruned.
+        if state.get_next_position() < state.first_position {
+            self.advance_cursor(state, state.first_position.height)?;
+        }
+        Ok(())
     }
 
-    /// A newer record avoids the checkpoints below the start, which the nodes may have pruned.
-    fn advance_to_first_position(&self, state: &mut State) -> Result<()> {
-        if state.get_next_position() < state.first_position {
-            let cursor = self.get_start_cursor(state.first_position.height)?;
-            if cursor.checkpoint_height > state.cursor.checkpoint_height {
-                let min_confirmation_delay_ms =
-                    cursor.min_confirmation_delay_ms.max(state.cursor.min_confirmation_delay_ms);
-                state.cursor = StreamCursor { min_confirmation_delay_ms, ..cursor };
-            }
+    /// The nodes may have pruned more since the `skip`, so the cursor continues at a later record. The
+    /// backfill reads the checkpoints in between, or reports them as unscanned.
+    fn pass_skipped_gap(&self, state: &mut State) -> Result<()> {
+        if state.get_gap().is_some_and(|gap| gap.start < state.first_position) {
+            let record_height = self.config.initial_cursor.checkpoint_height + 1;
+            self.advance_cursor(state, state.first_position.height.max(record_height))?;
+            state.add_unscanned(state.first_position..Position::MAX);
+        }
+        Ok(())
+    }
+
+    /// Moves the cursor forward to the result of [`Self::get_start_cursor`], and scans nothing.
+    fn advance_cursor(&self, state: &mut State, height: u64) -> Result<()> {
+        let cursor = self.get_start_cursor(height)?;
+        if cursor.checkpoint_height > state.cursor.checkpoint_height {
+            let min_confirmation_delay_ms =
+                cursor.min_confirmation_delay_ms.max(state.cursor.min_confirmation_delay_ms);
+            state.cursor = StreamCursor { min_confirmation_delay_ms, ..cursor };
         }
         Ok(())
     }

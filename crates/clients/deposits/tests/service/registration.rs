@@ -255,6 +255,27 @@ fn feed_continues_after_a_gap_that_the_operator_skips() {
 }
 
 #[test]
+fn feed_continues_although_the_node_prunes_more_after_the_skip() {
+    let (setup, database) =
+        (Setup::new(TestChain::create_sample(14)), TestDatabase::create_sqlite());
+    setup.run_until(&database, 1).unwrap();
+    setup.node.set_first_retained_height(4);
+    let config = setup.create_config(&database, 14);
+    let stalled_service = thread::spawn(|| run_with(config, |_| {}));
+    pending::wait_until(|| !read_state(&database)["gap"].is_null());
+    open_operator(&database).skip_checkpoints(4.into()).unwrap();
+    setup.node.set_first_retained_height(6);
+    let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[3]);
+    let config = ServiceConfig { initial_cursor, ..setup.create_config(&database, 14) };
+    // The operator has not given up checkpoints 4 and 5.
+    assert_error(run_with(config, |_| {}), ":4 are unscanned");
+    assert_error(stalled_service.join().unwrap(), ":4 are unscanned");
+    let mut expected = setup.list_receipts(14);
+    expected.drain(setup.list_receipts(1).len()..setup.list_receipts(5).len());
+    assert_eq!(sort_receipts(database.read_credits()), sort_receipts(expected));
+}
+
+#[test]
 fn unreachable_node_and_a_gap_delay_only_the_checkpoints_that_they_hide() {
     let (setup, database) = (create_setup(12, &[9]), TestDatabase::create_sqlite());
     setup.run_until(&database, 9).unwrap();
