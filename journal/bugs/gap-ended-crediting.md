@@ -12,11 +12,13 @@ Continuing without the operator, with the gap as unscanned, was rejected: credit
 
 **Test.** `feed_continues_after_a_gap_that_the_operator_skips`. It replaces the open defect's test, which ran `skip` before the service had seen the gap. That must still be refused, and the test now asserts it.
 
-## What a tester found (N300)
+## What a tester found (N300, N304)
 
 An independent tester (a model) showed that every start hung after the `skip`, if the node had pruned further meanwhile, as one with a retention does. My first version waited for a proof of the checkpoint at the gap's end, which I had taken to be constant.
 
 The cursor now continues at a later committee record, which needs no node. The checkpoints in between become unscanned, so the backfill credits those that a node retains, and the others raise the alert until a further `skip`. Test: `feed_continues_although_the_node_prunes_more_after_the_skip`.
+
+The same tester let the only node claim to have pruned a million checkpoints. `skip` accepted that height, and no later deposit was credited: a regression (N304). A gap now ends at the committee record at the latest, so it holds only checkpoints that exist, and an earlier record shows none. The first test has that claim.
 
 ## What remains
 

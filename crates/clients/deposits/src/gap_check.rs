@@ -15,9 +15,12 @@ pub(crate) struct GapCheck {
 
 impl GapCheck {
     /// Asks the nodes in the background while all of them fail the stream. Returns a new value for `state.gap`.
+    /// A gap has no checkpoint above `trusted_height`, which precedes the committee record: a false claim
+    /// would otherwise let `skip` give up future deposits.
     pub fn find_update(
         &mut self,
         state: &State,
+        trusted_height: u64,
         health: &StreamHealth,
         nodes: &Nodes,
         runtime: &Handle,
@@ -25,12 +28,11 @@ impl GapCheck {
         let Some(request) = &mut self.request else {
             let (start, nodes) = (state.get_next_position(), nodes.clone());
             let find_gap = async move {
-                start..Position {
-                    height: nodes.find_sources(start.height).await.pruned_end,
-                    ..start
-                }
+                let claimed_end = nodes.find_sources(start.height).await.pruned_end;
+                start..Position { height: claimed_end.min(trusted_height + 1), ..start }
             };
-            let is_stalled = health.nodes.iter().all(|it| matches!(it.outcome, Some(Err(_))));
+            let is_stalled = start.height <= trusted_height
+                && health.nodes.iter().all(|it| matches!(it.outcome, Some(Err(_))));
             self.request = is_stalled.then(|| runtime.spawn(find_gap));
             return None;
         };

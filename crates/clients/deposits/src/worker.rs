@@ -311,8 +311,13 @@ impl Worker {
 
     fn record_gap(&mut self) -> Result<()> {
         let health = self.live.stream.get_health();
-        let update =
-            self.gap_check.find_update(&self.state.borrow(), &health, &self.nodes, &self.runtime);
+        let update = self.gap_check.find_update(
+            &self.state.borrow(),
+            self.config.initial_cursor.checkpoint_height,
+            &health,
+            &self.nodes,
+            &self.runtime,
+        );
         let Some(gap) = update else { return Ok(()) };
         let (_, state) = self.store.update_state(|_, state| Ok(state.gap.replace(gap.clone())))?;
         self.publish_state(state)
@@ -658,7 +663,7 @@ impl Worker {
         if let Some(gap) = self.state.borrow().get_gap() {
             problems.push(format!(
                 "every node has pruned checkpoint {}; add a node that retains it, or give up the deposits of the gap \
-                 with `pawl deposits skip --below {}`, and restart with a recent --committee",
+                 with `pawl deposits skip --below {}`, and restart",
                 gap.start.height, gap.end.height
             ));
         }

@@ -239,14 +239,17 @@ fn feed_continues_after_a_gap_that_the_operator_skips() {
     let (setup, database) =
         (Setup::new(TestChain::create_sample(9)), TestDatabase::create_sqlite());
     setup.run_until(&database, 1).unwrap();
-    setup.node.set_gap(4);
+    // The claim exceeds the chain, and the record proves only the checkpoints below 4.
+    setup.node.set_gap(1_000_000);
     let skip_checkpoints = |end: u64| open_operator(&database).skip_checkpoints(end.into());
     assert_error(skip_checkpoints(4), "expected at most");
-    let config = setup.create_config(&database, 9);
+    let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[1]);
+    let config = ServiceConfig { initial_cursor, ..setup.create_config(&database, 9) };
     let stalled_service = thread::spawn(|| run_with(config, |_| {}));
     pending::wait_until(|| !read_state(&database)["gap"].is_null());
     assert_error(skip_checkpoints(5), "expected at most");
     assert_eq!([4, 4].map(|end| skip_checkpoints(end).unwrap()), [2, 0]);
+    setup.node.set_gap(4);
     setup.run_until(&database, 9).unwrap();
     stalled_service.join().unwrap().unwrap();
     let mut expected = setup.list_receipts(9);
@@ -260,13 +263,13 @@ fn feed_continues_although_the_node_prunes_more_after_the_skip() {
         (Setup::new(TestChain::create_sample(14)), TestDatabase::create_sqlite());
     setup.run_until(&database, 1).unwrap();
     setup.node.set_first_retained_height(4);
-    let config = setup.create_config(&database, 14);
-    let stalled_service = thread::spawn(|| run_with(config, |_| {}));
+    let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[3]);
+    let config = ServiceConfig { initial_cursor, ..setup.create_config(&database, 14) };
+    let stalled_config = config.clone();
+    let stalled_service = thread::spawn(|| run_with(stalled_config, |_| {}));
     pending::wait_until(|| !read_state(&database)["gap"].is_null());
     open_operator(&database).skip_checkpoints(4.into()).unwrap();
     setup.node.set_first_retained_height(6);
-    let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[3]);
-    let config = ServiceConfig { initial_cursor, ..setup.create_config(&database, 14) };
     // The operator has not given up checkpoints 4 and 5.
     assert_error(run_with(config, |_| {}), ":4 are unscanned");
     assert_error(stalled_service.join().unwrap(), ":4 are unscanned");
