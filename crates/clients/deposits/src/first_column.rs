@@ -22,10 +22,11 @@ pub(crate) struct FirstColumn {
 )]
 pub(crate) struct AmbiguousRow(pub u64);
 
-/// Returns whether `text`, which follows a `#`, is a number such as `3fa9` or a code such as `INV-001`.
+/// Returns whether `text`, which follows a `#`, is a number such as `3fa9` or `1 Main`, or a code such as `INV-001`.
 fn is_id(text: &str) -> bool {
     let number = text.trim_start();
     (number.starts_with(char::is_numeric) && number.chars().all(char::is_alphanumeric))
+        || text.split_once(char::is_whitespace).is_some_and(|it| it.0.parse::<u64>().is_ok())
         || (text.starts_with(char::is_alphanumeric)
             && text.contains(char::is_numeric)
             && !text.contains(|it: char| it.is_lowercase() || it.is_whitespace()))

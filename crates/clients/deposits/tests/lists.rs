@@ -189,6 +189,7 @@ fn first_value_may_start_with_a_hash_sign() {
         assert_both_addresses(&format!("name\t$1\n{value}\t$2\n"));
         assert_both_addresses(&format!("{value},$1\nname,$2\n"));
     }
+    assert_both_addresses("name,address\n#1 Main,$1\n#2 Cold wallet,$2\n");
     assert_both_addresses("id,address\n#1001,$1\n# 2,$2\n");
     assert_both_addresses("id,address\n#3fa9,$1\n\"#1002\",$2\n");
     assert_both_addresses("id,address\n#2027-001,$1\n#2027/002,$2\n");
