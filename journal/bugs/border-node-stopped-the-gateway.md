@@ -12,4 +12,4 @@
 
 **Cost.** Behind a pruned border node, and without a peer that has the blocks, a pool mines on an old tip. The node is `degraded`, which raises an alert. By reading, a malicious border node can still stop the gateway for about 15 s for each valid block that it is the first to supply.
 
-**Tests.** `leads_without_an_import_stop_miners_for_a_bounded_time`. `border_node_that_lacks_its_blocks_does_not_stop_the_gateway` replaces the test that required the stop, with the same events.
+**Tests.** `leads_without_an_import_stop_miners_for_a_bounded_time`. `border_node_that_lacks_its_blocks_does_not_stop_the_gateway` replaces the test that required the stop, with the same events. Its assertions for a trailing node are in `node_that_trails_its_border_node_is_not_ready_and_admits_no_miner_but_certifies`.

@@ -1,10 +1,7 @@
 //! Checks that every acknowledged or displaced transaction ends `final` or `failed`, and that no answer
 //! invites a second payment. The oracle is the final chain.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::Transaction;
 use pawl_bitcoin::{
@@ -33,8 +30,9 @@ impl Answer {
 #[derive(Default)]
 pub(super) struct DeliveryChecker {
     transactions: BTreeMap<Hash, Transaction>,
-    final_hashes: BTreeSet<Hash>,
-    /// The final blocks up to this height are in `final_hashes`.
+    /// The height of each final transaction's block.
+    final_heights: BTreeMap<Hash, u64>,
+    /// The final blocks up to this height are in `final_heights`.
     final_height: u64,
     /// For each machine and transaction that has yet to end there, whether the machine has acknowledged it.
     open: BTreeMap<(usize, Hash), bool>,
@@ -62,7 +60,7 @@ impl DeliveryChecker {
     }
 
     pub fn is_final(&self, hash: &Hash) -> bool {
-        self.final_hashes.contains(hash)
+        self.final_heights.contains_key(hash)
     }
 
     /// Returns whether `conflict` is final, and spends an input of `hash` or of an ancestor that is not final.
@@ -119,41 +117,72 @@ impl BitcoinSimulation {
             self.chain.checker.get_final_hash(self.chain.delivery.final_height + 1)
         {
             for transaction in self.chain.checker.list_transactions(&block_hash) {
-                self.chain.delivery.final_hashes.insert(transaction.hash);
+                let height = self.chain.delivery.final_height + 1;
+                self.chain.delivery.final_heights.insert(transaction.hash, height);
                 self.chain.delivery.transactions.insert(transaction.hash, transaction.body);
             }
             self.chain.delivery.final_height += 1;
         }
     }
 
-    /// Returns whether the border node of `machine` has another block than the final chain at some height.
-    fn has_border_node_diverged(&self, machine: usize) -> bool {
-        self.chain.machines[machine].nodes.get(&NodeRole::Border).is_some_and(|node| {
-            let height = node.model.get_tip().height.min(self.chain.checker.get_final_height());
-            node.model.get_active_hash(height) != self.chain.checker.get_final_hash(height)
-        })
-    }
-
-    /// Returns whether `machine` has seen a fork of its border node that the certified chain has yet to overtake. That
-    /// node may have lost it since.
-    fn has_heavier_border_fork(&self, machine: usize) -> bool {
+    /// Returns the fork's height in the divergence that `machine` reports, and whether that fork has the most work.
+    fn find_reported_fork(&self, machine: usize) -> Option<(u64, bool)> {
         let _inspection = self.nodes[machine].disk.start_inspection();
-        let summary = self.get_gadget(machine).map(|it| it.get_backend().create_summary().unwrap());
-        summary.and_then(|it| it.work_chain).is_some_and(|status| {
-            let [border_work, certified_work] =
-                [status.border_branch_work, status.certified_branch_work]
-                    .map(|it| it?.parse::<u128>().ok());
-            border_work.is_some() && border_work >= certified_work
+        let status = self.get_gadget(machine)?.get_backend().create_summary().unwrap().work_chain?;
+        let [border_work, certified_work] =
+            [status.border_branch_work, status.certified_branch_work]
+                .map(|it| it?.parse::<u128>().ok());
+        Some((status.fork_height?, border_work.is_some() && border_work >= certified_work))
+    }
+
+    /// Returns the height of the last block in the checkpoint of `conflict`. A coinbase or a transaction up to the
+    /// anchor has no checkpoint of its own, so any final block counts.
+    fn find_checkpoint_end(&self, machine: usize, conflict: &Hash) -> Option<u64> {
+        let (delivery, backend) = (&self.chain.delivery, self.get_gadget(machine)?.get_backend());
+        let height = *delivery.final_heights.get(conflict)?;
+        if delivery.transactions[conflict].is_coinbase()
+            || height <= self.chain.genesis.anchor.height
+        {
+            return Some(delivery.final_height);
+        }
+        let _inspection = self.nodes[machine].disk.start_inspection();
+        let get_checkpoint = |height| backend.get_pivot_block(height).unwrap()?.checkpoint_height;
+        let checkpoint = get_checkpoint(height)?;
+        (height..).take_while(|it| get_checkpoint(*it) == Some(checkpoint)).last()
+    }
+
+    /// Returns whether the border node of `machine` has, or has lost, a fork from below the end of the checkpoint of
+    /// `conflict`.
+    fn has_fork_below(&self, machine: usize, conflict: &Hash) -> bool {
+        let node = self.chain.machines[machine].nodes.get(&NodeRole::Border);
+        node.zip(self.find_checkpoint_end(machine, conflict)).is_some_and(|(node, end_height)| {
+            let height = node.model.get_tip().height.min(end_height);
+            node.model.get_active_hash(height) != self.chain.checker.get_final_hash(height)
+                || self
+                    .find_reported_fork(machine)
+                    .is_some_and(|(height, is_heaviest)| is_heaviest && height < end_height)
         })
     }
 
-    /// As [`Self::get_answer`]. A failure is withheld for as long as the border node's chain has diverged, so that
-    /// counts as the outcome.
+    /// Describes a `failed` of `machine` whose conflict is above the fork of a divergence that it reports.
+    fn find_contested_failure(&self, machine: usize, hash: &Hash) -> Option<String> {
+        let Answer::Unfinalized(TransactionState::Failed(conflict)) =
+            self.get_answer(machine, hash)?
+        else {
+            return None;
+        };
+        let (fork_height, _) = self.find_reported_fork(machine)?;
+        (fork_height < *self.chain.delivery.final_heights.get(&conflict)?).then(|| {
+            format!("machine {machine} has failed {hash} by {conflict}, beside a fork at height {fork_height}")
+        })
+    }
+
+    /// As [`Self::get_answer`]. A failure is withheld for as long as the border node's chain has diverged below its
+    /// conflict, so that counts as the outcome.
     fn get_settled_answer(&self, machine: usize, hash: &Hash) -> Option<Answer> {
         Some(match self.get_answer(machine, hash)? {
             Answer::Unfinalized(TransactionState::Disputed(conflict))
-                if self.has_border_node_diverged(machine)
-                    || self.has_heavier_border_fork(machine) =>
+                if self.has_fork_below(machine, &conflict) =>
             {
                 Answer::Unfinalized(TransactionState::Failed(conflict))
             }
@@ -166,6 +195,9 @@ impl BitcoinSimulation {
         self.update_oracle();
         for (key @ (machine, hash), is_acknowledged) in self.chain.delivery.open.clone() {
             let Some(answer) = self.get_settled_answer(machine, &hash) else { continue };
+            if let Some(message) = self.find_contested_failure(machine, &hash) {
+                self.report_violation("Delivery", message);
+            }
             let is_right = match answer {
                 Answer::Final => self.chain.delivery.is_final(&hash),
                 Answer::Unfinalized(TransactionState::Failed(conflict)) => {
@@ -276,8 +308,8 @@ impl BitcoinSimulation {
         let conflict = self
             .chain
             .delivery
-            .final_hashes
-            .iter()
+            .final_heights
+            .keys()
             .find(|it| self.chain.delivery.is_conflict(hash, **it));
         Some(format!(
             "machine {machine} has no outcome, with is_acknowledged={is_acknowledged} and the final conflict {conflict:?}; \
@@ -295,6 +327,9 @@ impl BitcoinSimulation {
             return Some(format!("a client was told that {hash} has failed by {conflict}"));
         }
         self.chain.delivery.ended.iter().find_map(|((machine, hash), expected)| {
+            if let Some(message) = self.find_contested_failure(*machine, hash) {
+                return Some(message);
+            }
             let actual =
                 self.get_settled_answer(*machine, hash).filter(|actual| actual != expected)?;
             Some(format!("machine {machine} answers {actual:?} for {hash}, after {expected:?}"))

@@ -4,7 +4,7 @@ use std::{
     io::{Read, Write},
     net::{Shutdown, SocketAddr, TcpListener, TcpStream},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
     thread,
@@ -15,6 +15,8 @@ struct Counters {
     accepted_count: AtomicUsize,
     /// The connections with a lower index are lost.
     lost_count: AtomicUsize,
+    /// The data that contains this text is lost.
+    lost_text: OnceLock<&'static str>,
 }
 
 pub struct LossyProxy {
@@ -34,7 +36,13 @@ impl LossyProxy {
                 for (source, sink) in [(&client, &server), (&server, &client)] {
                     let [source, sink] = [source, sink].map(|it| it.try_clone().unwrap());
                     let counters = counters.clone();
-                    let is_lost = move || index < counters.lost_count.load(Ordering::SeqCst);
+                    let is_lost = move |bytes: &[u8]| {
+                        index < counters.lost_count.load(Ordering::SeqCst)
+                            || counters
+                                .lost_text
+                                .get()
+                                .is_some_and(|it| String::from_utf8_lossy(bytes).contains(it))
+                    };
                     thread::spawn(move || forward_bytes(source, sink, is_lost));
                 }
             }
@@ -47,21 +55,26 @@ impl LossyProxy {
         self.counters.lost_count.store(self.count_connections(), Ordering::SeqCst);
     }
 
+    /// Discards each further read that contains `text`, so a call with it gets no answer.
+    pub fn lose_text(&self, text: &'static str) {
+        self.counters.lost_text.set(text).unwrap();
+    }
+
     /// Counts the closed ones too.
     pub fn count_connections(&self) -> usize {
         self.counters.accepted_count.load(Ordering::SeqCst)
     }
 }
 
-fn forward_bytes(mut source: TcpStream, mut sink: TcpStream, is_lost: impl Fn() -> bool) {
+fn forward_bytes(mut source: TcpStream, mut sink: TcpStream, is_lost: impl Fn(&[u8]) -> bool) {
     let mut buffer = vec![0; 1 << 16];
     _ = sink.set_nodelay(true);
     while let Ok(length @ 1..) = source.read(&mut buffer) {
-        if !is_lost() && sink.write_all(&buffer[..length]).is_err() {
+        if !is_lost(&buffer[..length]) && sink.write_all(&buffer[..length]).is_err() {
             break;
         }
     }
-    if !is_lost() {
+    if !is_lost(&[]) {
         _ = sink.shutdown(Shutdown::Both);
     }
 }

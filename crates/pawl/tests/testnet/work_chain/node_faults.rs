@@ -439,6 +439,46 @@ fn list_of_methods_equals_those_of_the_sources_and_the_manual() {
 
 #[test]
 #[ignore = "needs litecoind, from the Debian package of that name"]
+fn node_that_trails_its_border_node_is_not_ready_and_admits_no_miner_but_certifies() {
+    let cluster = Cluster::create_files();
+    let nodes @ [node, border] = [cluster.get_enforcing_node(0), &cluster.work_chain.border_node];
+    let proxy = insert_proxy(&cluster, border.get_rpc_address());
+    let _processes = (nodes.map(|it| cluster.start_node(it)), cluster.start_pawl(0));
+    assert_next_block_becomes_final(&cluster);
+    wait_until("the border node has that block", || get_tip_hash(border) == get_tip_hash(node));
+    wait_for_peer_count(node, 1);
+    proxy.lose_text("\"getblock\"");
+    mine_blocks(border, 50);
+    let is_behind = || {
+        let status = cluster.get_status(0).unwrap();
+        status.finality == FinalityState::Syncing
+            && status.reason.contains("behind the border node at block")
+    };
+    wait_until("pawl is behind, fails /ready and admits no miner", || {
+        is_behind()
+            && read_route(&cluster, 0, "/ready").contains(" 503 ")
+            && call_node(node, "getconnectioncount", json!([])) == 0
+    });
+    assert_next_block_becomes_final(&cluster);
+    // Each reading is taken between two at which pawl is behind, which ends after 15 s without an import.
+    wait_until("pawl stops waiting for the border node", || {
+        let readiness = read_route(&cluster, 0, "/ready");
+        let connection_count = call_node(node, "getconnectioncount", json!([]));
+        if !is_behind() {
+            return true;
+        }
+        assert!(
+            readiness.contains(" 503 ") && connection_count == 0,
+            "{connection_count} {readiness}"
+        );
+        false
+    });
+    wait_for_peer_count(node, 1);
+    wait_until("pawl is ready", || read_route(&cluster, 0, "/ready").contains(" 200 "));
+}
+
+#[test]
+#[ignore = "needs litecoind, from the Debian package of that name"]
 fn border_node_that_lacks_its_blocks_does_not_stop_the_gateway() {
     let cluster = Cluster::create_files();
     let (node, border) = (cluster.get_enforcing_node(0), &cluster.work_chain.border_node);
