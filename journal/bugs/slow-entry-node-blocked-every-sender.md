@@ -29,6 +29,7 @@ Commits bba8d26d and 37d27a20 limited the backlog to 70% of the mempool, and cou
   The first version had no bound of 30 s, and needed 670 a second. An independent reviewer (a model) found that.
 - **They gained nothing.** [Five nodes](../capacity-under-overload.md#five-nodes-at-150000) had a median rate 12% lower than c41bc631, and on sixteen machines the mempool still filled.
 
+Right after that, `miners_with_full_links_stay_on_one_chain` failed with a gap of 8.25 s (a8f4d098). At 492d188b, it has 3.25 s. Which change did that was not traced, so it may pass by its seed.
 The two tests of those rules went with them. The figures of sixteen machines were measured with both rules, and not again.
 
 ## What remains
