@@ -16,6 +16,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K106 | A payment that is `failed` before the public chain diverges, or on a node without a working border node. |
 | K26 | Payments from over 14 days before a recovery's anchor. |
 | N320 | Regtest, where a coinbase needs no witness commitment. |
+| N360, N361, N363 | [What ends a divergence](bugs/border-crash-ended-a-divergence.md). N363 is new since fac1b692. |
 | K109 | A miner or a saved mempool that has the original, and a replacement that this node has not acknowledged. |
 | K80 | A sole archive, and [what an accepted gap includes](bugs/gap-ended-crediting.md#what-remains). |
 | K72 | Members that are 0.8 s of round trip apart, which is worse than in fac1b692. Evictions are rarer, and continue. |

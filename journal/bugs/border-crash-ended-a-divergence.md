@@ -10,4 +10,12 @@
 
 **Cost.** If the public network abandons a heavier fork by `invalidateblock`, the divergence lasts until the certified chain overtakes it, or pawl starts once without its border node.
 
+**What remains.** An independent tester (a model) broke this invariant three times, and no further fix has been tried. Each has a script in `defects/`.
+
+| Id | Fault | Design |
+|---|---|---|
+| N360 | The stored work is as old as an outage, and the chain that exceeds it is the one that pawl has just supplied. | End a divergence only once a public peer of the border node has the certified branch, as `getpeerinfo` shows. |
+| N361 | A deeper fork replaces the stored work, however little it has. | That design covers it too. |
+| N363 | A false `chainwork` is never exceeded. This fix has caused it. It withholds `failed`, so no money moves. | That design needs no stored work. |
+
 **Tests.** `border_node_that_loses_its_fork_ends_no_divergence`. The test under random faults now accepts a lost fork if the model's node has really had it, and is not yet longer. The simulator's checker accepts a withheld `failed` while the reported fork has the most work.
