@@ -11,3 +11,11 @@ Refusing the second unlock in the mempool was rejected: it needs a scan of the s
 **Limit.** A command that was killed, or ended at `--wait=accepted`, cancels nothing until it is repeated. Any command without `--nonce` also replaces its transaction, as before.
 
 **Test.** `stake_transaction_that_cannot_take_effect_blocks_no_payment`, in which an unlock overtakes a lock.
+
+## Regressions that an independent tester (a model) found
+
+| Id | Fault | Fix | Test |
+|---|---|---|---|
+| N340 | One lying node got the cancellation of a valid unlock. | Every listed node must show the stake as unusable and the nonce as unused. | `one_node_gets_no_cancellation_of_a_valid_unlock` |
+| N341 | The cancellation took the nonce that a concurrent payment had read. | It is sent under the account's lock. | Only the tester's script, which is a race |
+| N343 | An unlock looked up each pending nonce under the lock, and starved behind a backlog. | It looks up the newest eight at once. After an older equal unlock, it cancels itself. | `unlock_does_not_look_up_each_transaction_of_a_backlog` |

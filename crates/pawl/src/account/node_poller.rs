@@ -12,6 +12,7 @@ use pawl_client::{ClientError, StreamCursor};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    account_lock::AccountLock,
     node_pool::{OTHER_ANSWERS_TIMEOUT, Transport},
     payment::Intent,
     tracking::{Tracker, WaitLevel},
@@ -186,11 +187,27 @@ impl<C: Transport> NodePoller<'_, C> {
             _ => return Ok(()),
         };
         let (address, block) = (payment.account_key.get_address(), Some(StateSelector::Latest));
-        let stake = self.call(GetStake { public_key, block }).await?;
-        if stake.is_some_and(|it| it.owner != address || it.is_forfeited || it.release_term.is_some())
-            // The account is read last, because the transaction itself may have unlocked the stake.
-            && self.call(GetAccount { address, block }).await?.next_nonce == payment.nonce
+        let pool = self.tracker.pool;
+        let is_inapplicable_on = async |index| {
+            let client = pool.get_client(index);
+            let stake = client.call(GetStake { public_key, block }).await?;
+            Ok::<_, ClientError>(
+                stake.is_some_and(|it| it.owner != address || it.is_forfeited || it.release_term.is_some())
+                    // The account is read last, because the transaction itself may have unlocked the stake.
+                    && client.call(GetAccount { address, block }).await?.nonce == payment.nonce,
+            )
+        };
+        // A signed cancellation cannot be withdrawn, so it rests on every listed node.
+        for index in
+            [self.index].into_iter().chain(pool.iter_indexes().filter(|it| *it != self.index))
         {
+            if !self.await_call(is_inapplicable_on(index)).await? {
+                return Ok(());
+            }
+        }
+        // The node offers the same nonce to the account's next command.
+        let _lock = AccountLock::acquire(chain_id, address).await;
+        if self.call(GetAccount { address, block }).await?.next_nonce == payment.nonce {
             self.call(create_send(&payment.sign_transaction(Intent::Cancel, &chain_id))).await?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Selects the nonce of a command without `--nonce`.
 
 use anyhow::Result;
+use futures::future::join_all;
 use pawl_api::{StateSelector, TransactionStatus, methods::GetTransaction};
 use pawl_certificate::Hash;
 use pawl_chain::Action;
@@ -11,6 +12,10 @@ use super::{
     node_pool::NodePool,
     payment::{Intent, Payment},
 };
+
+/// An unlock is compared with this many of the newest pending transactions, in one round trip under the lock.
+/// After an earlier equal one, it cancels itself.
+const MAX_COMPARED_NONCE_COUNT: usize = 8;
 
 /// Sets the nonce of `payment`, and returns the lock that keeps other commands from taking it.
 pub async fn assign_nonce(
@@ -38,17 +43,19 @@ pub async fn assign_nonce(
 async fn read_nonce(pool: &NodePool, chain_id: Hash, payment: &mut Payment<'_>) -> Result<()> {
     let account =
         pool.get_account(payment.account_key.get_address(), StateSelector::Latest).await?;
+    let mut lookups = Vec::new();
     if matches!(payment.action, Action::UnlockStake { .. }) {
-        for nonce in account.nonce..account.next_nonce {
+        for nonce in (account.nonce..account.next_nonce).rev().take(MAX_COMPARED_NONCE_COUNT) {
             payment.nonce = nonce;
             let transaction_hash = payment.sign_transaction(Intent::Pay, &chain_id).get_hash();
-            let result =
-                pool.get_preferred_client().call(GetTransaction { transaction_hash }).await;
-            if result.is_ok_and(|info| info.status != TransactionStatus::Failed) {
-                return Ok(());
-            }
+            lookups.push(async move {
+                let result =
+                    pool.get_preferred_client().call(GetTransaction { transaction_hash }).await;
+                result.is_ok_and(|info| info.status != TransactionStatus::Failed).then_some(nonce)
+            });
         }
     }
-    payment.nonce = account.next_nonce;
+    payment.nonce =
+        join_all(lookups).await.into_iter().flatten().min().unwrap_or(account.next_nonce);
     Ok(())
 }

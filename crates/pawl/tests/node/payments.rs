@@ -435,6 +435,44 @@ fn unlock_retry_succeeds_after_a_recovery() {
 }
 
 #[test]
+fn one_node_gets_no_cancellation_of_a_valid_unlock() {
+    let fixture = Fixture::new();
+    let node = start_node_with_stake(&fixture);
+    let send_count = AtomicUsize::new(0);
+    let lying_url = start_request_proxy(&node, move |method, forward| match method {
+        // It withholds the unlock, and would forward a cancellation.
+        SEND if send_count.fetch_add(1, Ordering::Relaxed) == 0 => Some(
+            json!({ "error": { "code": 1012, "message": "", "data": { "retry_after_ms": 10_000 } } }),
+        ),
+        "pawl_getTransaction" => Some(match forward() {
+            response if response["error"].is_null() => response,
+            _ => json!({ "result": { "transaction_hash": OWNER, "status": "pending" } }),
+        }),
+        "pawl_getStake" => {
+            let mut response = forward();
+            response["result"]["is_forfeited"] = json!(true);
+            Some(response)
+        }
+        _ => Some(forward()),
+    });
+    fixture
+        .run_pawl(&format!("stake unlock --test-account 0 --rpc-url {lying_url},{}", node.rpc_url));
+}
+
+#[test]
+fn unlock_does_not_look_up_each_transaction_of_a_backlog() {
+    let fixture = Fixture::new();
+    let node = start_node_with_stake(&fixture);
+    let url = start_proxy(&node, "pawl_getAccount", |forward| {
+        let mut response = forward();
+        response["result"]["next_nonce"] = json!(1_000_000_000);
+        Some(response)
+    });
+    let unlock = fixture.spawn_pawl(&format!("stake unlock --test-account 0 --rpc-url {url}"));
+    wait_until("the nonce", || unlock.read_log().contains("with nonce 1000000000").then_some(()));
+}
+
+#[test]
 fn stake_transaction_that_cannot_take_effect_blocks_no_payment() {
     let fixture = Fixture::new();
     drop(start_node_with_stake(&fixture));
