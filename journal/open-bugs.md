@@ -18,6 +18,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | N320 | Regtest, where a coinbase needs no witness commitment. |
 | N360, N361, N363 | [What ends a divergence](bugs/border-crash-ended-a-divergence.md). N363 is new since fac1b692. |
 | K109 | A miner or a saved mempool that has the original, and a replacement that this node has not acknowledged. |
+| K18, N342 | [A stall while the command prints its nonce](bugs/stalled-command-lost-its-nonce.md). |
 | K80 | A sole archive, and [what an accepted gap includes](bugs/gap-ended-crediting.md#what-remains). |
 | K72 | Members that are 0.8 s of round trip apart, which is worse than in fac1b692. Evictions are rarer, and continue. |
 | K50, K51, K61, K65 | [The CPU time of catching up](backlog-after-a-loss-of-quorum.md), a reason to hold finality back, honest splits that last the grace, and a conflict with P3. Only K61 has a fix. |

@@ -9,6 +9,6 @@ This was a known limit of [the lock](../wallet-lock-queue.md). After 10 s behind
 | Reserve the nonce in the file | If the holder never resumes, every later payment waits behind the gap. |
 | Sign again with a new nonce after a refusal | A caller that kept the first printed nonce gets status 6, and pays twice. |
 
-**Limit.** Commands still share a nonce without a writable lock directory, through different nodes, if no node accepts the stalled transaction, after two stalled holders in a row, or after a stall between the last check of the lock and the write.
+**Limit.** Commands still share a nonce without a writable lock directory, through different nodes, if no node accepts the stalled transaction, after two stalled holders in a row, or after a stall between the last check of the lock and the write. An independent tester (a model) showed that last case with a full pipe as standard error (N342), and it is open.
 
 **Tests.** `concurrent_payments_are_made_although_one_command_stalls` and `command_that_stalls_before_it_prints_its_nonce_reads_another`. `payments_behind_a_suspended_one_take_their_nonces_in_turn` now also expects the suspended payment to succeed.
