@@ -8,7 +8,7 @@
 
 **Rejected.** Replaying the commands, because a report must work with a role that only reads.
 
-**Cost.** A report reads the ids of the journals. It refuses a copy of the database once the original has a later command.
+**Cost.** A report reads the ids of the journals. It refuses a copy of the database once the original has a later command, and on a host without the journal, where a copy equals a restore (N385, open).
 
 **What remains.** On another host, a restore that keeps the incarnation and the running server is unnoticed until an instance starts.
 
