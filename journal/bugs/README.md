@@ -199,6 +199,7 @@ The [journal](../README.md) has the design decisions.
 - [`export` failed right after an ordinary deposit](reports-failed-after-an-ordinary-deposit.md)
 - [A restart forgot that the final-only node had another peer (N79)](restart-forgot-final-only-peer.md)
 - [A node that restarted in a pause said `waiting` (N96, and part of K87)](restart-hid-a-pause.md)
+- [A restart counted the wait for a confirmation as finality lag (N362)](restart-counted-a-confirmation-wait-as-lag.md)
 - [Restarts and additions starved the backfill (K16)](restarts-starved-the-backfill.md)
 - [A restore or a failover lost confirmed commands (N21, K3, K4)](restore-lost-confirmed-commands.md)
 - [A restore skipped the journal of another URL (N145, N147)](restore-skipped-the-journal-of-another-url.md)

@@ -12,7 +12,10 @@
 The manual states LIVE-8 again without a condition.
 
 **Cost.** One empty request per slow relay link and round trip while it waits. A link whose responses were slow only because of their size counts as fast again, and can deliver a copy, as in release 0.4.0.
-The script of N100, with 110 nodes, was not run again.
+The script of N100, with 110 nodes, passes as before. In alternating runs of release builds on an idle machine, the backlog was final within 45, 47 and 45 s on 492d188b, against 63, 46 and 45 s on e1ee3461.
+It checks every 15 s. Two runs of the new build and one of the old used 57 to 59% of the cores beforehand, just under the 60% that the script asks for.
+
+`miners_with_full_links_stay_on_one_chain` failed on a8f4d098, which lacks this fix and that of the round timer: its longest gap was 8.25 s, against a limit of 8. With both, seeds 0 to 8 have 2 to 3.75 s. Which of the commits causes that was not isolated.
 
 **Test.** `silence_defers_a_link_for_at_most_4_s_if_either_link_is_fast_now`. Its first case took 20 s without the fix.
 

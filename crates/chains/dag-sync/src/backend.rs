@@ -561,7 +561,7 @@ impl ChainBackend for DagBackend {
             work_chain: None,
             wait_reason: dag.describe_missing_confirmations()?,
             oldest_pivot_time: dag.get_oldest_pivot_time()?,
-            oldest_pivot_hash: oldest_hash,
+            oldest_confirmed_hash: oldest_hash.filter(|_| dag.is_oldest_block_confirmed()),
             oldest_known_at: self.mirror.header_times.find_first_time(dag, dag.get_checkpoint())?,
             oldest_pivot_timestamp: oldest_block
                 .map(|block| Duration::from_millis(block.header.timestamp_ms)),

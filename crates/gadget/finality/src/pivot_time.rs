@@ -72,12 +72,18 @@ pub trait PivotChain {
         Ok(get_time(checkpoint_height + 1)?.map(|time| time.min(max_time)))
     }
 
+    /// Returns whether the first block above the checkpoint has its confirmations.
+    fn is_oldest_block_confirmed(&self) -> bool {
+        let (checkpoint_height, tip_height) = self.get_height_range();
+        tip_height - checkpoint_height >= self.get_min_confirmation_count()
+    }
+
     /// Describes the first block above the checkpoint, if it lacks only confirmations to be eligible.
     fn describe_missing_confirmations(&self) -> StoreResult<Option<String>> {
         let (checkpoint_height, tip_height) = self.get_height_range();
         let (count, min_count) =
             (tip_height - checkpoint_height, self.get_min_confirmation_count());
-        let is_waiting = count < min_count
+        let is_waiting = !self.is_oldest_block_confirmed()
             && self.get_oldest_pivot_time()? >= Some(self.get_confirmation_delay());
         Ok(is_waiting.then(|| {
             format!("the oldest unfinalized block has {count} of {min_count} confirmations")

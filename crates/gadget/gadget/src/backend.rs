@@ -204,7 +204,8 @@ pub struct ChainSummary {
     pub work_chain: Option<pawl_status::WorkChainStatus>,
     /// The pivot time of the first pivot block above the checkpoint.
     pub oldest_pivot_time: Option<Duration>,
-    pub oldest_pivot_hash: Option<Hash>,
+    /// The hash of that block once it has its confirmations. Until then its times stop at the delay, so they give no date.
+    pub oldest_confirmed_hash: Option<Hash>,
     /// The Unix time that the miner of that block claims. No vote depends on it.
     pub oldest_pivot_timestamp: Option<Duration>,
     /// What the next checkpoint waits for besides the pivot time, such as confirmations or the activation.

@@ -48,7 +48,7 @@ impl BlockDateRecorder {
 
     /// Returns the dates that an earlier process has stored for the oldest block of `summary`.
     pub fn find_restored_dates(&self, summary: &ChainSummary) -> Option<BlockDates> {
-        let hash = summary.oldest_pivot_time.and(summary.oldest_pivot_hash)?;
+        let hash = summary.oldest_pivot_time.and(summary.oldest_confirmed_hash)?;
         self.restored_dates.filter(|dates| dates.hash == hash)
     }
 
@@ -69,7 +69,8 @@ impl BlockDateRecorder {
             return Ok(());
         }
         let summary = backend.create_summary()?;
-        let (Some(hash), Some(pivot_time)) = (summary.oldest_pivot_hash, summary.oldest_pivot_time)
+        let (Some(hash), Some(pivot_time)) =
+            (summary.oldest_confirmed_hash, summary.oldest_pivot_time)
         else {
             return Ok(());
         };

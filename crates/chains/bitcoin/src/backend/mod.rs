@@ -379,7 +379,9 @@ impl ChainBackend for BitcoinBackend {
             lag_reason: self.find_lag_reason(),
             work_chain: Some(self.create_work_chain_status()),
             oldest_pivot_time: tree.get_oldest_pivot_time()?.filter(|_| activation.is_activated()),
-            oldest_pivot_hash: tree.get_pivot_hash(tree.get_height_range().0 + 1),
+            oldest_confirmed_hash: tree
+                .get_pivot_hash(tree.get_height_range().0 + 1)
+                .filter(|_| tree.is_oldest_block_confirmed()),
             oldest_known_at: self
                 .downloader
                 .find_first_header_time(tree)?

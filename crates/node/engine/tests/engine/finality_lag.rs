@@ -77,6 +77,18 @@ fn block_that_waits_for_a_confirmation_causes_no_lag() {
     assert_eq!(network.get_status(0).finality_lag_ms, 5000);
 }
 
+#[test]
+fn wait_for_a_confirmation_causes_no_lag_after_a_restart() {
+    let (mut network, link, _) = create_network(2);
+    let block = create_block(network.engines[0].get_dag().get_tip(), &[], Vec::new());
+    link.send_message(&mut network, create_announcement(&block));
+    network.run_for(20.0);
+    let index = copy_node(&mut network, 0, |_| {});
+    network.run_for(5.0);
+    let status = network.get_status(index);
+    assert_eq!((status.tip_height, status.finality_lag_ms), (1, 0));
+}
+
 /// Returns a signer and an observer with one final block and one that is not eligible. Both have timestamp 0.
 pub fn create_network_with_false_timestamps() -> Network {
     let mut network = Network::with_fake_signatures();
