@@ -17,3 +17,5 @@ The first file of each role and the first descriptors of a database without a ch
 
 **N303, a fault of this fix.** An independent tester (a model) showed that the upgrade of a second database in one directory now waited, because the first had logged a file's address, and an upgrade asks about every journal of its chain.
 A journal with only such entries now counts there only if its first credit has the id and the key of the database's. So a backup from before the upgrade, without any credit and at another location, does not get them. The test is `addresses_of_a_file_stop_the_upgrade_of_a_backup_and_not_of_a_neighbor`.
+
+**N383, the same fault for options.** The same tester showed it for a neighbor's changed credit limit or new descriptor option. These entries and the start of `--all-addresses` now count as a file's do, at the same cost. A descriptor's entry records whether an option has added it, so one that the operator has registered still counts. The test is `changed_options_of_a_neighbor_do_not_stop_an_upgrade`.

@@ -168,6 +168,7 @@ impl DescriptorRegistration {
                 state.add_descriptor(descriptor, network, Position::MIN)?;
                 if should_log && is_new {
                     let command = Command::RegisterDescriptor {
+                        is_from_options: true,
                         descriptor: Box::new(descriptor.clone()),
                         network_name: network.to_string(),
                         start: RecordedStart::Earliest,

@@ -327,6 +327,7 @@ impl Operator {
             descriptors.iter().try_for_each(|it| state.add_descriptor(it, network, position))?;
             let start = RecordedStart::new(start, state);
             let create_command = |it: &WalletDescriptor| Command::RegisterDescriptor {
+                is_from_options: false,
                 descriptor: Box::new(it.clone()),
                 network_name: network.to_string(),
                 start,

@@ -307,9 +307,11 @@ impl Journal {
         ids.with_context(|| describe_journal(&self.path))
     }
 
-    /// Returns whether it has a command that a running service does not log by itself.
+    /// Returns whether it has a command that the service does not log by itself, for its options, files or scans.
     pub(super) fn has_operator_command(&self) -> Result<bool> {
-        let query = r#"SELECT EXISTS (SELECT 1 FROM commands WHERE command NOT LIKE '{"register_file"%' AND command NOT LIKE '{"hold"%')"#;
+        let query = r#"SELECT EXISTS (SELECT 1 FROM commands WHERE command NOT LIKE '{"register_file"%' AND command NOT LIKE '{"hold"%'
+            AND command NOT LIKE '{"set_credit_limit"%' AND command NOT LIKE '{"start_wildcard"%'
+            AND command NOT LIKE '{"register_descriptor":{"is_from_options":true%')"#;
         self.connection
             .query_row(query, [], |row| row.get(0))
             .with_context(|| describe_journal(&self.path))

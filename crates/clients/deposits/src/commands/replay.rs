@@ -46,6 +46,9 @@ pub(crate) enum Command {
         addresses: Vec<ListedAddress>,
     },
     RegisterDescriptor {
+        /// It must stay the first field, for `Journal::has_operator_command`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_from_options: bool,
         descriptor: Box<WalletDescriptor>,
         network_name: String,
         start: RecordedStart,
@@ -192,7 +195,7 @@ fn apply_command(store: &mut Store, state: &mut State, command: &Command) -> Res
             )?;
             state.missing_change_count += conflict_count;
         }
-        Command::RegisterDescriptor { descriptor, network_name, start } => {
+        Command::RegisterDescriptor { descriptor, network_name, start, .. } => {
             let network = find_network(network_name)
                 .with_context(|| format!("a command names the unknown network {network_name}"))?;
             let role = state.find_descriptor(descriptor.id).map_or(descriptor.role, |it| it.role);

@@ -48,7 +48,12 @@ fn log_descriptors(store: &mut Store, state: &mut State) -> Result<()> {
         append_command(
             store,
             state,
-            &Command::RegisterDescriptor { descriptor, network_name, start },
+            &Command::RegisterDescriptor {
+                is_from_options: false,
+                descriptor,
+                network_name,
+                start,
+            },
         )?;
     }
     Ok(())

@@ -1008,3 +1008,30 @@ fn addresses_of_a_file_stop_the_upgrade_of_a_backup_and_not_of_a_neighbor() {
     run_copy(&setup, &database, &neighbor).unwrap();
     assert_error(run_copy(&setup, &database, &backup), "crediting waits");
 }
+
+#[test]
+fn changed_options_of_a_neighbor_do_not_stop_an_upgrade() {
+    let setup = create_deposits(&[&[], &[1]]);
+    let [database, first, second] = [(); 3].map(|()| TestDatabase::create_sqlite());
+    let node = credit_limit::MockStockNode::new(&setup.chain);
+    for neighbor in [&first, &second] {
+        setup.run_until(neighbor, 1).unwrap();
+        remove_log(neighbor);
+    }
+    setup.run_until(&database, 1).unwrap();
+    for amount in [1500, 0] {
+        let config = credit_limit::add_limit(create_config(&setup, &database, 1, 5), &node, amount);
+        run_with(ServiceConfig { has_wildcard: amount == 0, ..config }, |_| {}).unwrap();
+    }
+    let commands = database.query_rows("SELECT command FROM pawl_commands").concat().concat();
+    for name in ["register_descriptor", "set_credit_limit", "start_wildcard"] {
+        assert!(commands.contains(name), "{commands} lacks {name}");
+    }
+    run_copy(&setup, &database, &first).unwrap();
+
+    // The same descriptor counts if the operator has registered it.
+    open_operator(&database)
+        .register_descriptors(&create_wallet(5), RegistrationStart::Earliest)
+        .unwrap();
+    assert_error(run_copy(&setup, &database, &second), "crediting waits");
+}
