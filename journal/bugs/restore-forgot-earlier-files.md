@@ -19,3 +19,5 @@ The first file of each role and the first descriptors of a database without a ch
 A journal with only such entries now counts there only if its first credit has the id and the key of the database's. So a backup from before the upgrade, without any credit and at another location, does not get them. The test is `addresses_of_a_file_stop_the_upgrade_of_a_backup_and_not_of_a_neighbor`.
 
 **N383, the same fault for options.** The same tester showed it for a neighbor's changed credit limit or new descriptor option. These entries and the start of `--all-addresses` now count as a file's do, at the same cost. A descriptor's entry records whether an option has added it, so one that the operator has registered still counts. The test is `changed_options_of_a_neighbor_do_not_stop_an_upgrade`.
+
+**N382, a fault of logging the credit limit.** The same tester showed that `accept-journal` replaced a new database's limit by the former database's older, greater one, because a first choice was not logged. While a journal awaits a decision or its import, each start now logs the limit that its options give, so that is the newest. `unlimited` is logged only as a change, since an older choice cannot weaken it. The test is `accepted_journal_does_not_replace_the_credit_limit_of_a_new_database`.

@@ -237,7 +237,12 @@ impl Startup<'_> {
         state.credit_limit.apply_options(config, state.block_range.last_block)?;
         let choice = state.credit_limit.get_choice();
         // A backup without a choice must make one again.
-        if stored_limit != CreditLimit::Undecided && choice != stored_limit.get_choice() {
+        let is_changed =
+            stored_limit != CreditLimit::Undecided && choice != stored_limit.get_choice();
+        // `accept-journal` replays older choices, which must not weaken a limit that the options give.
+        let has_limit_options = choice.is_some()
+            && (config.max_unconfirmed_amount.is_some() || config.min_confirmation_count.is_some());
+        if is_changed || (has_limit_options && state.command_log.has_unimported_journal()) {
             append_command(store, &mut state, &Command::SetCreditLimit { choice })?;
         }
         if let Some(name) = self.network_name.clone().filter(|_| !state.is_network_proven) {

@@ -154,6 +154,11 @@ impl CommandLog {
         record.request_decision(decision);
     }
 
+    /// Returns whether a journal awaits the operator's decision, or its import after `accept-journal`.
+    pub fn has_unimported_journal(&self) -> bool {
+        self.journals.iter().any(|it| it.decision.is_some())
+    }
+
     /// Fails while a journal may have the role or the decision that makes a credit invalid, and the operator has yet to
     /// decide about it, or an instance to import it. Nothing may then be credited, delivered or reported.
     pub fn require_decisions(&self) -> Result<(), TemporaryFailure> {

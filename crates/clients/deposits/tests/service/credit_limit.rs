@@ -487,3 +487,18 @@ fn limit_that_one_start_has_lowered_survives_a_restore() {
     node.confirm_all_blocks();
     assert_eq!(run_with(config, |_| {}).unwrap(), receipts);
 }
+
+#[test]
+fn accepted_journal_does_not_replace_the_credit_limit_of_a_new_database() {
+    let ((setup, _), database) = (roles::create_transfers([(9, 1)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    let create_config = |amount| add_limit(setup.create_config(&database, 0), &node, amount);
+    for amount in [100, 1500] {
+        run_with(create_config(amount), |_| {}).unwrap();
+    }
+    restore::replace_database(&database, None);
+    let path = restore::get_unassigned_path(run_with(create_config(0), |_| {}));
+    open_operator(&database).accept_journal(&path).unwrap();
+    run_with(ServiceConfig { max_unconfirmed_amount: None, ..create_config(0) }, |_| {}).unwrap();
+    assert_eq!(read_state(&database)["credit_limit"]["limited"]["max_amount"], 0);
+}
