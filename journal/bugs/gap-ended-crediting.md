@@ -20,6 +20,8 @@ The cursor now continues at a later committee record, which needs no node. The c
 
 The same tester let the only node claim to have pruned a million checkpoints. `skip` accepted that height, and no later deposit was credited: a regression (N304). A gap now ends at the committee record at the latest, so it holds only checkpoints that exist, and an earlier record shows none. The first test has that claim.
 
+With `--start-height`, the start still hung (N380), because that option moved the cursor first, and waited for the same proof. The gap is now passed first. Test: `feed_with_a_start_height_continues_after_a_skipped_gap_and_further_pruning`.
+
 ## What remains
 
 An accepted gap still includes what pruning nodes hold. By reading, no fix fits wire version 4: a peer serves only its newest snapshot, so the node cannot execute the earlier blocks, and no message carries receipts.

@@ -292,8 +292,9 @@ impl Startup<'_> {
         mark_earlier_losses(recovery.map(|(config, history)| (config, &**history)), store, state)?;
         if stored == trusted {
             store.require_no_conflict()?;
-            self.apply_start_height(state)?;
+            // Otherwise `apply_start_height` would wait for a proof at the gap's end, which may be pruned.
             self.pass_skipped_gap(state)?;
+            self.apply_start_height(state)?;
         } else if let Some((recovery, history)) = recovery {
             move_to_recovered_chain(recovery, history, self.get_start_cursor(1)?, store, state)?;
         } else {

@@ -259,12 +259,23 @@ fn feed_continues_after_a_gap_that_the_operator_skips() {
 
 #[test]
 fn feed_continues_although_the_node_prunes_more_after_the_skip() {
+    check_pruning_after_skip(None);
+}
+
+#[test]
+fn feed_with_a_start_height_continues_after_a_skipped_gap_and_further_pruning() {
+    check_pruning_after_skip(Some(1));
+}
+
+fn check_pruning_after_skip(start_height: Option<u64>) {
     let (setup, database) =
         (Setup::new(TestChain::create_sample(14)), TestDatabase::create_sqlite());
-    setup.run_until(&database, 1).unwrap();
+    let create_config =
+        |height| ServiceConfig { start_height, ..setup.create_config(&database, height) };
+    run_with(create_config(1), |_| {}).unwrap();
     setup.node.set_first_retained_height(4);
     let initial_cursor = StreamCursor::from_committee(&setup.chain.committees[3]);
-    let config = ServiceConfig { initial_cursor, ..setup.create_config(&database, 14) };
+    let config = ServiceConfig { initial_cursor, ..create_config(14) };
     let stalled_config = config.clone();
     let stalled_service = thread::spawn(|| run_with(stalled_config, |_| {}));
     pending::wait_until(|| !read_state(&database)["gap"].is_null());
