@@ -24,4 +24,6 @@ With `--start-height`, the start still hung (N380), because that option moved th
 
 ## What remains
 
+**N381, an open regression of the fix for N300.** An independent tester (a model) showed that the backfill credits the checkpoints between the gap and the record although their confirmation delay is below the stored minimum, against CREDIT-7. It applies no minimum, because it assumes that the cursor has accepted those terms. A fix would store the range that the cursor has jumped over, and apply the minimum to it. The script is `defects/open_defect_skipped_gap_passes_shorter_delay.py`.
+
 An accepted gap still includes what pruning nodes hold. By reading, no fix fits wire version 4: a peer serves only its newest snapshot, so the node cannot execute the earlier blocks, and no message carries receipts.

@@ -19,3 +19,5 @@ Refusing the second unlock in the mempool was rejected: it needs a scan of the s
 | N340 | One lying node got the cancellation of a valid unlock. | Every listed node must show the stake as unusable and the nonce as unused. | `one_node_gets_no_cancellation_of_a_valid_unlock` |
 | N341 | The cancellation took the nonce that a concurrent payment had read. | It is sent under the account's lock. | Only the tester's script, which is a race |
 | N343 | An unlock looked up each pending nonce under the lock, and starved behind a backlog. | It looks up the newest eight at once. After an older equal unlock, it cancels itself. | `unlock_does_not_look_up_each_transaction_of_a_backlog` |
+
+**N384, open.** The same tester showed the cost of the fix for N340: while any listed node is down, a stake command does not cancel itself, and the account's later payments stay blocked. `cancel_inapplicable_action` drops the error, so the timeout names neither the cause nor the node. The script is `defects/open_defect_unreachable_node_prevents_cancellation.py`.
