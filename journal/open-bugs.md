@@ -17,6 +17,8 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | K26 | Payments from over 14 days before a recovery's anchor. |
 | N320 | Regtest, where a coinbase needs no witness commitment. |
 | N360, N361, N363 | [What ends a divergence](bugs/border-crash-ended-a-divergence.md). N363 is new since fac1b692. |
+| N381 | [A shortened delay after a skipped gap](bugs/gap-ended-crediting.md) is credited. It is new since fac1b692. |
+| N384, N385 | The prices of [N340's fix](bugs/stake-transaction-blocked-payments.md) and of [N287's](bugs/report-ignored-lost-commands.md). N385 is new since fac1b692. |
 | K109 | A miner or a saved mempool that has the original, and a replacement that this node has not acknowledged. |
 | K18, N342 | [A stall while the command prints its nonce](bugs/stalled-command-lost-its-nonce.md). |
 | K80 | A sole archive, and [what an accepted gap includes](bugs/gap-ended-crediting.md#what-remains). |
@@ -46,8 +48,3 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | N49 | Its script passes since a descriptor has a reserve. It ran once. |
 | K41, K43 | The fixes of N78 and N81 cover the forms that their scripts show. |
 | K48 | The cause of N100 is fixed, and 1,000 nodes have not run again. |
-
-## New finds without an entry
-
-| Id | Script in `defects/` |
-|---|---|
