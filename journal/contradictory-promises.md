@@ -29,7 +29,7 @@ These four have no fix:
 
 ## The contradictions of release 0.4.0
 
-A later review by a model found 18 more. The developer who settled them compared each with the manual and, where named, the code; nobody else has checked this table.
+A later review by a model found 18 more. A model that settled them compared each with the manual and, where named, the code; another checked the changed sentences.
 
 | Statement that stands | Result |
 |---|---|

@@ -18,6 +18,7 @@ Each has an entry in [bugs/](bugs/README.md) that says what remains and why.
 | N320 | Regtest, where a coinbase needs no witness commitment. |
 | N360, N361, N363 | [What ends a divergence](bugs/border-crash-ended-a-divergence.md). N363 is new since fac1b692. |
 | N381 | [A shortened delay after a skipped gap](bugs/gap-ended-crediting.md) is credited. It is new since fac1b692. |
+| N382 | By reading, [a first start that finds no journal](bugs/restore-forgot-earlier-files.md). It has no row and no test. |
 | N384, N385 | The prices of [N340's fix](bugs/stake-transaction-blocked-payments.md) and of [N287's](bugs/report-ignored-lost-commands.md). N385 is new since fac1b692. |
 | K109 | A miner or a saved mempool that has the original, and a replacement that this node has not acknowledged. |
 | K18, N342 | [A stall while the command prints its nonce](bugs/stalled-command-lost-its-nonce.md). |

@@ -1,6 +1,6 @@
 # Transfers that fund each other were relayed at 25 a second (N241)
 
-**Found by** an independent tester (a model), with `N241_dependent_transfers_relay_slowly.py`. After a partition of a few seconds, 2,000 transfers that each spend the previous one took 57 s to become final, instead of 2 s.
+**Found by** an independent tester (a model). After a partition of a few seconds, 2,000 transfers that each spend the previous one took 57 s to become final, instead of 2 s.
 
 **Cause.** A peer fetches announced transfers in parts. It checked each part while the one before was still being verified, and counted credits only within a part. So it refused all later parts as unfunded, and waited for a rebroadcast.
 

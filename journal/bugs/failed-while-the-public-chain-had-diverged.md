@@ -12,4 +12,4 @@
 
 **What remains.** A fork that starts after the answer, or that no border node shows. No certificate binds miners without pawl.
 
-**Tests.** `payment_that_the_diverged_public_chain_has_mined_is_not_failed`, and two controls beside it. Four tests that expected `failed` beside a border fork now expect it once the final chain has overtaken that fork, and 1015 before. The simulator's checker takes 1015 for an outcome only if the model's border node has really diverged below the end of the conflict's checkpoint, and rejects a `failed` beside a reported fork below its conflict.
+**Tests.** `payment_that_the_diverged_public_chain_has_mined_is_not_failed`, and two controls beside it. Four tests that expected `failed` beside a border fork now expect it once the final chain has overtaken that fork, and 1015 before. The simulator's checker takes 1015 for an outcome only if the model's border node has diverged below the end of the conflict's checkpoint, or pawl itself reports a heavier fork there, which would hide N363. It rejects a `failed` beside a reported fork below its conflict.

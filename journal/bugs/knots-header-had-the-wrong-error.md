@@ -6,6 +6,6 @@
 
 **Fix.** One function decodes the headers of `pawl node`, and names the cause. The checks before a session read the tip's header, so such a node is refused at the start. The manual now claims only the node that the suite runs.
 
-**Not checked.** No registry has Knots, so the test uses a mock node.
+**Not checked.** No binary of Knots was available, so the test uses a mock node.
 
 **Test.** `header_of_164_bytes_is_refused_with_its_cause`.

@@ -20,4 +20,7 @@ A journal with only such entries now counts there only if its first credit has t
 
 **N383, the same fault for options.** The same tester showed it for a neighbor's changed credit limit or new descriptor option. These entries and the start of `--all-addresses` now count as a file's do, at the same cost. A descriptor's entry records whether an option has added it, so one that the operator has registered still counts. The test is `changed_options_of_a_neighbor_do_not_stop_an_upgrade`.
 
-**N382, a fault of logging the credit limit.** The same tester showed that `accept-journal` replaced a new database's limit by the former database's older, greater one, because a first choice was not logged. While a journal awaits a decision or its import, each start now logs the limit that its options give, so that is the newest. `unlimited` is logged only as a change, since an older choice cannot weaken it. The test is `accepted_journal_does_not_replace_the_credit_limit_of_a_new_database`.
+**N382, a fault of logging the credit limit.** The same tester showed that `accept-journal` replaced a new database's limit by the former database's older, greater one, because a first choice was not logged. While a journal awaits a decision or its import, each start with both options now logs that limit, so it is the newest. `unlimited` is logged only as a change, since an older choice cannot weaken it. The test is `accepted_journal_does_not_replace_the_credit_limit_of_a_new_database`.
+
+**N386, a fault of that fix.** A second reader (a model) found that one option sufficed, and so logged the backup's outdated other half as the newest choice. The test is `start_with_only_the_count_keeps_the_lower_amount_of_an_accepted_journal`.
+By that reading, N382 remains if the start with the options finds no journal, and a later one without them does. Nobody has run that.

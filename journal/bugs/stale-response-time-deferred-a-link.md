@@ -1,6 +1,6 @@
 # One old slow response deferred a healthy link for up to 30 s (N240, open in part)
 
-**Found by** an independent tester (a model), with `N240_stale_response_time_defers_healthy_link.py`. A relay answered one request after 10 s. Later a signer fell silent, and a deposit was final 19 s late on the node that had both links. LIVE-8 allows 4 s.
+**Found by** an independent tester (a model). A relay answered one request after 10 s. Later a signer fell silent, and a deposit was final 19 s late on the node that had both links. LIVE-8 allows 4 s.
 
 **Cause.** Commit bc14242d let [a slow link wait](../slow-or-silent-peers.md) for twice its last response time. Only a response replaced that time, and a link that waits gets no request. The wait also applied behind a link that was known to be fast, for which silence is the only explanation.
 

@@ -240,8 +240,10 @@ impl Startup<'_> {
         let is_changed =
             stored_limit != CreditLimit::Undecided && choice != stored_limit.get_choice();
         // `accept-journal` replays older choices, which must not weaken a limit that the options give.
+        // With one option, the other half of `choice` may be older than the journal's.
         let has_limit_options = choice.is_some()
-            && (config.max_unconfirmed_amount.is_some() || config.min_confirmation_count.is_some());
+            && config.max_unconfirmed_amount.is_some()
+            && config.min_confirmation_count.is_some();
         if is_changed || (has_limit_options && state.command_log.has_unimported_journal()) {
             append_command(store, &mut state, &Command::SetCreditLimit { choice })?;
         }

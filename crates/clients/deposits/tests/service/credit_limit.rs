@@ -489,6 +489,24 @@ fn limit_that_one_start_has_lowered_survives_a_restore() {
 }
 
 #[test]
+fn start_with_only_the_count_keeps_the_lower_amount_of_an_accepted_journal() {
+    let ((setup, _), database) = (roles::create_transfers([(9, 1)]), TestDatabase::create_sqlite());
+    let node = MockStockNode::new(&setup.chain);
+    let create_config = |target: &TestDatabase, amount| ServiceConfig {
+        database: create_database_config(target),
+        ..add_limit(setup.create_config(&database, 0), &node, amount)
+    };
+    run_with(create_config(&database, 1500), |_| {}).unwrap();
+    let [moved, backup] = [(); 2].map(|()| restore::copy_database(&database));
+    run_with(create_config(&moved, 0), |_| {}).unwrap();
+    let config = ServiceConfig { max_unconfirmed_amount: None, ..create_config(&backup, 0) };
+    let path = restore::get_unassigned_path(run_with(config.clone(), |_| {}));
+    open_operator(&backup).accept_journal(&path).unwrap();
+    run_with(config, |_| {}).unwrap();
+    assert_eq!(read_state(&backup)["credit_limit"]["limited"]["max_amount"], 0);
+}
+
+#[test]
 fn accepted_journal_does_not_replace_the_credit_limit_of_a_new_database() {
     let ((setup, _), database) = (roles::create_transfers([(9, 1)]), TestDatabase::create_sqlite());
     let node = MockStockNode::new(&setup.chain);
