@@ -83,6 +83,9 @@ The capacity benchmark, on an otherwise idle machine with 32 cores, in release b
 **The changes gain nothing here.** The worst run is better, and the median is 12% lower, within the old range. The target of 150,000 is missed.
 The lower limit on the backlog is the first suspect, since nodes accept less while their engines are under half busy. It also makes an unsaturated node answer 1012 from 70% of its mempool, which LIVE-7 does not allow. [It is undone](bugs/slow-entry-node-blocked-every-sender.md#undone-a-backlog-limit-within-the-mempool), with the counting of blocked transfers.
 
+**That suspicion was wrong.** In a second alternating comparison, e1ee3461 with the limit finalized 79,300, 92,500 and 95,500 a second, and cf61f6a2 without it 91,200, 85,200 and 97,400. The rate does not differ.
+Without the limit, nodes accept more than they finalize: 1.6 to 2.3 million transfers were not final at the end, against 1.3 to 1.4 million. The second build also has other fixes.
+
 ## What stands in the way
 
 **75,000 a second is missed, and so is 90% of the capacity past it.** The long run offered 50,000 for 330 s and then 75,000 for 210 s. It finalized 44,000 a second of the latter, and 5.1 of 30.9 million accepted transfers were not final at its end.

@@ -26,3 +26,6 @@ The script of N134 needs `aiohttp`, which the earlier machine happened to have. 
 
 `submission_that_a_shutdown_interrupts_has_an_unknown_outcome` failed 2 of 4 runs under load: the stopping node closed the connection before it wrote error 1015. The server has no drain, and a closed connection decides no payment.
 The test now repeats the shutdown until an answer arrives, at most 12 times, and that answer must be 1015. A drain of open requests would remove the race, and is not built.
+
+`fixed_seeds_pass_and_inject_every_kind_of_fault` failed on cf61f6a2 although its 30 seeds kept every promise: after changes to the protocol, none of them crashed a node just after an acceptance.
+It now runs seeds 0 to 40, with the same assertions. Seeds 35, 36, 38 and 40 inject that fault.

@@ -6,7 +6,7 @@ use pawl_certificate::PROTOCOL_VERSION;
 use pawl_sim::{Scale, Scenario, Signatures, run_campaign};
 use rayon::prelude::*;
 
-const FIXED_SEED_COUNT: u64 = 30;
+const FIXED_SEED_COUNT: u64 = 41;
 
 /// By the protocol version that was the newest when they failed.
 /// `journal/simulator-findings.md` gives the cause of each.
